@@ -1,0 +1,2 @@
+/** Audit, mirror and monitor of the public record. */
+package org.quorate.audit;

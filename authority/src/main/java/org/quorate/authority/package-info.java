@@ -1,0 +1,2 @@
+/** An authority: masks, seals, sums and the opening. */
+package org.quorate.authority;

@@ -1,0 +1,2 @@
+/** A replica of the board. */
+package org.quorate.board;

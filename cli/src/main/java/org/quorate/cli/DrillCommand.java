@@ -1,0 +1,6 @@
+package org.quorate.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(name = "drill")
+final class DrillCommand {}

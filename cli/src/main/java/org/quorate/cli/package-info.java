@@ -1,0 +1,2 @@
+/** The quorate command. */
+package org.quorate.cli;

@@ -1,0 +1,2 @@
+/** The Byzantine consensus state machine. */
+package org.quorate.consensus;

@@ -1,0 +1,2 @@
+/** Election file, member list, credentials and result reports. */
+package org.quorate.organiser;

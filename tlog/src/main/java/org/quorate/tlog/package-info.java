@@ -1,0 +1,2 @@
+/** Merkle trees, signed notes, tiles, receipts and fork evidence. */
+package org.quorate.tlog;
