@@ -1,39 +1,83 @@
 package org.quorate.cli;
 
+import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
-/** The entry point. */
+/** The entry point. Exits with 0 on success, 1 on a failure and 2 on a wrong command line. */
 @Command(
     name = "quorate",
     mixinStandardHelpOptions = true,
-    scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      DrillCommand.class,
-      AuditCommand.class,
-      MirrorCommand.class,
-      MonitorCommand.class,
-      EvidenceCommand.class,
-      RollCommand.class,
-      ElectionCommand.class,
-      KeysCommand.class,
-      AuthorityCommand.class,
-      ReplicaCommand.class,
-      StatusCommand.class,
-      CloseCommand.class,
-      ResultCommand.class,
-      VoteCommand.class,
-      ReceiptCommand.class,
-      SiteCommand.class,
-      BenchCommand.class,
-      CoercionCommand.class,
-      SecrecyCommand.class
-    })
+    version = "quorate 0.1.0",
+    scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          DrillCommand.class,
+          KeysCommand.class,
+          ElectionCommand.class,
+          RollCommand.class,
+          SiteCommand.class,
+          AuthorityCommand.class,
+          ReplicaCommand.class,
+          StatusCommand.class,
+          VoteCommand.class,
+          ReceiptCommand.class,
+          CloseCommand.class,
+          ResultCommand.class,
+          AuditCommand.class,
+          MirrorCommand.class,
+          MonitorCommand.class,
+          EvidenceCommand.class,
+          BenchCommand.class,
+          CoercionCommand.class,
+          SecrecyCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Main()).execute(args));
+    configureLogging();
+    System.exit(commandLine(args).execute(args));
+  }
+
+  /** The parser for these arguments. It loads only the command they name, which starts sooner. */
+  static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(c -> args.length > 0 && c.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    CommandLine root = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+    // Set after the subcommands are added, or they would inherit these texts.
+    root.getCommandSpec()
+        .usageMessage()
+        .description("Secret-ballot elections, run jointly by several organisations.")
+        .footer(
+            "%nExamples:",
+            "  quorate demo               run a small election on this machine",
+            "  quorate election --help    the steps that set up a real one");
+    return root.setExecutionExceptionHandler(Failures::report)
+        .setParameterExceptionHandler(Failures::reportUsage)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true);
+  }
+
+  private static void configureLogging() {
+    String level = System.getenv().getOrDefault("QUORATE_LOG", "info").toLowerCase(Locale.ROOT);
+    logSetting("defaultLogLevel", level);
+    logSetting("showDateTime", "true");
+    logSetting("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+    logSetting("showThreadName", "false");
+    logSetting("showShortLogName", "true");
+    // At debug level these libraries log the bytes of requests, which hold masks.
+    for (String library : List.of("io.netty", "io.vertx", "io.micrometer")) {
+      logSetting("log." + library, "warn");
+    }
+  }
+
+  private static void logSetting(String name, String value) {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value);
   }
 }

@@ -1,0 +1,77 @@
+package org.quorate.cli;
+
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns a command's failure into one message. Only a bug in Quorate shows a stack trace. */
+final class Failures {
+  private Failures() {}
+
+  static int report(Exception thrown, CommandLine command, ParseResult parsed) {
+    PrintWriter err = command.getErr();
+    Throwable cause = unwrap(thrown);
+    boolean expected =
+        cause instanceof IllegalArgumentException
+            || cause instanceof UncheckedIOException
+            || cause instanceof IllegalStateException
+            || !(cause instanceof RuntimeException || cause instanceof Error);
+    err.println("quorate: " + (expected ? describe(cause) : "internal error; please report it:"));
+    if (!expected || "debug".equalsIgnoreCase(System.getenv("QUORATE_LOG"))) {
+      cause.printStackTrace(err);
+    }
+    err.flush();
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static int reportUsage(ParameterException wrong, String[] args) {
+    CommandLine command = wrong.getCommandLine();
+    PrintWriter err = command.getErr();
+    err.println("quorate: " + wrong.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(wrong, err)) {
+      if (command.getSubcommands().isEmpty()) {
+        err.printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
+      } else {
+        command.usage(err);
+      }
+    }
+    err.flush();
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static Throwable unwrap(Throwable thrown) {
+    boolean wrapper =
+        thrown instanceof CompletionException
+            || thrown instanceof ExecutionException
+            || (thrown instanceof UncheckedIOException
+                && String.valueOf(thrown.getCause()).equals(thrown.getMessage()));
+    Throwable cause = thrown.getCause();
+    return wrapper && cause != null ? unwrap(cause) : thrown;
+  }
+
+  private static String describe(Throwable cause) {
+    // The JDK's file exceptions carry a path and leave the reason to their class.
+    if (cause instanceof FileSystemException file && file.getReason() == null) {
+      return file.getFile()
+          + switch (file) {
+            case NoSuchFileException _ -> " does not exist. Check the path.";
+            case AccessDeniedException _ -> ": permission denied. Check its owner and mode.";
+            case FileAlreadyExistsException _ -> " exists already. Choose another name.";
+            case NotDirectoryException _ -> " is not a folder.";
+            default -> ": " + file.getClass().getSimpleName();
+          };
+    }
+    return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+}
