@@ -1,0 +1,39 @@
+package org.quorate.tlog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * Signs heads as one replica. It signs whatever it is given: two conflicting heads are evidence
+ * against the replica, so the caller must sign only committed history.
+ */
+public final class HeadSigner {
+  private final String origin;
+  private final int replica;
+  private final SigningKey log;
+  private final SigningKey cosigner;
+
+  /** Refuses keys that are not the ones that the policy lists for {@code replica}. */
+  public HeadSigner(Policy policy, int replica, SigningKey log, SigningKey cosigner) {
+    if (!policy
+        .keys(replica)
+        .equals(new ReplicaKeys(log.verifyingKey(), cosigner.verifyingKey()))) {
+      throw new IllegalArgumentException("these are not the log keys of replica " + replica);
+    }
+    this.origin = policy.origin();
+    this.replica = replica;
+    this.log = log;
+    this.cosigner = cosigner;
+  }
+
+  public HeadSignature sign(TreeHead head, long unixSeconds) {
+    if (unixSeconds < 0) {
+      throw new IllegalArgumentException("a cosignature's time cannot be before 1970");
+    }
+    String text = Note.text(origin, head);
+    return HeadSignature.of(
+        replica,
+        log.sign(text.getBytes(UTF_8)),
+        unixSeconds,
+        cosigner.sign(NoteKey.cosigned(text, unixSeconds)));
+  }
+}
