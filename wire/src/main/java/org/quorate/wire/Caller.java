@@ -1,0 +1,14 @@
+package org.quorate.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a request came from.
+ *
+ * @param connection distinguishes the connections that this process has accepted
+ * @param pin the caller's proven TLS key; present exactly on a listener for peers
+ */
+public record Caller(long connection, @Nullable Pin pin) {
+  /** The caller of a request that has not been sent yet. */
+  public static final Caller NONE = new Caller(0, null);
+}

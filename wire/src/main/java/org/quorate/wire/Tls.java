@@ -1,0 +1,111 @@
+package org.quorate.wire;
+
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.SSLEngineOptions;
+import io.vertx.core.net.TrustOptions;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Set;
+import java.util.function.Function;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** The TLS settings that clients and servers share. */
+final class Tls {
+  /** The server name by which a client asks for the pinned key rather than a public certificate. */
+  static final String PINNED_NAME = "pinned.quorate.invalid";
+
+  static final Set<String> PROTOCOLS = Set.of("TLSv1.3");
+
+  /** HTTP/2 flow-control window: a few entry bundles in flight over a long link. */
+  static final int WINDOW_BYTES = 8 << 20;
+
+  private Tls() {}
+
+  static SSLEngineOptions engine() {
+    return OpenSSLEngineOptions.isAvailable()
+        ? new OpenSSLEngineOptions().setSessionCacheEnabled(false)
+        : new JdkSSLEngineOptions();
+  }
+
+  /** Makes the writes of one event-loop turn share a TLS record and a system call. */
+  static void consolidateWrites(HttpConnection connection) {
+    if (connection instanceof ConnectionBase base) {
+      var context = base.channelHandlerContext();
+      var pipeline = context.pipeline();
+      if (!context.isRemoved() && pipeline.get("consolidate") == null) {
+        pipeline.addBefore(context.name(), "consolidate", new FlushConsolidationHandler(256, true));
+      }
+    }
+  }
+
+  static TrustOptions trusting(Set<Pin> pins) {
+    return TrustOptions.wrap(
+        new X509TrustManager() {
+          @Override
+          public void checkClientTrusted(X509Certificate[] chain, String type)
+              throws CertificateException {
+            checkServerTrusted(chain, type);
+          }
+
+          @Override
+          public void checkServerTrusted(X509Certificate[] chain, String type)
+              throws CertificateException {
+            if (chain.length == 0 || !pins.contains(Pin.of(chain[0].getPublicKey()))) {
+              throw new CertificateException("its TLS key is not the one in the definition");
+            }
+          }
+
+          @Override
+          public X509Certificate[] getAcceptedIssuers() {
+            return new X509Certificate[0];
+          }
+        });
+  }
+
+  static KeyCertOptions serverKeys(Vertx vertx, ListenOptions options) {
+    KeyManagerFactory pinned = options.identity().keyManagers();
+    var certificate = options.publicCertificate();
+    if (certificate == null) {
+      return KeyCertOptions.wrap(pinned);
+    }
+    try {
+      return new ByName(
+          pinned,
+          new PemKeyCertOptions()
+              .setCertPath(certificate.chain().toAbsolutePath().toString())
+              .setKeyPath(certificate.key().toAbsolutePath().toString())
+              .getKeyManagerFactory(vertx));
+    } catch (Exception e) {
+      throw new IllegalArgumentException(
+          "cannot load the PEM certificate %s with the key %s: %s"
+              .formatted(certificate.chain(), certificate.key(), e.getMessage()),
+          e);
+    }
+  }
+
+  private record ByName(KeyManagerFactory pinned, KeyManagerFactory others)
+      implements KeyCertOptions {
+    @Override
+    public KeyCertOptions copy() {
+      return this;
+    }
+
+    @Override
+    public KeyManagerFactory getKeyManagerFactory(Vertx vertx) {
+      return others;
+    }
+
+    @Override
+    public Function<String, KeyManagerFactory> keyManagerFactoryMapper(Vertx vertx) {
+      return name -> PINNED_NAME.equals(name) ? pinned : others;
+    }
+  }
+}
