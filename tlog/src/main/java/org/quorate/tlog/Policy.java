@@ -74,8 +74,9 @@ public final class Policy {
     return (replicas() - 1) / 3;
   }
 
+  /** The least number such that any two sets of it share an honest replica: 2f + 1 of 3f + 1. */
   public int quorum() {
-    return replicas() - faults();
+    return (replicas() + faults()) / 2 + 1;
   }
 
   public ReplicaKeys keys(int replica) {

@@ -1,0 +1,101 @@
+package org.quorate.reader;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** The record as one running node serves it, over TLS pinned to the node's key. */
+public record NodeSource(String name, Endpoint endpoint, Network network) implements RecordSource {
+  /**
+   * Long enough for a full bundle or range on a slow link. Others are asked well before it ends.
+   */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A reply is held whole in memory, so long files come in ranges of this many bytes. */
+  private static final int RANGE_BYTES = 1 << 20;
+
+  @Override
+  public byte[] read(String path, int maxBytes) throws IOException {
+    Response reply = send(Request.get("/" + path));
+    return RecordSource.bounded(path, body(path, reply, 200), maxBytes);
+  }
+
+  @Override
+  public InputStream open(String path, long offset) {
+    return new Ranges(path, offset);
+  }
+
+  private Response send(Request request) throws IOException {
+    try {
+      return network.send(endpoint, request, TIMEOUT).get();
+    } catch (InterruptedException e) {
+      throw Waiting.interrupted();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot reach " + this + ": " + e.getCause(), e);
+    }
+  }
+
+  private byte[] body(String path, Response reply, int expected) throws IOException {
+    if (reply.status() == 404) {
+      throw new NoSuchFileException(path + " on " + this);
+    }
+    if (reply.status() != expected) {
+      throw new IOException(this + " answered HTTP status " + reply.status() + " for " + path);
+    }
+    return reply.body();
+  }
+
+  @Override
+  public String toString() {
+    return name + " at " + endpoint.address();
+  }
+
+  /** A file fetched one range at a time. */
+  private final class Ranges extends InputStream {
+    private final String path;
+    private long offset;
+    private byte[] range = {};
+    private int used;
+    private boolean last;
+
+    Ranges(String path, long offset) {
+      this.path = path;
+      this.offset = offset;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return fill() ? Byte.toUnsignedInt(range[used++]) : -1;
+    }
+
+    @Override
+    public int read(byte[] out, int at, int length) throws IOException {
+      if (!fill()) {
+        return -1;
+      }
+      int count = Math.min(length, range.length - used);
+      System.arraycopy(range, used, out, at, count);
+      used += count;
+      return count;
+    }
+
+    private boolean fill() throws IOException {
+      if (used == range.length && !last) {
+        String wanted = "bytes=" + offset + "-" + (offset + RANGE_BYTES - 1);
+        Response reply = send(Request.get("/" + path).withHeader("range", wanted));
+        last = reply.status() == 416 || (reply.status() == 200 && offset == 0);
+        range = reply.status() == 416 ? new byte[0] : body(path, reply, last ? 200 : 206);
+        last |= range.length < RANGE_BYTES;
+        offset += range.length;
+        used = 0;
+      }
+      return used < range.length;
+    }
+  }
+}

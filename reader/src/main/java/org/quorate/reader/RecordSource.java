@@ -1,0 +1,33 @@
+package org.quorate.reader;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * One untrusted place that serves the public record's files. Calls block, end within a bounded time
+ * of silence, and may come from many threads. {@code toString} names the place.
+ */
+public interface RecordSource {
+  /**
+   * The file from {@code offset} to its end.
+   *
+   * @param path relative to the record's root, such as {@code tile/0/000}
+   * @throws java.nio.file.NoSuchFileException if the source has no such file
+   */
+  InputStream open(String path, long offset) throws IOException;
+
+  /** The whole file, which is refused if it is longer than {@code maxBytes}. */
+  default byte[] read(String path, int maxBytes) throws IOException {
+    try (InputStream in = open(path, 0)) {
+      return bounded(path, in.readNBytes(maxBytes + 1), maxBytes);
+    }
+  }
+
+  /** The bytes, unless they are over the limit. */
+  static byte[] bounded(String path, byte[] bytes, int maxBytes) throws BadRecordException {
+    if (bytes.length > maxBytes) {
+      throw new BadRecordException(path + " is longer than " + maxBytes + " bytes");
+    }
+    return bytes;
+  }
+}

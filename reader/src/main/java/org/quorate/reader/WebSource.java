@@ -1,0 +1,76 @@
+package org.quorate.reader;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLHandshakeException;
+
+/** A record on any static web server, with the usual certificate authorities for HTTPS. */
+final class WebSource implements RecordSource {
+  /** How long a server may stay silent, while connecting or in the middle of a file. */
+  private static final Duration SILENCE = Duration.ofSeconds(20);
+
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final URI root;
+
+  WebSource(URI url) {
+    if (url.getHost() == null || url.getRawQuery() != null || url.getRawFragment() != null) {
+      throw new IllegalArgumentException(
+          url + " is not a record's address; give one like https://example.org/record/");
+    }
+    this.root = url.getRawPath().endsWith("/") ? url : URI.create(url + "/");
+  }
+
+  @Override
+  public InputStream open(String path, long offset) throws IOException {
+    URI url = root.resolve(path);
+    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
+    connection.setConnectTimeout((int) SILENCE.toMillis());
+    connection.setReadTimeout((int) SILENCE.toMillis());
+    if (offset > 0) {
+      connection.setRequestProperty("Range", "bytes=" + offset + "-");
+    }
+    int status = status(connection, url);
+    if (status == HttpURLConnection.HTTP_PARTIAL && offset > 0) {
+      return connection.getInputStream();
+    }
+    if (status == HttpURLConnection.HTTP_OK) {
+      // tlog-tiles lets a server compress unasked, and simple servers ignore ranges.
+      InputStream body = connection.getInputStream();
+      InputStream whole =
+          "gzip".equals(connection.getContentEncoding()) ? new GZIPInputStream(body) : body;
+      whole.skipNBytes(offset);
+      return whole;
+    }
+    connection.disconnect();
+    return switch (status) {
+      case RANGE_NOT_SATISFIABLE -> InputStream.nullInputStream();
+      case HttpURLConnection.HTTP_NOT_FOUND -> throw new NoSuchFileException(url.toString());
+      default -> throw new IOException(url + " answered with HTTP status " + status);
+    };
+  }
+
+  private static int status(HttpURLConnection connection, URI url) throws IOException {
+    try {
+      return connection.getResponseCode();
+    } catch (SSLHandshakeException e) {
+      throw new IOException(
+          url
+              + " has no publicly trusted certificate. If it is a replica, give the election"
+              + " folder and --replicas, which pins their keys",
+          e);
+    } catch (IOException e) {
+      throw new IOException("cannot fetch " + url + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+}
