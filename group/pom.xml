@@ -8,4 +8,12 @@
   </parent>
   <artifactId>quorate-group</artifactId>
   <description>ristretto255, scalars, batch operations and Schnorr signatures</description>
+  <dependencies>
+    <dependency>
+      <groupId>cafe.cryptography</groupId>
+      <artifactId>curve25519-elisabeth</artifactId>
+      <version>0.1.0</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

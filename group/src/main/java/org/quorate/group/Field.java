@@ -1,0 +1,129 @@
+package org.quorate.group;
+
+/**
+ * Arithmetic modulo p = 2^255 - 19 on {@link #lanes} independent values at once. This is all that a
+ * back end supplies: every curve formula is written once against it.
+ *
+ * <p>An {@code E} is a primitive array in the back end's own layout. Nothing here branches on, or
+ * indexes memory by, a value, a mask or a digit. Outputs may alias inputs.
+ *
+ * <p><b>Magnitudes.</b> Sums are not carried. A product, and a value given to {@link #put}, has
+ * magnitude 1, and the magnitude of a linear combination is that combination of magnitudes with
+ * every sign positive. No operand may exceed {@link #MAX_MAGNITUDE}.
+ */
+abstract class Field<E> {
+  /** The largest magnitude for which both back ends prove their products exact. */
+  static final int MAX_MAGNITUDE = 4;
+
+  /** The elements that one {@link #lookUp} chooses from: digits run from -8 to 8. */
+  static final int CHOICES = 8;
+
+  final int lanes;
+
+  /** Array slots per lane of an element. Limb i of lane j is at {@code i * lanes + j}. */
+  final int limbs;
+
+  Field(int lanes, int limbs) {
+    this.lanes = lanes;
+    this.limbs = limbs;
+  }
+
+  /** Returns a zeroed array of this many slots. */
+  abstract E allocate(int slots);
+
+  /** Sets one lane from the five {@link Limbs} at {@code offset}, of magnitude 1. */
+  abstract void put(E out, int lane, long[] from, int offset);
+
+  /** Writes one lane as five {@link Limbs} of magnitude 1. */
+  abstract void get(E a, int lane, long[] to, int offset);
+
+  abstract void multiply(E out, E a, E b);
+
+  abstract void square(E out, E a);
+
+  /** Sets {@code out = j * a + k * b}. */
+  abstract void combine(E out, int j, E a, int k, E b);
+
+  /** Sets {@code sum = k * a + b} and {@code difference = k * a - b}. */
+  abstract void butterfly(E sum, E difference, int k, E a, E b);
+
+  /** Takes {@code ifOne} in the lanes whose bit is set in {@code mask}, else {@code ifZero}. */
+  abstract void select(E out, int mask, E ifZero, E ifOne);
+
+  /** Sets one slot of an array of digits for {@link #weigh}. */
+  abstract void setDigit(E digits, int slot, int digit);
+
+  /**
+   * Turns one digit per lane, from {@code offset} on, into weights for {@link #lookUp}. Row e of
+   * {@code even} is 1 where the digit is e or -e. Row e of {@code odd} is the digit's sign there.
+   */
+  abstract void weigh(E even, E odd, E digits, int offset);
+
+  /**
+   * Sets {@code out} to the sum over e from 1 to 8 of row e of the weights times element {@code
+   * first + e - 1} of the table, plus row 0 times one. It reads all eight elements.
+   */
+  abstract void lookUp(E out, E table, int first, E weights);
+
+  /** Copies one lane's limbs to consecutive slots of {@code rows}. */
+  abstract void scatter(E rows, int offset, E a, int lane);
+
+  /** Fills lane j from the limbs at {@code offsets[j]}. The offsets must be public. */
+  abstract void gather(E out, E rows, int[] offsets);
+
+  /** Copies lane {@code from} of {@code a} to lane {@code to} of an element of a table. */
+  abstract void copyLane(E table, int element, int to, E a, int from);
+
+  final E create() {
+    return createTable(1);
+  }
+
+  final E createTable(int elements) {
+    return allocate(elements * limbs * lanes);
+  }
+
+  final E createWeights() {
+    return allocate((CHOICES + 1) * lanes);
+  }
+
+  /** Returns a new element with the same value in every lane. */
+  final E broadcast(long[] value) {
+    E out = create();
+    for (int lane = 0; lane < lanes; lane++) {
+      put(out, lane, value, 0);
+    }
+    return out;
+  }
+
+  final void store(E table, int element, E a) {
+    System.arraycopy(a, 0, table, element * limbs * lanes, limbs * lanes);
+  }
+
+  final void load(E out, E table, int element) {
+    System.arraycopy(table, element * limbs * lanes, out, 0, limbs * lanes);
+  }
+
+  final void copy(E out, E a) {
+    load(out, a, 0);
+  }
+
+  final void add(E out, E a, E b) {
+    combine(out, 1, a, 1, b);
+  }
+
+  final void subtract(E out, E a, E b) {
+    combine(out, 1, a, -1, b);
+  }
+
+  final void negate(E out, E a) {
+    combine(out, -1, a, 0, a);
+  }
+
+  /** Sets {@code out = a^(2^times)}, for {@code times >= 1}. */
+  void squareRepeatedly(E out, E a, int times) {
+    square(out, a);
+    for (int i = 1; i < times; i++) {
+      square(out, out);
+    }
+  }
+}

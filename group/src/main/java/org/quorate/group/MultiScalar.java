@@ -1,0 +1,60 @@
+package org.quorate.group;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One linear combination of any size, evaluated in variable time, so only for public data and batch
+ * coefficients. A {@link Scalar#random128} coefficient, or its negation, costs half as much as a
+ * full scalar. For one thread.
+ */
+public final class MultiScalar {
+  /** Up to this many variable terms, building a table for each beats sorting them. */
+  private static final int MAX_STRAUS_TERMS = 32;
+
+  private final List<Term> variable = new ArrayList<>();
+  private final IdentityHashMap<FixedBase, Scalar[]> fixed = new IdentityHashMap<>();
+
+  /** Starts as the identity. */
+  public MultiScalar() {}
+
+  public MultiScalar add(Scalar scalar, Point point) {
+    variable.add(new Term(scalar.digits(), point));
+    return this;
+  }
+
+  /** Terms on the same {@link FixedBase} object are merged, for one scalar addition each. */
+  public MultiScalar add(Scalar scalar, FixedBase base) {
+    Scalar[] total = fixed.computeIfAbsent(base, _ -> new Scalar[] {Scalar.ZERO});
+    total[0] = total[0].add(scalar);
+    return this;
+  }
+
+  public Point evaluate() {
+    return evaluate(Group.active());
+  }
+
+  /** Evaluates the combination, and says whether it is the identity. */
+  public boolean isIdentity() {
+    return evaluate().isIdentity();
+  }
+
+  Point evaluate(Backend<?> backend) {
+    List<Point> parts = new ArrayList<>();
+    if (variable.size() > MAX_STRAUS_TERMS) {
+      parts.add(Pippenger.evaluate(backend, variable));
+    } else if (!variable.isEmpty()) {
+      parts.add(new Straus<>(backend).evaluate(List.of(variable), false)[0]);
+    }
+    if (!fixed.isEmpty()) {
+      List<Comb.Term> terms = new ArrayList<>();
+      for (Map.Entry<FixedBase, Scalar[]> entry : fixed.entrySet()) {
+        terms.add(new Comb.Term(entry.getValue()[0], entry.getKey()));
+      }
+      parts.add(new Comb<>(backend).evaluate(List.of(terms))[0]);
+    }
+    return Point.sum(parts);
+  }
+}

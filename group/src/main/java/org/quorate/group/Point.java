@@ -1,0 +1,320 @@
+package org.quorate.group;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An element of ristretto255 (RFC 9496). Immutable and thread-safe. Every operation takes the same
+ * time for every element.
+ *
+ * <p>A point remembers its encoding once it has been decoded or encoded. The methods that take many
+ * points are several times faster per point than those that take one.
+ */
+public final class Point {
+  /** The length of an encoding. */
+  public static final int BYTES = 32;
+
+  /** The neutral element, whose encoding is all zeros. */
+  public static final Point IDENTITY =
+      new Point(new Extended<>(Backend.SCALAR).get(0), true, new byte[BYTES]);
+
+  /** The standard generator. */
+  public static final Point BASE =
+      decode(
+          HexFormat.of()
+              .parseHex("e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76"));
+
+  /** Laid out as {@link Extended} says. Never changed. */
+  final long[] coordinates;
+
+  /** Whether Z is known to be 1. */
+  private final boolean affine;
+
+  private volatile byte @Nullable [] encoding;
+
+  Point(long[] coordinates) {
+    this.coordinates = coordinates;
+    affine = false;
+  }
+
+  private Point(long[] coordinates, boolean affine, byte @Nullable [] encoding) {
+    this.coordinates = coordinates;
+    this.affine = affine;
+    this.encoding = encoding;
+  }
+
+  /**
+   * Decodes exactly 32 bytes.
+   *
+   * @throws IllegalArgumentException unless they are the canonical encoding of an element
+   */
+  public static Point decode(byte[] bytes) {
+    Lengths.exactly("a point", bytes, BYTES);
+    return decode(bytes, 0);
+  }
+
+  /**
+   * Decodes the 32 bytes at {@code offset}.
+   *
+   * @throws IllegalArgumentException unless they are the canonical encoding of an element
+   */
+  public static Point decode(byte[] bytes, int offset) {
+    Lengths.within("a point", bytes, offset, BYTES);
+    Point point = decodeAll(Arrays.copyOfRange(bytes, offset, offset + BYTES))[0];
+    if (point == null) {
+      throw new IllegalArgumentException("not the canonical encoding of a ristretto255 point");
+    }
+    return point;
+  }
+
+  /**
+   * Decodes concatenated encodings, giving null for each one that is not canonical.
+   *
+   * @throws IllegalArgumentException if the length is not a multiple of 32
+   */
+  public static @Nullable Point[] decodeAll(byte[] packed) {
+    if (packed.length % BYTES != 0) {
+      throw new IllegalArgumentException(packed.length + " bytes are not a whole number of points");
+    }
+    return decodeAll(Group.backendFor(packed.length / BYTES), packed);
+  }
+
+  /** Decodes each encoding, giving null for those of the wrong length or not canonical. */
+  public static @Nullable Point[] decodeAll(List<byte[]> encodings) {
+    byte[] packed = new byte[Math.multiplyExact(encodings.size(), BYTES)];
+    int at = 0;
+    for (byte[] encoding : encodings) {
+      if (encoding.length == BYTES) {
+        System.arraycopy(encoding, 0, packed, at, BYTES);
+      } else {
+        packed[at] = 1; // No encoding is odd.
+      }
+      at += BYTES;
+    }
+    return decodeAll(packed);
+  }
+
+  static <E> @Nullable Point[] decodeAll(Backend<E> backend, byte[] packed) {
+    @Nullable Point[] points = new Point[packed.length / BYTES];
+    Ristretto<E> ristretto = new Ristretto<>(backend);
+    Extended<E> decoded = new Extended<>(backend);
+    for (int first = 0; first < points.length; first += backend.field.lanes) {
+      int count = Math.min(backend.field.lanes, points.length - first);
+      int valid = ristretto.decode(decoded, packed, first * BYTES, count);
+      for (int lane = 0; lane < count; lane++) {
+        if ((valid >>> lane & 1) == 1) {
+          int at = (first + lane) * BYTES;
+          byte[] encoding = Arrays.copyOfRange(packed, at, at + BYTES);
+          points[first + lane] = new Point(decoded.get(lane), true, encoding);
+        }
+      }
+    }
+    return points;
+  }
+
+  /**
+   * Maps 64 uniform bytes, such as a SHA-512 hash, to an element whose discrete logarithm nobody
+   * knows (RFC 9496, section 4.3.4).
+   */
+  public static Point fromUniformBytes(byte[] bytes) {
+    Lengths.exactly("the input of hash-to-group", bytes, 2 * BYTES);
+    Ristretto<long[]> ristretto = new Ristretto<>(Backend.SCALAR);
+    Extended<long[]> first = new Extended<>(Backend.SCALAR);
+    Extended<long[]> second = new Extended<>(Backend.SCALAR);
+    ristretto.map(first, bytes, 0);
+    ristretto.map(second, bytes, BYTES);
+    new Edwards<>(Backend.SCALAR).add(first, second);
+    return new Point(first.get(0));
+  }
+
+  /** Returns each point's encoding, which the point then remembers. */
+  public static byte[][] encodeAll(Point... points) {
+    return encodeAll(Arrays.asList(points));
+  }
+
+  /** Returns each point's encoding, which the point then remembers. */
+  public static byte[][] encodeAll(List<Point> points) {
+    List<Point> unknown = new ArrayList<>();
+    for (Point point : points) {
+      if (point.encoding == null) {
+        unknown.add(point);
+      }
+    }
+    if (!unknown.isEmpty()) {
+      rememberEncodings(Group.backendFor(unknown.size()), unknown);
+    }
+    byte[][] encodings = new byte[points.size()][];
+    int i = 0;
+    for (Point point : points) {
+      encodings[i++] = point.encode();
+    }
+    return encodings;
+  }
+
+  static <E> void rememberEncodings(Backend<E> backend, List<Point> points) {
+    Ristretto<E> ristretto = new Ristretto<>(backend);
+    Extended<E> group = new Extended<>(backend);
+    for (int first = 0; first < points.size(); first += backend.field.lanes) {
+      int count = Math.min(backend.field.lanes, points.size() - first);
+      for (int lane = 0; lane < count; lane++) {
+        group.put(lane, points.get(first + lane).coordinates);
+      }
+      byte[][] encodings = ristretto.encode(group, count);
+      for (int lane = 0; lane < count; lane++) {
+        points.get(first + lane).encoding = encodings[lane];
+      }
+    }
+  }
+
+  /** Returns the canonical encoding, in a new array. */
+  public byte[] encode() {
+    return sharedEncoding().clone();
+  }
+
+  /** Writes the canonical encoding at {@code offset}. */
+  public void encode(byte[] out, int offset) {
+    System.arraycopy(sharedEncoding(), 0, out, offset, BYTES);
+  }
+
+  private byte[] sharedEncoding() {
+    byte[] known = encoding;
+    if (known == null) {
+      known = new Ristretto<>(Backend.SCALAR).encode(unpack(), 1)[0];
+      encoding = known;
+    }
+    return known;
+  }
+
+  /** Returns the sum of the points, which is the identity if there are none. */
+  public static Point sum(Iterable<Point> points) {
+    Iterator<Point> rest = points.iterator();
+    Point first = rest.hasNext() ? rest.next() : IDENTITY;
+    if (!rest.hasNext()) {
+      return first;
+    }
+    Edwards<long[]> edwards = new Edwards<>(Backend.SCALAR);
+    Extended<long[]> total = first.unpack();
+    Extended<long[]> addend = new Extended<>(Backend.SCALAR);
+    while (rest.hasNext()) {
+      addend.put(0, rest.next().coordinates);
+      edwards.add(total, addend);
+    }
+    return new Point(total.get(0));
+  }
+
+  public Point add(Point other) {
+    return sum(List.of(this, other));
+  }
+
+  public Point subtract(Point other) {
+    return add(other.negate());
+  }
+
+  public Point negate() {
+    long[] negated = coordinates.clone();
+    for (int i = 0; i < Limbs.COUNT; i++) {
+      negated[Extended.X + i] *= -1;
+      negated[Extended.T + i] *= -1;
+    }
+    return new Point(negated, affine, null);
+  }
+
+  /** Returns {@code ifOne} if {@code bit} is 1 and {@code ifZero} if it is 0, without a branch. */
+  public static Point select(int bit, Point ifZero, Point ifOne) {
+    long mask = -(long) (bit & 1);
+    long[] chosen = ifZero.coordinates.clone();
+    for (int i = 0; i < chosen.length; i++) {
+      chosen[i] ^= mask & (chosen[i] ^ ifOne.coordinates[i]);
+    }
+    return new Point(chosen);
+  }
+
+  /** Returns {@code scalar} times this point. */
+  public Point multiply(Scalar scalar) {
+    return multiplyAll(scalar, new Point[] {this})[0];
+  }
+
+  /** Returns {@code scalar} times each point. */
+  public static Point[] multiplyAll(Scalar scalar, Point[] points) {
+    Scalar[] scalars = new Scalar[points.length];
+    Arrays.fill(scalars, scalar);
+    return multiplyAll(scalars, points);
+  }
+
+  /** Returns each scalar times the point at the same index. */
+  public static Point[] multiplyAll(Scalar[] scalars, Point[] points) {
+    Lengths.same(scalars.length, points.length);
+    Sums sums = new Sums();
+    for (int i = 0; i < points.length; i++) {
+      sums.next().add(scalars[i], points[i]);
+    }
+    return sums.evaluate();
+  }
+
+  public boolean isIdentity() {
+    return equals(IDENTITY);
+  }
+
+  /** Compares group elements (RFC 9496, section 4.3.3), whatever their coordinates. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    if (!(other instanceof Point that)) {
+      return false;
+    }
+    Extended<long[]> p = unpack();
+    Extended<long[]> q = that.unpack();
+    return (equalProducts(p.x, q.y, p.y, q.x) | equalProducts(p.y, q.y, p.x, q.x)) == 1;
+  }
+
+  private static int equalProducts(long[] a, long[] b, long[] c, long[] d) {
+    ScalarField field = ScalarField.INSTANCE;
+    long[] left = field.create();
+    long[] right = field.create();
+    field.multiply(left, a, b);
+    field.multiply(right, c, d);
+    field.subtract(right, right, left);
+    field.get(right, 0, left, 0);
+    Limbs.normalise(left);
+    return Limbs.zeroBit(left[0] | left[1] | left[2] | left[3] | left[4]);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(sharedEncoding());
+  }
+
+  /** Never shows the value, since a Diffie-Hellman result is a point too. */
+  @Override
+  public String toString() {
+    return "Point[hidden]";
+  }
+
+  Extended<long[]> unpack() {
+    Extended<long[]> unpacked = new Extended<>(Backend.SCALAR);
+    unpacked.put(0, coordinates);
+    return unpacked;
+  }
+
+  /** Returns coordinates with Z = 1 for each point. Decoded points have them already. */
+  static long[][] affineCoordinates(Point[] points) {
+    List<Extended<long[]>> scaled = new ArrayList<>();
+    for (Point point : points) {
+      if (!point.affine) {
+        scaled.add(point.unpack());
+      }
+    }
+    if (!scaled.isEmpty()) {
+      Extended.makeAffine(Backend.SCALAR, scaled);
+    }
+    long[][] result = new long[points.length][];
+    int next = 0;
+    for (int i = 0; i < points.length; i++) {
+      result[i] = points[i].affine ? points[i].coordinates : scaled.get(next++).get(0);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,371 @@
+package org.quorate.group;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An integer modulo the group order l = 2^252 + 27742317777372353535851937790883648493. Immutable.
+ * Every operation but the {@link BigInteger} conversions takes the same time for every value, and
+ * the value is never printed.
+ */
+public final class Scalar {
+  /** The length of an encoding. */
+  public static final int BYTES = 32;
+
+  // A scalar x is held as x * 2^260 mod l (Montgomery form), fully reduced, in five 52-bit limbs.
+  private static final long MASK = (1L << 52) - 1;
+  private static final long L0 = 0x2631a5cf5d3edL;
+  private static final long L1 = 0xdea2f79cd6581L;
+  private static final long L2 = 0x14def9L;
+  private static final long L4 = 1L << 44;
+
+  /** -1 / l mod 2^52. */
+  private static final long MINUS_INVERSE = 0x51da312547e1bL;
+
+  /** Both factors are shifted this far, so that their product splits at bit 52 + 12 = 64. */
+  private static final int SHIFT = 6;
+
+  private static final BigInteger ORDER =
+      BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+  private static final BigInteger INVERSE_EXPONENT = ORDER.subtract(BigInteger.TWO);
+
+  // Multiplying by these enters Montgomery form, enters it times 2^256, and leaves it.
+  private static final Scalar ENTER = limbsOf(BigInteger.TWO.pow(520).mod(ORDER));
+  private static final Scalar ENTER_HIGH = limbsOf(BigInteger.TWO.pow(776).mod(ORDER));
+  private static final Scalar LEAVE = limbsOf(BigInteger.ONE);
+
+  public static final Scalar ZERO = limbsOf(BigInteger.ZERO);
+  public static final Scalar ONE = LEAVE.multiply(ENTER);
+
+  private static final Scalar TWO_TO_127 = powerOfTwo(127);
+  private static final Scalar TWO_TO_64 = powerOfTwo(64);
+
+  private final long x0;
+  private final long x1;
+  private final long x2;
+  private final long x3;
+  private final long x4;
+
+  private Scalar(long x0, long x1, long x2, long x3, long x4) {
+    this.x0 = x0;
+    this.x1 = x1;
+    this.x2 = x2;
+    this.x3 = x3;
+    this.x4 = x4;
+  }
+
+  /** Returns {@code value} modulo l. It may be negative. */
+  public static Scalar of(long value) {
+    Scalar unsigned = limbsOf(value, 0, 0, 0).multiply(ENTER);
+    return unsigned.subtract(select((int) (value >>> 63), ZERO, TWO_TO_64));
+  }
+
+  /** Returns {@code value} modulo l, in variable time. */
+  public static Scalar of(BigInteger value) {
+    return limbsOf(value.mod(ORDER)).multiply(ENTER);
+  }
+
+  /** Returns 2^exponent, for a public exponent from 0 to 252. */
+  public static Scalar powerOfTwo(int exponent) {
+    if (exponent < 0 || exponent > 252) {
+      throw new IllegalArgumentException("2^" + exponent + " is not from 1 to the group order");
+    }
+    long[] words = new long[4];
+    words[exponent / 64] = 1L << (exponent % 64);
+    return limbsOf(words[0], words[1], words[2], words[3]).multiply(ENTER);
+  }
+
+  /**
+   * Decodes exactly 32 little-endian bytes.
+   *
+   * @throws IllegalArgumentException unless they are below l
+   */
+  public static Scalar decode(byte[] bytes) {
+    Lengths.exactly("a scalar", bytes, BYTES);
+    return decode(bytes, 0);
+  }
+
+  /**
+   * Decodes the 32 little-endian bytes at {@code offset}.
+   *
+   * @throws IllegalArgumentException unless they are below l
+   */
+  public static Scalar decode(byte[] bytes, int offset) {
+    Lengths.within("a scalar", bytes, offset, BYTES);
+    Scalar scalar = decodeOrNull(bytes, offset);
+    if (scalar == null) {
+      throw new IllegalArgumentException("not the canonical encoding of a scalar");
+    }
+    return scalar;
+  }
+
+  static @Nullable Scalar decodeOrNull(byte[] bytes, int offset) {
+    Scalar x = limbsOf(bytes, offset);
+    return signOf(x.x0 - L0, x.x1 - L1, x.x2 - L2, x.x3, x.x4 - L4) == 0 ? null : x.multiply(ENTER);
+  }
+
+  /** Reduces exactly 64 little-endian bytes modulo l. Uniform bytes give a uniform scalar. */
+  public static Scalar reduceWide(byte[] bytes) {
+    Lengths.exactly("a wide scalar", bytes, 2 * BYTES);
+    return reduceWide(bytes, 0);
+  }
+
+  /** Reduces the 64 little-endian bytes at {@code offset} modulo l. */
+  public static Scalar reduceWide(byte[] bytes, int offset) {
+    Lengths.within("a wide scalar", bytes, offset, 2 * BYTES);
+    Scalar low = limbsOf(bytes, offset).multiply(ENTER);
+    return limbsOf(bytes, offset + BYTES).multiplyAdd(ENTER_HIGH, low);
+  }
+
+  /** Returns a uniform secret scalar. */
+  public static Scalar random() {
+    return random(Entropy.secure());
+  }
+
+  /** Reduces the next 64 bytes of {@code generator}. */
+  public static Scalar random(RandomGenerator generator) {
+    byte[] wide = new byte[2 * BYTES];
+    generator.nextBytes(wide);
+    return reduceWide(wide);
+  }
+
+  /** Returns a secret batch coefficient: one of the 2^128 integers from -2^127 to 2^127 - 1. */
+  public static Scalar random128() {
+    byte[] bytes = Entropy.bytes(16);
+    Scalar unsigned = limbsOf(Limbs.word(bytes, 0), Limbs.word(bytes, 8), 0, 0).multiply(ENTER);
+    return unsigned.subtract(TWO_TO_127);
+  }
+
+  /** Returns {@code ifOne} if {@code bit} is 1 and {@code ifZero} if it is 0, without a branch. */
+  public static Scalar select(int bit, Scalar ifZero, Scalar ifOne) {
+    long mask = -(long) (bit & 1);
+    return new Scalar(
+        ifZero.x0 ^ (mask & (ifZero.x0 ^ ifOne.x0)),
+        ifZero.x1 ^ (mask & (ifZero.x1 ^ ifOne.x1)),
+        ifZero.x2 ^ (mask & (ifZero.x2 ^ ifOne.x2)),
+        ifZero.x3 ^ (mask & (ifZero.x3 ^ ifOne.x3)),
+        ifZero.x4 ^ (mask & (ifZero.x4 ^ ifOne.x4)));
+  }
+
+  public Scalar add(Scalar b) {
+    return reduced(x0 + b.x0 - L0, x1 + b.x1 - L1, x2 + b.x2 - L2, x3 + b.x3, x4 + b.x4 - L4);
+  }
+
+  public Scalar subtract(Scalar b) {
+    return reduced(x0 - b.x0, x1 - b.x1, x2 - b.x2, x3 - b.x3, x4 - b.x4);
+  }
+
+  public Scalar negate() {
+    return ZERO.subtract(this);
+  }
+
+  public Scalar multiply(Scalar b) {
+    // Montgomery's product, a limb of this at a time. With this below 2^260 and b below l, the
+    // result is below 2l. A column gathers at most 20 values below 2^52, so it cannot overflow.
+    long b0 = b.x0 << SHIFT;
+    long b1 = b.x1 << SHIFT;
+    long b2 = b.x2 << SHIFT;
+    long b3 = b.x3 << SHIFT;
+    long b4 = b.x4 << SHIFT;
+    long c0 = 0;
+    long c1 = 0;
+    long c2 = 0;
+    long c3 = 0;
+    long c4 = 0;
+    for (int i = 0; i < 5; i++) {
+      long a = limb(i) << SHIFT;
+      long lowest = c0 + lo(a, b0);
+      long unshifted = (lowest * MINUS_INVERSE) & MASK;
+      long m = unshifted << SHIFT;
+      long carry = (lowest + MASK) >>> 52; // Adding m * l rounds the lowest limb up to zero.
+      c0 = c1 + carry + hi(a, b0) + lo(a, b1) + hi(m, L0 << SHIFT) + lo(m, L1 << SHIFT);
+      c1 = c2 + hi(a, b1) + lo(a, b2) + hi(m, L1 << SHIFT) + lo(m, L2 << SHIFT);
+      c2 = c3 + hi(a, b2) + lo(a, b3) + hi(m, L2 << SHIFT);
+      c3 = c4 + hi(a, b3) + lo(a, b4) + ((unshifted << 44) & MASK);
+      c4 = hi(a, b4) + (unshifted >>> 8);
+    }
+    return reduced(c0 - L0, c1 - L1, c2 - L2, c3, c4 - L4);
+  }
+
+  public Scalar square() {
+    return multiply(this);
+  }
+
+  /** Returns {@code this * b + c}. */
+  public Scalar multiplyAdd(Scalar b, Scalar c) {
+    return multiply(b).add(c);
+  }
+
+  /** Returns the inverse, or zero for zero. */
+  public Scalar invert() {
+    Scalar power = this;
+    for (int bit = INVERSE_EXPONENT.bitLength() - 2; bit >= 0; bit--) {
+      power = power.square();
+      if (INVERSE_EXPONENT.testBit(bit)) {
+        power = power.multiply(this);
+      }
+    }
+    return power;
+  }
+
+  /**
+   * Returns every inverse, for the price of one inversion.
+   *
+   * @throws IllegalArgumentException if one of the scalars is zero
+   */
+  public static Scalar[] invertAll(Scalar[] scalars) {
+    Scalar[] inverses = new Scalar[scalars.length];
+    Scalar running = ONE;
+    for (int i = 0; i < scalars.length; i++) {
+      inverses[i] = running;
+      running = running.multiply(scalars[i]);
+    }
+    if (running.isZero()) {
+      throw new IllegalArgumentException("zero has no inverse");
+    }
+    running = running.invert();
+    for (int i = scalars.length - 1; i >= 0; i--) {
+      inverses[i] = inverses[i].multiply(running);
+      running = running.multiply(scalars[i]);
+    }
+    return inverses;
+  }
+
+  /** Returns the sum of {@code a[i] * b[i]}. */
+  public static Scalar dot(Scalar[] a, Scalar[] b) {
+    Lengths.same(a.length, b.length);
+    Scalar sum = ZERO;
+    for (int i = 0; i < a.length; i++) {
+      sum = a[i].multiplyAdd(b[i], sum);
+    }
+    return sum;
+  }
+
+  public boolean isZero() {
+    return (x0 | x1 | x2 | x3 | x4) == 0;
+  }
+
+  /** Returns the 32 little-endian bytes. */
+  public byte[] encode() {
+    byte[] bytes = new byte[BYTES];
+    encode(bytes, 0);
+    return bytes;
+  }
+
+  /** Writes the 32 little-endian bytes at {@code offset}. */
+  public void encode(byte[] out, int offset) {
+    Digits words = multiply(LEAVE).words();
+    Limbs.putWord(out, offset, words.w0());
+    Limbs.putWord(out, offset + 8, words.w1());
+    Limbs.putWord(out, offset + 16, words.w2());
+    Limbs.putWord(out, offset + 24, words.w3());
+  }
+
+  /** Returns the value, from 0 to l - 1. */
+  public BigInteger toBigInteger() {
+    Scalar x = multiply(LEAVE);
+    BigInteger value = BigInteger.ZERO;
+    for (int i = 4; i >= 0; i--) {
+      value = value.shiftLeft(52).add(BigInteger.valueOf(x.limb(i)));
+    }
+    return value;
+  }
+
+  /** Returns the value, less l if it is 2^251 or more. */
+  Digits digits() {
+    Scalar x = multiply(LEAVE);
+    long large = (L4 / 2 - 1 - x.x4) >> 63;
+    return carried(
+            x.x0 - (large & L0),
+            x.x1 - (large & L1),
+            x.x2 - (large & L2),
+            x.x3,
+            x.x4 - (large & L4))
+        .words();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Scalar b
+        && ((x0 ^ b.x0) | (x1 ^ b.x1) | (x2 ^ b.x2) | (x3 ^ b.x3) | (x4 ^ b.x4)) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encode());
+  }
+
+  @Override
+  public String toString() {
+    return "Scalar[hidden]";
+  }
+
+  private long limb(int i) {
+    return switch (i) {
+      case 0 -> x0;
+      case 1 -> x1;
+      case 2 -> x2;
+      case 3 -> x3;
+      default -> x4;
+    };
+  }
+
+  private Digits words() {
+    return new Digits(
+        x0 | x1 << 52, x1 >>> 12 | x2 << 40, x2 >>> 24 | x3 << 28, x3 >>> 36 | x4 << 16);
+  }
+
+  private static Scalar limbsOf(long w0, long w1, long w2, long w3) {
+    return new Scalar(
+        w0 & MASK,
+        (w0 >>> 52 | w1 << 12) & MASK,
+        (w1 >>> 40 | w2 << 24) & MASK,
+        (w2 >>> 28 | w3 << 36) & MASK,
+        w3 >>> 16);
+  }
+
+  private static Scalar limbsOf(byte[] bytes, int offset) {
+    return limbsOf(
+        Limbs.word(bytes, offset),
+        Limbs.word(bytes, offset + 8),
+        Limbs.word(bytes, offset + 16),
+        Limbs.word(bytes, offset + 24));
+  }
+
+  private static Scalar limbsOf(BigInteger value) {
+    return limbsOf(
+        value.longValue(),
+        value.shiftRight(64).longValue(),
+        value.shiftRight(128).longValue(),
+        value.shiftRight(192).longValue());
+  }
+
+  /** Reduces signed limbs whose value is from -l to l - 1. */
+  private static Scalar reduced(long c0, long c1, long c2, long c3, long c4) {
+    long negative = signOf(c0, c1, c2, c3, c4);
+    return carried(
+        c0 + (negative & L0), c1 + (negative & L1), c2 + (negative & L2), c3, c4 + (negative & L4));
+  }
+
+  /** Returns -1 if the value of the signed limbs is negative, else 0. */
+  private static long signOf(long c0, long c1, long c2, long c3, long c4) {
+    return (c4 + ((c3 + ((c2 + ((c1 + (c0 >> 52)) >> 52)) >> 52)) >> 52)) >> 63;
+  }
+
+  private static Scalar carried(long c0, long c1, long c2, long c3, long c4) {
+    long d1 = c1 + (c0 >> 52);
+    long d2 = c2 + (d1 >> 52);
+    long d3 = c3 + (d2 >> 52);
+    return new Scalar(c0 & MASK, d1 & MASK, d2 & MASK, d3 & MASK, c4 + (d3 >> 52));
+  }
+
+  private static long lo(long a, long b) {
+    return (a * b) >>> (2 * SHIFT);
+  }
+
+  private static long hi(long a, long b) {
+    return Math.multiplyHigh(a, b);
+  }
+}

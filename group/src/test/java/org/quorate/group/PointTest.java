@@ -1,0 +1,149 @@
+package org.quorate.group;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.group.Oracle.assertSamePoint;
+import static org.quorate.group.Oracle.theirs;
+
+import cafe.cryptography.curve25519.CompressedRistretto;
+import cafe.cryptography.curve25519.Constants;
+import cafe.cryptography.curve25519.InvalidEncodingException;
+import cafe.cryptography.curve25519.RistrettoElement;
+import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PointTest {
+  private final Random random = new Random(2);
+
+  @Test
+  void constantsMatchTheOracle() {
+    assertSamePoint(Constants.RISTRETTO_GENERATOR, Point.BASE);
+    assertSamePoint(RistrettoElement.IDENTITY, Point.IDENTITY);
+  }
+
+  @Test
+  void hashToGroupMatchesTheOracle() {
+    List<byte[]> inputs = new ArrayList<>();
+    for (BigInteger half :
+        List.of(BigInteger.ZERO, BigInteger.ONE, Oracle.P, BigInteger.ONE.negate())) {
+      inputs.add(Oracle.littleEndian(half, 64));
+    }
+    for (int i = 0; i < 300; i++) {
+      inputs.add(Oracle.bytes(random, 64));
+    }
+    for (byte[] input : inputs) {
+      assertSamePoint(RistrettoElement.fromUniformBytes(input), Point.fromUniformBytes(input));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("org.quorate.group.Oracle#backends")
+  void acceptsExactlyWhatTheOracleAccepts(Backend<?> backend) {
+    List<byte[]> inputs = new ArrayList<>();
+    for (int small = -40; small < 40; small++) {
+      BigInteger offset = BigInteger.valueOf(small);
+      inputs.add(Oracle.littleEndian(offset, 32));
+      inputs.add(Oracle.littleEndian(Oracle.P.add(offset), 32));
+    }
+    // The square roots of -1 make u2 zero.
+    BigInteger root = BigInteger.TWO.modPow(Oracle.P.shiftRight(2), Oracle.P);
+    inputs.add(Oracle.littleEndian(root, 32));
+    inputs.add(Oracle.littleEndian(Oracle.P.subtract(root), 32));
+    for (int i = 0; i < 1001; i++) {
+      inputs.add(i % 4 == 0 ? Oracle.point(random).encode() : Oracle.bytes(random, 32));
+    }
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    inputs.forEach(packed::writeBytes);
+
+    Point[] points = Point.decodeAll(backend, packed.toByteArray());
+
+    for (int i = 0; i < points.length; i++) {
+      RistrettoElement expected = decodedByOracle(inputs.get(i));
+      if (expected == null) {
+        assertNull(points[i]);
+      } else {
+        assertArrayEquals(inputs.get(i), points[i].encode());
+        assertSamePoint(expected.add(Constants.RISTRETTO_GENERATOR), points[i].add(Point.BASE));
+      }
+    }
+  }
+
+  private static RistrettoElement decodedByOracle(byte[] bytes) {
+    try {
+      return new CompressedRistretto(bytes).decompress();
+    } catch (InvalidEncodingException refused) {
+      return null;
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("org.quorate.group.Oracle#backends")
+  void batchEncodingMatchesTheOracle(Backend<?> backend) {
+    List<Point> points = new ArrayList<>();
+    List<RistrettoElement> expected = new ArrayList<>();
+    for (int i = 0; i < 101; i++) {
+      byte[] input = Oracle.bytes(random, 64);
+      Point point = Point.fromUniformBytes(input);
+      points.add(point.negate());
+      expected.add(RistrettoElement.fromUniformBytes(input).negate());
+      // Decoding may pick another of the four curve points, so this is any form of the identity.
+      points.add(point.subtract(Point.decode(point.encode())));
+      expected.add(RistrettoElement.IDENTITY);
+    }
+    Point.rememberEncodings(backend, points);
+    for (int i = 0; i < points.size(); i++) {
+      assertSamePoint(expected.get(i), points.get(i));
+      assertEquals(i % 2 == 1, points.get(i).isIdentity());
+    }
+  }
+
+  @Test
+  void groupLawMatchesTheOracle() {
+    for (int i = 0; i < 50; i++) {
+      Point p = Oracle.point(random);
+      Point q = Oracle.point(random);
+      assertSamePoint(theirs(p).add(theirs(q)), p.add(q));
+      assertSamePoint(theirs(p).subtract(theirs(q)), p.subtract(q));
+      assertSamePoint(theirs(p).dbl().add(theirs(q)), Point.sum(List.of(p, p, q)));
+      assertEquals(p, Point.decode(p.encode()));
+      assertEquals(p.hashCode(), p.add(q).subtract(q).hashCode());
+      assertNotEquals(p, q);
+      assertNotEquals(p, p.negate());
+      assertEquals(p, Point.select(0, p, q));
+      assertEquals(q, Point.select(1, p, q));
+    }
+    assertTrue(Point.sum(List.of()).isIdentity());
+  }
+
+  @Test
+  void wrongLengthsAreRefused() {
+    assertThrows(IllegalArgumentException.class, () -> Point.decode(new byte[31]));
+    assertThrows(IllegalArgumentException.class, () -> Point.decode(new byte[40], 9));
+    assertThrows(IllegalArgumentException.class, () -> Point.decodeAll(new byte[33]));
+    assertThrows(IllegalArgumentException.class, () -> Point.fromUniformBytes(new byte[32]));
+    assertArrayEquals(
+        new Point[] {null, Point.BASE}, Point.decodeAll(List.of(new byte[0], Point.BASE.encode())));
+  }
+
+  @Test
+  void callersCannotChangeARememberedEncoding() {
+    byte[] bytes = Point.BASE.encode();
+    Point point = Point.decode(bytes);
+    bytes[0] ^= 2;
+    point.encode()[1] ^= 1;
+    Point.encodeAll(point)[0][2] ^= 1;
+    assertSamePoint(Constants.RISTRETTO_GENERATOR, point);
+    assertFalse(point.isIdentity());
+  }
+}
