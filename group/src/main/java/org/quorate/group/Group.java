@@ -1,25 +1,77 @@
 package org.quorate.group;
 
-/** Chooses the back end that does the arithmetic. */
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Chooses the back end that does the arithmetic. Both give the same results.
+ *
+ * <p>A process starts on the scalar back end, since vector code is hundreds of times slower until
+ * the optimising compiler has seen it. {@link #warmUp} gets it compiled and then switches. The
+ * system property {@code quorate.group.backend} overrides the choice: {@code scalar} never
+ * switches, and {@code vector} uses vectors from the start, whatever the hardware.
+ */
 public final class Group {
+  private static final String PROPERTY = "quorate.group.backend";
+  private static final String CHOICE = System.getProperty(PROPERTY, "auto");
+  private static final AtomicBoolean WARMING_IN_BACKGROUND = new AtomicBoolean();
+
+  private static volatile Backend<?> active = initial();
+  private static boolean warmed;
+
   private Group() {}
 
-  /** Prepares the fastest back end. The scalar one needs nothing. */
-  public static void warmUp() {}
+  /**
+   * Prepares the fastest back end and switches to it. Call it once before long work. It blocks
+   * while the compiler works, and other threads carry on with the scalar back end meanwhile.
+   */
+  public static synchronized void warmUp() {
+    if (warmed || CHOICE.equals("scalar") || !hasVectorModule()) {
+      return;
+    }
+    warmed = true;
+    if (VectorBackend.suitsThisMachine() && VectorBackend.compile()) {
+      active = VectorBackend.INSTANCE;
+    }
+  }
 
-  /** As {@link #warmUp}, without blocking. */
-  public static void warmUpInBackground() {}
+  /** Runs {@link #warmUp} on a daemon thread. */
+  public static void warmUpInBackground() {
+    if (!WARMING_IN_BACKGROUND.getAndSet(true)) {
+      Thread.ofPlatform().name("group-warm-up").daemon().start(Group::warmUp);
+    }
+  }
 
-  /** Names the back end in use. */
+  /** Names the back end in use: "scalar", "avx2", "avx512" or "vector" on other processors. */
   public static String backend() {
-    return active().name;
+    return active.name;
   }
 
   static Backend<?> active() {
-    return Backend.SCALAR;
+    return active;
   }
 
+  /** Returns the back end for decoding or encoding, where a lone item gains nothing from lanes. */
   static Backend<?> backendFor(int items) {
-    return items > 1 ? active() : Backend.SCALAR;
+    return items > 1 ? active : Backend.SCALAR;
+  }
+
+  private static Backend<?> initial() {
+    return switch (CHOICE) {
+      case "auto", "scalar" -> Backend.SCALAR;
+      case "vector" -> {
+        if (!hasVectorModule()) {
+          throw new IllegalStateException(
+              "the vector back end needs java --add-modules=jdk.incubator.vector");
+        }
+        yield VectorBackend.INSTANCE;
+      }
+      default ->
+          throw new IllegalStateException(
+              PROPERTY + " is \"" + CHOICE + "\"; set it to auto, scalar or vector");
+    };
+  }
+
+  private static boolean hasVectorModule() {
+    return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
   }
 }

@@ -20,7 +20,8 @@ final class Oracle {
   private Oracle() {}
 
   static List<Named<Backend<?>>> backends() {
-    return List.of(Named.of("scalar", Backend.SCALAR));
+    Group.warmUp();
+    return List.of(Named.of("scalar", Backend.SCALAR), Named.of("vector", VectorBackend.INSTANCE));
   }
 
   static byte[] bytes(Random random, int count) {
