@@ -1,6 +1,7 @@
 package org.quorate.group;
 
 import static org.quorate.group.VectorField.LANES;
+import static org.quorate.group.VectorField.SLOTS;
 import static org.quorate.group.VectorField.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
@@ -20,14 +21,14 @@ import jdk.incubator.vector.DoubleVector;
  *
  * <ol>
  *   <li>A limb has at most 45 bits, so it stays exact when doubled or multiplied by 19.
- *   <li>In units of 2^e(k+1), columns 0 to 5 are at most 2^41 times 16 times 67.5, 78, 31, 42, 13.5
- *       and 6. The largest is below 2^51.3. The pivot is 2^52 units from either end of its binade,
- *       so the partial sums all round alike, and the difference of two is exact.
+ *   <li>In units of 2^e(k+1), columns 0 to 5 are at most 2^41 times 16 times 67.5, 78, 40.5, 42,
+ *       13.5 and 6. The largest is below 2^51.3. The pivot is 2^52 units from either end of its
+ *       binade, so the partial sums all round alike, and the difference of two is exact.
  *   <li>A rounding error is a multiple of 2^e(k) of at most 2^43 units, so it is exact.
  *   <li>Before the carry, a limb is at most six errors and a column: below 2^51.4 of its units, or
  *       2^51.9 for limb 0, which takes 19 times column 5. Both are below 2^53, so sums are exact.
- *   <li>A carry is at most 2^9.4 units, or 19 times that into limb 0, which is below 2^15. So the
- *       result has magnitude 1.
+ *   <li>A carry is at most 2^9.4 units. Limb 0 takes 19 times one, or limb 1 takes two. Either is
+ *       below 2^15, so the result has magnitude 1.
  * </ol>
  *
  * <p>Each product is one method with no helpers. A vector passed to a method that the compiler does
@@ -35,6 +36,17 @@ import jdk.incubator.vector.DoubleVector;
  */
 final class VectorProducts {
   private static final double WRAP = 19 * 0x1p-255;
+
+  /** Each column's pivot, then half of each, in every lane. */
+  private static final double[] PIVOTS = new double[2 * SLOTS];
+
+  static {
+    double[] pivots = {0x1.8p96, 0x1.8p138, 0x1.8p181, 0x1.8p223, 0x1.8p266, 0x1.8p308};
+    for (int at = 0; at < SLOTS; at++) {
+      PIVOTS[at] = pivots[at / LANES];
+      PIVOTS[SLOTS + at] = pivots[at / LANES] / 2;
+    }
+  }
 
   private VectorProducts() {}
 
@@ -46,122 +58,50 @@ final class VectorProducts {
     DoubleVector a3 = DoubleVector.fromArray(SPECIES, a, 3 * LANES);
     DoubleVector a4 = DoubleVector.fromArray(SPECIES, a, 4 * LANES);
     DoubleVector a5 = DoubleVector.fromArray(SPECIES, a, 5 * LANES);
-    DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, 0);
-    DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, LANES);
-    DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, 2 * LANES);
-    DoubleVector b3 = DoubleVector.fromArray(SPECIES, b, 3 * LANES);
-    DoubleVector b4 = DoubleVector.fromArray(SPECIES, b, 4 * LANES);
-    DoubleVector b5 = DoubleVector.fromArray(SPECIES, b, 5 * LANES);
-    DoubleVector w1 = b1.mul(wrap);
-    DoubleVector w2 = b2.mul(wrap);
-    DoubleVector w3 = b3.mul(wrap);
-    DoubleVector w4 = b4.mul(wrap);
-    DoubleVector w5 = b5.mul(wrap);
-    DoubleVector pivot = DoubleVector.broadcast(SPECIES, 0x1.8p96);
-    DoubleVector p = a0.fma(b0, pivot);
-    DoubleVector t0 = a0.fma(b0, pivot.sub(p));
-    DoubleVector q = a1.fma(w5, p);
-    t0 = t0.add(a1.fma(w5, p.sub(q)));
-    p = a2.fma(w4, q);
-    t0 = t0.add(a2.fma(w4, q.sub(p)));
-    q = a3.fma(w3, p);
-    t0 = t0.add(a3.fma(w3, p.sub(q)));
-    p = a4.fma(w2, q);
-    t0 = t0.add(a4.fma(w2, q.sub(p)));
-    q = a5.fma(w1, p);
-    t0 = t0.add(a5.fma(w1, p.sub(q)));
-    DoubleVector high = q.sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p138);
-    p = a0.fma(b1, pivot);
-    DoubleVector t1 = a0.fma(b1, pivot.sub(p)).add(high);
-    q = a1.fma(b0, p);
-    t1 = t1.add(a1.fma(b0, p.sub(q)));
-    p = a2.fma(w5, q);
-    t1 = t1.add(a2.fma(w5, q.sub(p)));
-    q = a3.fma(w4, p);
-    t1 = t1.add(a3.fma(w4, p.sub(q)));
-    p = a4.fma(w3, q);
-    t1 = t1.add(a4.fma(w3, q.sub(p)));
-    q = a5.fma(w2, p);
-    t1 = t1.add(a5.fma(w2, p.sub(q)));
-    high = q.sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p181);
-    p = a0.fma(b2, pivot);
-    DoubleVector t2 = a0.fma(b2, pivot.sub(p)).add(high);
-    q = a1.fma(b1, p);
-    t2 = t2.add(a1.fma(b1, p.sub(q)));
-    p = a2.fma(b0, q);
-    t2 = t2.add(a2.fma(b0, q.sub(p)));
-    q = a3.fma(w5, p);
-    t2 = t2.add(a3.fma(w5, p.sub(q)));
-    p = a4.fma(w4, q);
-    t2 = t2.add(a4.fma(w4, q.sub(p)));
-    q = a5.fma(w3, p);
-    t2 = t2.add(a5.fma(w3, p.sub(q)));
-    high = q.sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p223);
-    p = a0.fma(b3, pivot);
-    DoubleVector t3 = a0.fma(b3, pivot.sub(p)).add(high);
-    q = a1.fma(b2, p);
-    t3 = t3.add(a1.fma(b2, p.sub(q)));
-    p = a2.fma(b1, q);
-    t3 = t3.add(a2.fma(b1, q.sub(p)));
-    q = a3.fma(b0, p);
-    t3 = t3.add(a3.fma(b0, p.sub(q)));
-    p = a4.fma(w5, q);
-    t3 = t3.add(a4.fma(w5, q.sub(p)));
-    q = a5.fma(w4, p);
-    t3 = t3.add(a5.fma(w4, p.sub(q)));
-    high = q.sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p266);
-    p = a0.fma(b4, pivot);
-    DoubleVector t4 = a0.fma(b4, pivot.sub(p)).add(high);
-    q = a1.fma(b3, p);
-    t4 = t4.add(a1.fma(b3, p.sub(q)));
-    p = a2.fma(b2, q);
-    t4 = t4.add(a2.fma(b2, q.sub(p)));
-    q = a3.fma(b1, p);
-    t4 = t4.add(a3.fma(b1, p.sub(q)));
-    p = a4.fma(b0, q);
-    t4 = t4.add(a4.fma(b0, q.sub(p)));
-    q = a5.fma(w5, p);
-    t4 = t4.add(a5.fma(w5, p.sub(q)));
-    high = q.sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p308);
-    p = a0.fma(b5, pivot);
-    DoubleVector t5 = a0.fma(b5, pivot.sub(p)).add(high);
-    q = a1.fma(b4, p);
-    t5 = t5.add(a1.fma(b4, p.sub(q)));
-    p = a2.fma(b3, q);
-    t5 = t5.add(a2.fma(b3, q.sub(p)));
-    q = a3.fma(b2, p);
-    t5 = t5.add(a3.fma(b2, p.sub(q)));
-    p = a4.fma(b1, q);
-    t5 = t5.add(a4.fma(b1, q.sub(p)));
-    q = a5.fma(b0, p);
-    t5 = t5.add(a5.fma(b0, p.sub(q)));
-    high = q.sub(pivot);
-    t0 = high.fma(wrap, t0);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p95);
-    DoubleVector c0 = t0.add(pivot).sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p137);
-    DoubleVector c1 = t1.add(pivot).sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p180);
-    DoubleVector c2 = t2.add(pivot).sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p222);
-    DoubleVector c3 = t3.add(pivot).sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p265);
-    DoubleVector c4 = t4.add(pivot).sub(pivot);
-    pivot = DoubleVector.broadcast(SPECIES, 0x1.8p307);
-    DoubleVector c5 = t5.add(pivot).sub(pivot);
-    c5.fma(wrap, t0.sub(c0)).intoArray(out, 0);
-    t1.sub(c1).add(c0).intoArray(out, 1 * LANES);
-    t2.sub(c2).add(c1).intoArray(out, 2 * LANES);
-    t3.sub(c3).add(c2).intoArray(out, 3 * LANES);
-    t4.sub(c4).add(c3).intoArray(out, 4 * LANES);
-    t5.sub(c5).add(c4).intoArray(out, 5 * LANES);
+    // In each column, b(i) is the limb of b that meets a(i).
+    DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, 5 * LANES).mul(wrap);
+    DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, 4 * LANES).mul(wrap);
+    DoubleVector b3 = DoubleVector.fromArray(SPECIES, b, 3 * LANES).mul(wrap);
+    DoubleVector b4 = DoubleVector.fromArray(SPECIES, b, 2 * LANES).mul(wrap);
+    DoubleVector b5 = DoubleVector.fromArray(SPECIES, b, LANES).mul(wrap);
+    DoubleVector high = DoubleVector.zero(SPECIES);
+    DoubleVector carry = high;
+    for (int at = 0; at < SLOTS; at += LANES) {
+      DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, at);
+      DoubleVector pivot = DoubleVector.fromArray(SPECIES, PIVOTS, at);
+      DoubleVector s0 = a0.fma(b0, pivot);
+      DoubleVector s1 = a1.fma(b1, s0);
+      DoubleVector s2 = a2.fma(b2, s1);
+      DoubleVector s3 = a3.fma(b3, s2);
+      DoubleVector s4 = a4.fma(b4, s3);
+      DoubleVector s5 = a5.fma(b5, s4);
+      DoubleVector limb =
+          a0.fma(b0, pivot.sub(s0))
+              .add(a1.fma(b1, s0.sub(s1)))
+              .add(a2.fma(b2, s1.sub(s2)))
+              .add(a3.fma(b3, s2.sub(s3)))
+              .add(high)
+              .add(a4.fma(b4, s3.sub(s4)))
+              .add(a5.fma(b5, s4.sub(s5)));
+      high = s5.sub(pivot);
+      DoubleVector half = DoubleVector.fromArray(SPECIES, PIVOTS, SLOTS + at);
+      DoubleVector excess = limb.add(half).sub(half);
+      limb.sub(excess).add(carry).intoArray(out, at);
+      carry = excess;
+      b5 = b4;
+      b4 = b3;
+      b3 = b2;
+      b2 = b1;
+      b1 = b0;
+    }
+    DoubleVector lowest = high.add(carry).fma(wrap, DoubleVector.fromArray(SPECIES, out, 0));
+    DoubleVector half = DoubleVector.fromArray(SPECIES, PIVOTS, SLOTS);
+    DoubleVector excess = lowest.add(half).sub(half);
+    lowest.sub(excess).intoArray(out, 0);
+    DoubleVector.fromArray(SPECIES, out, LANES).add(excess).intoArray(out, LANES);
   }
 
+  /** As {@link #multiply}, with each pair of equal products taken once, doubled. */
   static void square(double[] out, double[] a) {
     DoubleVector wrap = DoubleVector.broadcast(SPECIES, WRAP);
     DoubleVector a0 = DoubleVector.fromArray(SPECIES, a, 0);
