@@ -7,8 +7,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A node's Prometheus metrics, starting with {@code process_cpu_seconds_total} and its memory. */
 public final class Metrics {
@@ -20,6 +24,22 @@ public final class Metrics {
     FunctionCounter.builder("process.cpu.seconds", this, _ -> cpuSeconds())
         .description("CPU time used by this process")
         .register(registry);
+    gauge(
+        "process.peak.resident.bytes",
+        "The most memory it has held, on Linux",
+        Metrics::peakResidentBytes);
+  }
+
+  private static double peakResidentBytes() {
+    try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
+      return status
+          .filter(line -> line.startsWith("VmHWM:"))
+          .mapToDouble(line -> 1024.0 * Long.parseLong(line.replaceAll("\\D", "")))
+          .findFirst()
+          .orElse(Double.NaN);
+    } catch (IOException e) {
+      return Double.NaN;
+    }
   }
 
   private static double cpuSeconds() {

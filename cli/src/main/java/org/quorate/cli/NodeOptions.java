@@ -1,0 +1,94 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.ListenOptions.PublicCertificate;
+import org.quorate.wire.Network;
+import org.quorate.wire.TlsIdentity;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** The options and the life cycle that an authority's and a replica's processes share. */
+final class NodeOptions {
+  /** Cores for each network thread: a request costs several times more in curve arithmetic. */
+  private static final int CORES_PER_EVENT_LOOP = 4;
+
+  @Option(
+      names = "--election",
+      required = true,
+      paramLabel = "DIR",
+      description = "The election folder, with its signed manifest.")
+  Path election;
+
+  @Option(names = "--keys", required = true, paramLabel = "FILE", description = "Your key file.")
+  Path keys;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "This process's own data folder. It is created if need be.")
+  Path data;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Cores to use. Default: all of them.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @ArgGroup(exclusive = false)
+  private @Nullable Certificate certificate;
+
+  static final class Certificate {
+    @Option(
+        names = "--certificate",
+        required = true,
+        paramLabel = "PEM",
+        description = "A public certificate chain, which browsers are shown.")
+    Path chain;
+
+    @Option(
+        names = "--certificate-key",
+        required = true,
+        paramLabel = "PEM",
+        description = "Its private key.")
+    Path key;
+  }
+
+  interface Starter {
+    AutoCloseable start(Network network) throws IOException;
+  }
+
+  @Nullable PublicCertificate publicCertificate() {
+    return certificate == null ? null : new PublicCertificate(certificate.chain, certificate.key);
+  }
+
+  /** Runs a node until the process is told to stop, and then closes it. */
+  int serve(TlsIdentity identity, Starter starter) throws Exception {
+    if (threads < 1) {
+      throw new IllegalArgumentException("--threads must be 1 or more");
+    }
+    CountDownLatch stop = new CountDownLatch(1);
+    CountDownLatch stopped = new CountDownLatch(1);
+    try (Network network = HttpNetwork.node(identity, Math.ceilDiv(threads, CORES_PER_EVENT_LOOP));
+        AutoCloseable node = starter.start(network)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(stop, stopped)));
+      stop.await();
+    } finally {
+      stopped.countDown();
+    }
+    return 0;
+  }
+
+  private static void handOver(CountDownLatch stop, CountDownLatch stopped) {
+    stop.countDown();
+    try {
+      stopped.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
