@@ -11,9 +11,6 @@ import java.util.Map;
  * full scalar. For one thread.
  */
 public final class MultiScalar {
-  /** Up to this many variable terms, building a table for each beats sorting them. */
-  private static final int MAX_STRAUS_TERMS = 32;
-
   private final List<Term> variable = new ArrayList<>();
   private final IdentityHashMap<FixedBase, Scalar[]> fixed = new IdentityHashMap<>();
 
@@ -43,10 +40,10 @@ public final class MultiScalar {
 
   Point evaluate(Backend<?> backend) {
     List<Point> parts = new ArrayList<>();
-    if (variable.size() > MAX_STRAUS_TERMS) {
+    if (variable.size() > maxStrausTerms(backend)) {
       parts.add(Pippenger.evaluate(backend, variable));
     } else if (!variable.isEmpty()) {
-      parts.add(new Straus<>(backend).evaluate(List.of(variable), false)[0]);
+      parts.add(Straus.evaluate(backend, List.of(variable), false)[0]);
     }
     if (!fixed.isEmpty()) {
       List<Comb.Term> terms = new ArrayList<>();
@@ -56,5 +53,10 @@ public final class MultiScalar {
       parts.add(new Comb<>(backend).evaluate(List.of(terms))[0]);
     }
     return Point.sum(parts);
+  }
+
+  /** Up to this many variable terms, building a table for each was measured to beat sorting. */
+  private static int maxStrausTerms(Backend<?> backend) {
+    return 8 + 3 * backend.field.lanes;
   }
 }

@@ -256,11 +256,10 @@ public final class Scalar {
 
   /** Writes the 32 little-endian bytes at {@code offset}. */
   public void encode(byte[] out, int offset) {
-    Digits words = multiply(LEAVE).words();
-    Limbs.putWord(out, offset, words.w0());
-    Limbs.putWord(out, offset + 8, words.w1());
-    Limbs.putWord(out, offset + 16, words.w2());
-    Limbs.putWord(out, offset + 24, words.w3());
+    Scalar x = multiply(LEAVE);
+    for (int i = 0; i < 4; i++) {
+      Limbs.putWord(out, offset + Long.BYTES * i, x.word(i));
+    }
   }
 
   /** Returns the value, from 0 to l - 1. */
@@ -277,13 +276,14 @@ public final class Scalar {
   Digits digits() {
     Scalar x = multiply(LEAVE);
     long large = (L4 / 2 - 1 - x.x4) >> 63;
-    return carried(
+    x =
+        carried(
             x.x0 - (large & L0),
             x.x1 - (large & L1),
             x.x2 - (large & L2),
             x.x3,
-            x.x4 - (large & L4))
-        .words();
+            x.x4 - (large & L4));
+    return new Digits(x.word(0), x.word(1), x.word(2), x.word(3));
   }
 
   @Override
@@ -312,9 +312,8 @@ public final class Scalar {
     };
   }
 
-  private Digits words() {
-    return new Digits(
-        x0 | x1 << 52, x1 >>> 12 | x2 << 40, x2 >>> 24 | x3 << 28, x3 >>> 36 | x4 << 16);
+  private long word(int i) {
+    return limb(i) >>> (12 * i) | limb(i + 1) << (52 - 12 * i);
   }
 
   private static Scalar limbsOf(long w0, long w1, long w2, long w3) {

@@ -28,7 +28,7 @@ final class Straus<E> {
   private final List<E> tables = new ArrayList<>();
   private final List<E> digits = new ArrayList<>();
 
-  Straus(Backend<E> backend) {
+  private Straus(Backend<E> backend) {
     field = backend.field;
     edwards = new Edwards<>(backend);
     multiples = new Multiples<>(backend, edwards);
@@ -41,7 +41,14 @@ final class Straus<E> {
    *
    * @param secret whether to take the same time for short scalars as for long ones
    */
-  Point[] evaluate(List<List<Term>> sums, boolean secret) {
+  static Point[] evaluate(Backend<?> backend, List<List<Term>> sums, boolean secret) {
+    // A lone term would pay for a whole vector and use one lane of it.
+    boolean lone = sums.size() == 1 && sums.getFirst().size() == 1;
+    Straus<?> straus = lone ? new Straus<>(Backend.SCALAR) : new Straus<>(backend);
+    return straus.evaluate(sums, secret);
+  }
+
+  private Point[] evaluate(List<List<Term>> sums, boolean secret) {
     List<Strand> strands = cut(sums);
     Point[] results = new Point[sums.size()];
     for (int first = 0; first < strands.size(); first += field.lanes) {

@@ -89,7 +89,7 @@ public final class Sums {
     }
     Point[] fixedParts = fixed.isEmpty() ? new Point[0] : new Comb<>(backend).evaluate(fixed);
     Point[] variableParts =
-        variable.isEmpty() ? new Point[0] : new Straus<>(backend).evaluate(variable, secret);
+        variable.isEmpty() ? new Point[0] : Straus.evaluate(backend, variable, secret);
     Point[] results = new Point[sums.size()];
     int nextFixed = 0;
     int nextVariable = 0;
