@@ -1,109 +1,123 @@
 package org.quorate.group;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Sums over fixed bases, in constant time. Scratch space for one thread.
  *
- * <p>The lanes share each scalar: with 8 lanes, lane j takes bits 32j to 32j + 31, and its table
- * holds multiples of 2^(32j) times the base. So every lane is busy even for a single term. A
- * <i>narrow</i> comb has one table per base, and the terms of a sum share the doublings between
- * windows. A <i>wide</i> comb has a table for every window and needs no doublings, at eight times
- * the memory.
+ * <p>A scalar is 8 rows of 8 digits. Row r has a table of 1 to 8 times 2^(32 r) times the base. The
+ * lanes take the digits of one row, so they share its table, and every lane is busy even for a
+ * single term. That leaves one subtotal per column, with no doubling so far. Then the lanes take
+ * one sum each, and combine its columns by Horner's rule.
  */
 final class Comb<E> {
   /** One term of a sum. */
   record Term(Scalar scalar, FixedBase base) {}
 
-  /** Past this many terms, shared doublings cost less than the cache misses of wide tables. */
-  private static final int MAX_WIDE_TERMS = 4;
+  private static final int COLUMNS = 8;
+  private static final int ROWS = Multiples.WINDOWS / COLUMNS;
 
-  private final Backend<E> backend;
   private final Field<E> field;
+  private final Backend<E> backend;
   private final Edwards<E> edwards;
   private final Multiples<E> multiples;
-  private final int steps;
+  private final Extended<E> part;
+  private final Extended<E> total;
+  private final E digits;
+
+  /** The subtotal of each column, with one sum to a lane. */
+  private final E columns;
 
   Comb(Backend<E> backend) {
     this.backend = backend;
     field = backend.field;
     edwards = new Edwards<>(backend);
     multiples = new Multiples<>(backend, edwards);
-    steps = Multiples.WINDOWS / field.lanes;
+    part = new Extended<>(backend);
+    total = new Extended<>(backend);
+    digits = field.allocate(ROWS * field.lanes);
+    columns = field.createTable(4 * COLUMNS);
   }
 
-  /** Builds the tables of a narrow or a wide comb. */
-  List<E> tables(Point base, boolean wide) {
-    Edwards<long[]> single = new Edwards<>(Backend.SCALAR);
-    Extended<long[]> shifted = base.unpack();
-    Extended<E> teeth = new Extended<>(backend);
-    for (int lane = 0; lane < field.lanes; lane++) {
-      if (lane > 0) {
-        single.doubleRepeatedly(shifted, steps * Multiples.WINDOW);
+  /** Builds the table of each row. */
+  static <E> List<E> tables(Backend<E> backend, Point base) {
+    Edwards<long[]> edwards = new Edwards<>(Backend.SCALAR);
+    List<Extended<long[]>> entries = new ArrayList<>();
+    Extended<long[]> rowBase = base.unpack();
+    for (int row = 0; row < ROWS; row++) {
+      if (row > 0) {
+        edwards.doubleRepeatedly(rowBase, COLUMNS * Multiples.WINDOW);
       }
-      teeth.put(lane, shifted.get(0));
+      for (int e = 0; e < Field.CHOICES; e++) {
+        Extended<long[]> entry = new Extended<>(Backend.SCALAR);
+        if (e > 0) {
+          entry.set(entries.getLast());
+        }
+        edwards.add(entry, rowBase);
+        entries.add(entry);
+      }
     }
-    return multiples.affineTables(teeth, wide ? steps : 1);
+    Extended.makeAffine(Backend.SCALAR, entries);
+    List<E> tables = new ArrayList<>();
+    for (int first = 0; first < entries.size(); first += Field.CHOICES) {
+      tables.add(Multiples.shared(backend, entries.subList(first, first + Field.CHOICES)));
+    }
+    return tables;
   }
 
   /** Returns the value of each sum. */
   Point[] evaluate(List<List<Term>> sums) {
-    int lanes = field.lanes;
     Point[] results = new Point[sums.size()];
-    Extended<E> part = new Extended<>(backend);
-    Extended<E> total = new Extended<>(backend);
-    E transposed = field.createTable(4 * lanes);
-    E digits = field.allocate(sums.stream().mapToInt(List::size).max().orElse(0) * steps * lanes);
-    for (int first = 0; first < results.length; first += lanes) {
-      // Each sum ends spread over the lanes. Transposed, all of them are added up together.
-      int count = Math.min(lanes, results.length - first);
-      for (int i = 0; i < count; i++) {
-        spread(part, sums.get(first + i), digits);
-        for (int lane = 0; lane < lanes; lane++) {
-          part.copyLaneTo(transposed, lane, i, lane);
-        }
+    for (int first = 0; first < results.length; first += field.lanes) {
+      int count = Math.min(field.lanes, results.length - first);
+      for (int slot = 0; slot < count; slot++) {
+        addColumns(sums.get(first + slot), slot);
       }
-      total.load(transposed, 0);
-      for (int lane = 1; lane < lanes; lane++) {
-        part.load(transposed, lane);
-        edwards.add(total, part);
-      }
-      for (int i = 0; i < count; i++) {
-        results[first + i] = new Point(total.get(i));
+      combineColumns();
+      for (int slot = 0; slot < count; slot++) {
+        results[first + slot] = new Point(total.get(slot));
       }
     }
     return results;
   }
 
-  /** Sets {@code part} to points that add up to the sum. */
-  private void spread(Extended<E> part, List<Term> terms, E digits) {
-    boolean wide = terms.size() <= MAX_WIDE_TERMS;
-    if (wide) {
-      for (Term term : terms) {
-        wide &= term.base.earnsWideTables();
-      }
+  /** Leaves the subtotals of one sum in lane {@code slot} of {@link #columns}. */
+  private void addColumns(List<Term> terms, int slot) {
+    Digits[] scalars = new Digits[terms.size()];
+    for (int i = 0; i < scalars.length; i++) {
+      scalars[i] = terms.get(i).scalar.digits();
     }
-    for (int i = 0; i < terms.size(); i++) {
-      recode(digits, i, terms.get(i).scalar.digits());
-    }
-    part.setIdentity();
-    for (int step = steps - 1; step >= 0; step--) {
-      for (int i = 0; i < terms.size(); i++) {
-        E table = terms.get(i).base.tables(backend, wide).get(wide ? step : 0);
-        multiples.addAffine(part, table, digits, (i * steps + step) * field.lanes);
+    for (int column = 0; column < COLUMNS; column += field.lanes) {
+      part.setIdentity();
+      for (int i = 0; i < scalars.length; i++) {
+        recode(scalars[i], column);
+        List<E> tables = terms.get(i).base.tables(backend);
+        for (int row = 0; row < ROWS; row++) {
+          multiples.addShared(part, tables.get(row), digits, row * field.lanes);
+        }
       }
-      if (step > 0 && !wide) {
-        edwards.doubleRepeatedly(part, Multiples.WINDOW);
+      for (int lane = 0; lane < field.lanes; lane++) {
+        part.copyLaneTo(columns, column + lane, slot, lane);
       }
     }
   }
 
-  private void recode(E digits, int term, Digits scalar) {
-    for (int lane = 0; lane < field.lanes; lane++) {
-      for (int step = 0; step < steps; step++) {
-        int digit = scalar.at((lane * steps + step) * Multiples.WINDOW, Multiples.WINDOW);
-        field.setDigit(digits, (term * steps + step) * field.lanes + lane, digit);
+  private void recode(Digits scalar, int firstColumn) {
+    for (int row = 0; row < ROWS; row++) {
+      for (int lane = 0; lane < field.lanes; lane++) {
+        int position = (row * COLUMNS + firstColumn + lane) * Multiples.WINDOW;
+        field.setDigit(digits, row * field.lanes + lane, scalar.at(position, Multiples.WINDOW));
       }
+    }
+  }
+
+  private void combineColumns() {
+    total.load(columns, COLUMNS - 1);
+    for (int column = COLUMNS - 2; column >= 0; column--) {
+      edwards.doubleRepeatedly(total, Multiples.WINDOW);
+      part.load(columns, column);
+      edwards.add(total, part);
     }
   }
 }

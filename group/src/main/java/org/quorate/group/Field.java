@@ -65,10 +65,16 @@ abstract class Field<E> {
    */
   abstract void lookUp(E out, E table, int first, E weights);
 
-  /** Copies one lane's limbs to consecutive slots of {@code rows}. */
-  abstract void scatter(E rows, int offset, E a, int lane);
+  /**
+   * As {@link #lookUp}, but every lane chooses from the same eight values. Limb i of value e is at
+   * {@code offset + 8 * i + e - 1}.
+   */
+  abstract void lookUpShared(E out, E table, int offset, E weights);
 
-  /** Fills lane j from the limbs at {@code offsets[j]}. The offsets must be public. */
+  /** Copies one lane's limbs to slots of {@code rows} that are {@code step} apart. */
+  abstract void scatter(E rows, int offset, int step, E a, int lane);
+
+  /** Fills lane j from the consecutive limbs at {@code offsets[j]}. The offsets must be public. */
   abstract void gather(E out, E rows, int[] offsets);
 
   /** Copies lane {@code from} of {@code a} to lane {@code to} of an element of a table. */

@@ -11,16 +11,10 @@ public final class FixedBase {
   /** The standard generator. */
   public static final FixedBase BASE = of(Point.BASE);
 
-  /** Wide tables take about as long to build as they save over this many short sums. */
-  private static final int USES_BEFORE_WIDE = 16;
-
-  private record Tables(Backend<?> backend, boolean wide, List<?> tables) {}
+  private record Tables(Backend<?> backend, List<?> rows) {}
 
   private final Point point;
   private volatile @Nullable Tables cached;
-
-  /** Threads may race and lose counts, which only delays the wide tables. */
-  private int shortUses;
 
   private FixedBase(Point point) {
     this.point = point;
@@ -41,19 +35,14 @@ public final class FixedBase {
     return sums.evaluate()[0];
   }
 
-  /** Counts one use in a short sum, and says whether there have been enough for wide tables. */
-  boolean earnsWideTables() {
-    return shortUses >= USES_BEFORE_WIDE || ++shortUses >= USES_BEFORE_WIDE;
-  }
-
-  /** Returns the {@link Comb} tables. A wide comb's first table is the narrow comb's only one. */
+  /** Returns the {@link Comb} tables. Threads that race here build equal ones. */
   @SuppressWarnings({"unchecked", "ReferenceEquality"}) // The same back end has the same E.
-  <E> List<E> tables(Backend<E> backend, boolean wide) {
+  <E> List<E> tables(Backend<E> backend) {
     Tables known = cached;
-    if (known == null || known.backend != backend || (wide && !known.wide)) {
-      known = new Tables(backend, wide, new Comb<>(backend).tables(point, wide));
+    if (known == null || known.backend != backend) {
+      known = new Tables(backend, Comb.tables(backend, point));
       cached = known;
     }
-    return (List<E>) known.tables;
+    return (List<E>) known.rows;
   }
 }

@@ -1,14 +1,14 @@
 package org.quorate.group;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tables of 1P to 8P, with another P in each lane, and the constant-time addition of the multiple
- * that a signed digit names. Scratch space for one thread.
+ * Tables of 1P to 8P, and the constant-time addition of the multiple that a signed digit names.
+ * Scratch space for one thread.
  *
- * <p>A table holds the eight X, then the eight Y, then the eight 2dT and, unless it is affine, the
- * eight Z. Negation changes only the signs of X and T, so it costs nothing in the look-up.
+ * <p>A table holds the eight X, then the eight Y, then the eight 2dT. Negation changes only the
+ * signs of X and T, so it costs nothing in the look-up. A <i>shared</i> table has one P for all
+ * lanes, and Z = 1. A <i>lanewise</i> table has another P in each lane, and ends with the eight Z.
  */
 final class Multiples<E> {
   /** Bits of a scalar that one look-up consumes. */
@@ -38,76 +38,62 @@ final class Multiples<E> {
     z = field.create();
   }
 
-  E createProjective() {
+  /** Returns the shared table of eight affine multiples. */
+  static <E> E shared(Backend<E> backend, List<Extended<long[]>> multiples) {
+    Field<E> field = backend.field;
+    E table = field.allocate(Z * field.limbs);
+    E element = field.create();
+    long[] scaledT = new long[Limbs.COUNT];
+    for (int e = 0; e < Field.CHOICES; e++) {
+      Extended<long[]> multiple = multiples.get(e);
+      ScalarField.INSTANCE.multiply(scaledT, multiple.t, Backend.SCALAR.twiceD);
+      long[][] coordinates = {multiple.x, multiple.y, scaledT};
+      for (int i = 0; i < coordinates.length; i++) {
+        field.put(element, 0, coordinates[i], 0);
+        field.scatter(table, i * Field.CHOICES * field.limbs + e, Field.CHOICES, element, 0);
+      }
+    }
+    return table;
+  }
+
+  E createLanewise() {
     return field.createTable(Z + Field.CHOICES);
   }
 
-  /** Fills a table from {@link #createProjective}, using {@code multiple} as scratch. */
-  void fillProjective(E table, Extended<E> p, Extended<E> multiple) {
+  /** Fills a table from {@link #createLanewise}, using {@code multiple} as scratch. */
+  void fillLanewise(E table, Extended<E> p, Extended<E> multiple) {
     edwards.prepare(p);
     multiple.set(p);
     for (int e = 0; e < Field.CHOICES; e++) {
       if (e > 0) {
         edwards.addProjective(multiple, p.z);
       }
-      storeAllButZ(table, e, multiple);
+      field.multiply(z, multiple.t, backend.twiceD);
+      field.store(table, X + e, multiple.x);
+      field.store(table, Y + e, multiple.y);
+      field.store(table, T + e, z);
       field.store(table, Z + e, multiple.z);
     }
   }
 
-  /** Returns the affine tables of p, 16p, 256p and so on. It overwrites {@code p}. */
-  List<E> affineTables(Extended<E> p, int count) {
-    List<Extended<E>> multiples = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      edwards.prepare(p);
-      for (int e = 0; e < Field.CHOICES; e++) {
-        Extended<E> multiple = new Extended<>(backend);
-        if (e > 0) {
-          multiple.set(multiples.getLast());
-        }
-        edwards.addProjective(multiple, p.z);
-        multiples.add(multiple);
-      }
-      p.set(multiples.getLast());
-      edwards.doubleRepeatedly(p, 1);
-    }
-    Extended.makeAffine(backend, multiples);
-    List<E> tables = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      E table = field.createTable(Z);
-      for (int e = 0; e < Field.CHOICES; e++) {
-        storeAllButZ(table, e, multiples.get(i * Field.CHOICES + e));
-      }
-      tables.add(table);
-    }
-    return tables;
-  }
-
   /** Adds to each lane of {@code sum} the multiple named by its digit, from {@code offset} on. */
-  void addAffine(Extended<E> sum, E table, E digits, int offset) {
-    lookUp(table, digits, offset);
+  void addShared(Extended<E> sum, E table, E digits, int offset) {
+    field.weigh(even, odd, digits, offset);
+    field.lookUpShared(edwards.minus, table, X * field.limbs, odd);
+    field.lookUpShared(edwards.plus, table, Y * field.limbs, even);
+    field.lookUpShared(edwards.scaledT, table, T * field.limbs, odd);
+    field.butterfly(edwards.plus, edwards.minus, 1, edwards.plus, edwards.minus);
     edwards.addAffine(sum);
   }
 
-  /** As {@link #addAffine}, for a projective table. */
-  void addProjective(Extended<E> sum, E table, E digits, int offset) {
-    lookUp(table, digits, offset);
-    field.lookUp(z, table, Z, even);
-    edwards.addProjective(sum, z);
-  }
-
-  private void lookUp(E table, E digits, int offset) {
+  /** As {@link #addShared}, for a lanewise table. */
+  void addLanewise(Extended<E> sum, E table, E digits, int offset) {
     field.weigh(even, odd, digits, offset);
     field.lookUp(edwards.minus, table, X, odd);
     field.lookUp(edwards.plus, table, Y, even);
     field.lookUp(edwards.scaledT, table, T, odd);
+    field.lookUp(z, table, Z, even);
     field.butterfly(edwards.plus, edwards.minus, 1, edwards.plus, edwards.minus);
-  }
-
-  private void storeAllButZ(E table, int entry, Extended<E> p) {
-    field.store(table, X + entry, p.x);
-    field.store(table, Y + entry, p.y);
-    field.multiply(z, p.t, backend.twiceD);
-    field.store(table, T + entry, z);
+    edwards.addProjective(sum, z);
   }
 }

@@ -136,10 +136,10 @@ final class Pippenger<E> {
       field.negate(negatedT, edwards.scaledT);
       for (int lane = 0; lane < count; lane++) {
         int at = (first + lane) * ROW * field.limbs;
-        field.scatter(rows, at, edwards.plus, lane);
-        field.scatter(rows, at + field.limbs, edwards.minus, lane);
-        field.scatter(rows, at + 2 * field.limbs, edwards.scaledT, lane);
-        field.scatter(rows, at + 3 * field.limbs, negatedT, lane);
+        field.scatter(rows, at, 1, edwards.plus, lane);
+        field.scatter(rows, at + field.limbs, 1, edwards.minus, lane);
+        field.scatter(rows, at + 2 * field.limbs, 1, edwards.scaledT, lane);
+        field.scatter(rows, at + 3 * field.limbs, 1, negatedT, lane);
       }
     }
   }

@@ -145,6 +145,16 @@ final class ScalarField extends Field<long[]> {
 
   @Override
   void lookUp(long[] out, long[] table, int first, long[] weights) {
+    weightedSum(out, table, first * Limbs.COUNT, Limbs.COUNT, 1, weights);
+  }
+
+  @Override
+  void lookUpShared(long[] out, long[] table, int offset, long[] weights) {
+    weightedSum(out, table, offset, 1, CHOICES, weights);
+  }
+
+  private static void weightedSum(
+      long[] out, long[] table, int offset, int valueStep, int limbStep, long[] weights) {
     long c0 = weights[0];
     long c1 = 0;
     long c2 = 0;
@@ -152,12 +162,12 @@ final class ScalarField extends Field<long[]> {
     long c4 = 0;
     for (int e = 0; e < CHOICES; e++) {
       long weight = weights[e + 1];
-      int at = (first + e) * Limbs.COUNT;
+      int at = offset + e * valueStep;
       c0 += weight * table[at];
-      c1 += weight * table[at + 1];
-      c2 += weight * table[at + 2];
-      c3 += weight * table[at + 3];
-      c4 += weight * table[at + 4];
+      c1 += weight * table[at + limbStep];
+      c2 += weight * table[at + 2 * limbStep];
+      c3 += weight * table[at + 3 * limbStep];
+      c4 += weight * table[at + 4 * limbStep];
     }
     out[0] = c0;
     out[1] = c1;
@@ -167,8 +177,10 @@ final class ScalarField extends Field<long[]> {
   }
 
   @Override
-  void scatter(long[] rows, int offset, long[] a, int lane) {
-    System.arraycopy(a, 0, rows, offset, Limbs.COUNT);
+  void scatter(long[] rows, int offset, int step, long[] a, int lane) {
+    for (int i = 0; i < Limbs.COUNT; i++) {
+      rows[offset + i * step] = a[i];
+    }
   }
 
   @Override

@@ -114,7 +114,7 @@ final class Straus<E> {
     total.setIdentity();
     for (int window = windows - 1; window >= 0; window--) {
       for (int level = 0; level < depth; level++) {
-        multiples.addProjective(total, tables.get(level), digits.get(level), window * field.lanes);
+        multiples.addLanewise(total, tables.get(level), digits.get(level), window * field.lanes);
       }
       if (window > 0) {
         edwards.doubleRepeatedly(total, Multiples.WINDOW);
@@ -125,7 +125,7 @@ final class Straus<E> {
   /** Builds the table and digits of each strand's term at {@code level}. */
   private void prepare(List<Strand> group, int level, int windows) {
     if (level == tables.size()) {
-      tables.add(multiples.createProjective());
+      tables.add(multiples.createLanewise());
       digits.add(field.allocate(Multiples.WINDOWS * field.lanes));
     }
     // A lane with no term gets the identity, whatever digits an earlier group left there.
@@ -139,6 +139,6 @@ final class Straus<E> {
         field.setDigit(levelDigits, window * field.lanes + lane, digit);
       }
     }
-    multiples.fillProjective(tables.get(level), points, total);
+    multiples.fillLanewise(tables.get(level), points, total);
   }
 }

@@ -89,6 +89,7 @@ final class VectorBackend {
         () -> field.combine(out, 1, a, -1, a),
         () -> field.butterfly(out, other, 1, a, a),
         () -> field.weigh(even, odd, backend.one, 0),
-        () -> field.lookUp(out, table, 0, even));
+        () -> field.lookUp(out, table, 0, even),
+        () -> field.lookUpShared(out, table, 0, even));
   }
 }

@@ -174,8 +174,34 @@ final class VectorField extends Field<double[]> {
   }
 
   @Override
-  void scatter(double[] rows, int offset, double[] a, int lane) {
-    move(rows, offset, 1, a, lane, LANES);
+  void lookUpShared(double[] out, double[] table, int offset, double[] weights) {
+    DoubleVector c0 = DoubleVector.fromArray(SPECIES, weights, 0);
+    DoubleVector c1 = DoubleVector.zero(SPECIES);
+    DoubleVector c2 = c1;
+    DoubleVector c3 = c1;
+    DoubleVector c4 = c1;
+    DoubleVector c5 = c1;
+    for (int e = 0; e < CHOICES; e++) {
+      DoubleVector weight = DoubleVector.fromArray(SPECIES, weights, (e + 1) * LANES);
+      int at = offset + e;
+      c0 = DoubleVector.broadcast(SPECIES, table[at]).fma(weight, c0);
+      c1 = DoubleVector.broadcast(SPECIES, table[at + CHOICES]).fma(weight, c1);
+      c2 = DoubleVector.broadcast(SPECIES, table[at + 2 * CHOICES]).fma(weight, c2);
+      c3 = DoubleVector.broadcast(SPECIES, table[at + 3 * CHOICES]).fma(weight, c3);
+      c4 = DoubleVector.broadcast(SPECIES, table[at + 4 * CHOICES]).fma(weight, c4);
+      c5 = DoubleVector.broadcast(SPECIES, table[at + 5 * CHOICES]).fma(weight, c5);
+    }
+    c0.intoArray(out, 0);
+    c1.intoArray(out, LANES);
+    c2.intoArray(out, 2 * LANES);
+    c3.intoArray(out, 3 * LANES);
+    c4.intoArray(out, 4 * LANES);
+    c5.intoArray(out, 5 * LANES);
+  }
+
+  @Override
+  void scatter(double[] rows, int offset, int step, double[] a, int lane) {
+    move(rows, offset, step, a, lane, LANES);
   }
 
   @Override

@@ -38,7 +38,7 @@ class CombinationTest {
   }
 
   @Test
-  void edgeScalarsOnNarrowAndWideTablesAndWithout() {
+  void edgeScalarsWithATableAndWithout() {
     Point point = Oracle.point(random);
     FixedBase reused = FixedBase.of(point);
     for (BigInteger edge : edges) {
@@ -46,7 +46,6 @@ class CombinationTest {
       Sums sums = new Sums();
       sums.next().add(scalar, point);
       sums.next().add(scalar, reused);
-      sums.next().add(scalar, FixedBase.of(point));
       RistrettoElement expected = Oracle.times(scalar, point);
       for (boolean secret : new boolean[] {true, false}) {
         for (Point result : sums.evaluate(backend, secret)) {
