@@ -1,0 +1,22 @@
+package org.quorate.consensus;
+
+import java.util.Iterator;
+import java.util.List;
+
+/** What consensus orders blocks for. It is called only from inside {@link Simplex#step}. */
+public interface Application {
+  /** Tells whether anything waits to be ordered. With no work, no round starts. */
+  boolean hasWork();
+
+  /** Returns a payload to follow the given uncommitted blocks; no bytes if there is nothing new. */
+  byte[] propose(List<Block> uncommitted);
+
+  /** Tells whether a payload is valid. Every honest replica must give the same answer. */
+  boolean accepts(Block block);
+
+  /** Takes the next committed blocks, with the finalization of the last. */
+  void commit(History history);
+
+  /** Returns what {@link #commit} was given, from the first that goes past the round. */
+  Iterator<History> committedAfter(long round);
+}

@@ -1,0 +1,74 @@
+package org.quorate.consensus;
+
+import org.jspecify.annotations.Nullable;
+
+/** A leader's proposal for one round. Consensus never looks inside the payload. */
+public final class Block implements Message {
+  /** The largest payload, in bytes: at 15 rounds a second it carries twice the highest load. */
+  public static final int MAX_PAYLOAD_BYTES = 512 << 10;
+
+  private static final int OVERHEAD_BYTES = 52;
+
+  private final long round;
+  private final BlockId parent;
+  private final byte[] payload;
+  private @Nullable BlockId id;
+
+  /** Takes the payload without copying it. */
+  public Block(long round, BlockId parent, byte[] payload) {
+    Decoder.require(
+        round > parent.round() && round <= BlockId.MAX_ROUND, "a block must follow its parent");
+    Decoder.require(payload.length <= MAX_PAYLOAD_BYTES, "the payload is too large");
+    this.round = round;
+    this.parent = parent;
+    this.payload = payload;
+  }
+
+  public long round() {
+    return round;
+  }
+
+  public BlockId parent() {
+    return parent;
+  }
+
+  /** Returns the payload, which the caller must not change. */
+  public byte[] payload() {
+    return payload;
+  }
+
+  /** Hashes the block on first use, so replaying and serving history hash nothing. */
+  public BlockId id() {
+    if (id == null) {
+      Encoder out = new Encoder();
+      write(out);
+      id = new BlockId(round, Digest.hash("quorate/block/1", out.toBytes()));
+    }
+    return id;
+  }
+
+  public int encodedBytes() {
+    return OVERHEAD_BYTES + payload.length;
+  }
+
+  @Override
+  public void write(Encoder out) {
+    parent.write(out.u64(round));
+    out.bytes(payload);
+  }
+
+  static Block read(Decoder in) {
+    return new Block(in.u64(), BlockId.read(in), in.bytes(MAX_PAYLOAD_BYTES));
+  }
+
+  @Override
+  public String toString() {
+    return "Block[round="
+        + round
+        + ", parent="
+        + parent.round()
+        + ", bytes="
+        + payload.length
+        + "]";
+  }
+}

@@ -1,0 +1,13 @@
+package org.quorate.consensus;
+
+/** Asks for the blocks that lead from the one committed in round {@code after} to a wanted one. */
+public record Fetch(long after, BlockId wanted) implements Message {
+  @Override
+  public void write(Encoder out) {
+    wanted.write(out.u64(after));
+  }
+
+  static Fetch read(Decoder in) {
+    return new Fetch(in.u64(), BlockId.read(in));
+  }
+}

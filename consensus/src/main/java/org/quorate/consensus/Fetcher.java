@@ -1,0 +1,105 @@
+package org.quorate.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks one peer at a time for blocks that are certified and absent, and takes the answers in. */
+final class Fetcher {
+  /** An absent block is most often on its way from the leader, so wait this long before asking. */
+  private static final long FIRST_WAIT_MS = 20;
+
+  private final int[] others;
+  private final BlockTree tree;
+  private final Peers peers;
+  private final Pacemaker pacemaker;
+  private @Nullable BlockId wanted;
+  private long askAt = Timing.NEVER;
+  private long askedAt;
+  private long unanswered;
+  private int source;
+  private boolean keepSource;
+
+  Fetcher(int[] others, BlockTree tree, Peers peers, Pacemaker pacemaker) {
+    this.others = others;
+    this.tree = tree;
+    this.peers = peers;
+    this.pacemaker = pacemaker;
+  }
+
+  /** Asks for the block if it is time to, or stops asking if none is absent. */
+  void want(@Nullable BlockId absent, long now, Effects effects) {
+    if (absent == null || others.length == 0) {
+      wanted = null;
+      askAt = Timing.NEVER;
+      return;
+    }
+    if (wanted == null) {
+      askAt = now + FIRST_WAIT_MS;
+    }
+    wanted = absent;
+    if (effects.due(askAt, now)) {
+      if (!keepSource) {
+        chooseSource(now);
+      }
+      keepSource = false;
+      unanswered |= 1L << others[source];
+      askedAt = now;
+      askAt = now + pacemaker.timeout() / 2;
+      effects.due(askAt, now);
+      effects.send(others[source], new Fetch(tree.committed().round(), absent));
+    }
+  }
+
+  /** Moves to the next peer that is talking, and that is ahead if this replica is behind. */
+  private void chooseSource(long now) {
+    boolean behind = tree.nextFinalization() != null;
+    int first = source + 1;
+    for (int demand = behind ? 2 : 1; demand > 0; demand--) {
+      for (int i = 0; i < others.length; i++) {
+        source = (first + i) % others.length;
+        int peer = others[source];
+        boolean ahead = peers.committed(peer) > tree.committed().round();
+        if (now < pacemaker.silentAt(peer) && (ahead || demand == 1)) {
+          return;
+        }
+      }
+    }
+    source = first % others.length;
+  }
+
+  /** Tells whether the peer owes an answer. Each request is answered once. */
+  boolean claimAnswer(int peer) {
+    boolean owed = (unanswered & (1L << peer)) != 0;
+    unanswered &= ~(1L << peer);
+    return owed;
+  }
+
+  /** Keeps the blocks that something certified vouches for, and returns them. */
+  List<Block> accept(int peer, List<Block> blocks, long now) {
+    int first = blocks.size();
+    long bytes = 0;
+    while (first > 0 && isVouchedFor(blocks, first - 1)) {
+      Block block = blocks.get(--first);
+      tree.at(block.round()).fetched = block;
+      bytes += block.encodedBytes();
+    }
+    if (peer == others[source]) {
+      // Only a peer that sends whole chunks promptly is asked again, so none can drip-feed.
+      boolean joins = bytes > 0 && blocks.get(first).parent().equals(tree.committed());
+      boolean prompt = now - askedAt < pacemaker.timeout() / 4;
+      keepSource = joins && prompt && bytes >= HistoryServer.CHUNK_BYTES;
+      askAt = Math.min(askAt, bytes > 0 ? now : now + FIRST_WAIT_MS);
+    }
+    return blocks.subList(first, blocks.size());
+  }
+
+  private boolean isVouchedFor(List<Block> blocks, int index) {
+    Block block = blocks.get(index);
+    if (block.round() <= tree.committed().round()) {
+      return false;
+    }
+    return index == blocks.size() - 1
+        ? block.id().equals(wanted) || tree.isNotarized(block.id())
+        : block.id().equals(blocks.get(index + 1).parent());
+  }
+}

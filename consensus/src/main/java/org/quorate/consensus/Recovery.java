@@ -1,0 +1,93 @@
+package org.quorate.consensus;
+
+import java.util.Arrays;
+
+/**
+ * Finds the rounds in which a starting replica may have voted, without trusting its disk.
+ *
+ * <p>To vote in round v it held a certificate for v - 1, so a quorum had durably entered v - 1.
+ * Once it has itself reached the rounds that a quorum reports afresh, v is at most its own round
+ * plus one. Only certificates move it forward, so a liar who reports too much is merely not
+ * counted, and one who reports too little is outnumbered.
+ */
+final class Recovery {
+  private final Membership members;
+  private final Timing timing;
+  private final long incarnation;
+  private final long[] reportedRound;
+  private final long[] reportedCommit;
+  private long abstainsThrough = Long.MAX_VALUE;
+  private long graceEndsAt = Timing.NEVER;
+
+  Recovery(Membership members, Timing timing, long incarnation) {
+    this.members = members;
+    this.timing = timing;
+    this.incarnation = incarnation;
+    reportedRound = new long[members.size() + 1];
+    Arrays.fill(reportedRound, Long.MAX_VALUE);
+    reportedCommit = reportedRound.clone();
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  boolean isReady() {
+    return abstainsThrough != Long.MAX_VALUE;
+  }
+
+  /** Returns the last round in which this replica may have voted: every round, until ready. */
+  long abstainsThrough() {
+    return abstainsThrough;
+  }
+
+  /** Any fresh report will do, so the least is kept: the target does not move under load. */
+  void report(int peer, Status status) {
+    if (status.echo() == incarnation) {
+      reportedRound[peer] = Math.min(reportedRound[peer], status.round());
+      reportedCommit[peer] = Math.min(reportedCommit[peer], status.committed());
+    }
+  }
+
+  /** Becomes ready if this replica has caught up with enough reports. */
+  boolean tryToFinish(long round, long committed, long now, Effects effects) {
+    int reached = 0;
+    for (int peer = 1; peer <= members.size(); peer++) {
+      if (reportedRound[peer] <= round && reportedCommit[peer] <= committed) {
+        reached++;
+      }
+    }
+    if (!areEnough(reached, now, effects)) {
+      return false;
+    }
+    abstainsThrough = round + 1;
+    if (now < graceEndsAt) {
+      graceEndsAt = Timing.NEVER;
+    }
+    return true;
+  }
+
+  /**
+   * Tells whether this replica may nullify a round that it abstains from. Without this, the round
+   * would never end when a quorum needs such a replica. It is harmless even after a forgotten
+   * finalize vote, because those who have given up leave too few to make a finalization.
+   */
+  boolean mayNullify(Round round, long now, Effects effects) {
+    return areEnough(round.givenUpCount(), now, effects);
+  }
+
+  /**
+   * A quorum of others is proof against f liars and a lost disk together. With f replicas down
+   * there is none, so after the grace the replica counts itself, and a lost disk is one of the f.
+   */
+  private boolean areEnough(int others, long now, Effects effects) {
+    if (others >= Math.min(members.quorum(), members.size() - 1)) {
+      return true;
+    }
+    if (others + 1 < members.quorum()) {
+      return false;
+    }
+    graceEndsAt = Math.min(graceEndsAt, now + timing.graceMs());
+    return effects.due(graceEndsAt, now);
+  }
+}

@@ -1,0 +1,119 @@
+package org.quorate.consensus;
+
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.Vote.Kind;
+
+/** Makes up for lost messages: sends the heartbeat, repeats votes, and fills peers' gaps. */
+final class Repair {
+  /** The most rounds whose certificates answer one gap; the peer asks again for more. */
+  private static final int ROUNDS_PER_ANSWER = 32;
+
+  private final int self;
+  private final int[] others;
+  private final Timing timing;
+  private final BlockTree tree;
+  private final Peers peers;
+  private final Recovery recovery;
+  private final @Nullable Status[] unanswered;
+  private long restarted;
+  private long lastBeatAt = -Timing.NEVER;
+  private long roundAtLastBeat;
+  private boolean saidIdle;
+
+  Repair(int self, Membership members, Timing timing, BlockTree tree, Peers peers, Recovery own) {
+    this.self = self;
+    this.others = members.others(self);
+    this.timing = timing;
+    this.tree = tree;
+    this.peers = peers;
+    this.recovery = own;
+    unanswered = new Status[members.size() + 1];
+  }
+
+  /** Notes a status for the next step. Call it before {@link Peers} hears of it. */
+  void received(int peer, Status status) {
+    unanswered[peer] = status;
+    if (status.incarnation() != peers.incarnation(peer)) {
+      restarted |= 1L << peer;
+    }
+  }
+
+  /** Peers who have seen a vote expect the quick beat until they hear otherwise. */
+  void voted() {
+    saidIdle = false;
+  }
+
+  void beatAtOnce() {
+    lastBeatAt = -Timing.NEVER;
+  }
+
+  void run(long round, long missing, boolean idle, long now, Effects effects) {
+    saidIdle &= idle;
+    boolean beat = effects.due(nextBeatAt(), now);
+    if (beat) {
+      if (round == roundAtLastBeat) {
+        repeat(round, effects);
+      }
+      roundAtLastBeat = round;
+      lastBeatAt = now;
+      saidIdle = idle;
+      effects.due(nextBeatAt(), now);
+    }
+    long committed = tree.committed().round();
+    for (int peer : others) {
+      Status theirs = unanswered[peer];
+      unanswered[peer] = null;
+      boolean reply = (restarted & (1L << peer)) != 0;
+      if (theirs != null) {
+        fillGaps(peer, theirs, round, effects);
+        boolean ahead = theirs.round() > round || theirs.committed() > committed;
+        boolean behind = theirs.round() < round || theirs.committed() < committed;
+        reply |= saidIdle && (!theirs.idle() || (ahead && !behind));
+      }
+      if (beat || reply) {
+        long echo = peers.incarnation(peer);
+        long abstains = recovery.abstainsThrough();
+        effects.send(
+            peer,
+            new Status(recovery.incarnation(), echo, round, committed, missing, abstains, idle));
+      }
+    }
+    restarted = 0;
+  }
+
+  private long nextBeatAt() {
+    return lastBeatAt + (saidIdle ? timing.idleBeatMs() : timing.beatMs());
+  }
+
+  /**
+   * Repeats this replica's votes in a round that drags, and the notarization that awaits commit.
+   */
+  private void repeat(long number, Effects effects) {
+    for (Kind kind : Kind.values()) {
+      Vote own = tree.at(number).vote(kind, self);
+      if (own != null) {
+        effects.broadcast(own);
+      }
+    }
+    BlockId tip = tree.footing(number).block();
+    Round round = tip == null ? null : tree.find(tip.round());
+    if (round != null) {
+      round.certificates().forEach(effects::broadcast);
+    }
+  }
+
+  private void fillGaps(int peer, Status theirs, long round, Effects effects) {
+    QuorumCertificate lastCommit = tree.lastCommit();
+    if (lastCommit != null && theirs.committed() < lastCommit.round()) {
+      effects.send(peer, lastCommit);
+    }
+    sendCertificates(peer, theirs.round(), round - 1, effects);
+    sendCertificates(peer, theirs.committed(), theirs.missing(), effects);
+  }
+
+  private void sendCertificates(int peer, long first, long last, Effects effects) {
+    for (Round round : tree.between(Math.max(first, last - ROUNDS_PER_ANSWER + 1), last)) {
+      round.certificates().forEach(certificate -> effects.send(peer, certificate));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.quorate.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.Vote.Kind;
+
+/** All that is known of one round: at most two blocks, and one vote of each kind per replica. */
+final class Round {
+  private static final int KINDS = 3;
+
+  final long number;
+
+  /** The leader's first proposal. */
+  @Nullable Block proposal;
+
+  /** A block that a certificate or a certified child vouches for. */
+  @Nullable Block fetched;
+
+  /** Whether the application refused the proposal. */
+  boolean refused;
+
+  private final Membership members;
+  private final @Nullable Vote[][] votes;
+  private final long[] forged = new long[KINDS];
+  private final @Nullable QuorumCertificate[] certificates = new QuorumCertificate[KINDS];
+  private long givenUp;
+
+  Round(long number, Membership members) {
+    this.number = number;
+    this.members = members;
+    votes = new Vote[KINDS][members.size() + 1];
+  }
+
+  /** Keeps a replica's first vote of a kind, unchecked. Returns false for any later one. */
+  boolean add(int from, Vote vote) {
+    if (vote(vote.kind(), from) != null) {
+      return false;
+    }
+    votes[vote.kind().code][from] = vote;
+    if (vote.kind() == Kind.NULLIFY) {
+      giveUp(from);
+    }
+    return true;
+  }
+
+  @Nullable Vote vote(Kind kind, int from) {
+    return votes[kind.code][from];
+  }
+
+  /**
+   * Returns a certificate if the votes for a subject make one. Signatures are checked only once a
+   * quorum is there, in one batch; a forged vote is not counted again.
+   */
+  @Nullable QuorumCertificate certify(Kind kind, BlockId subject, Signatures signatures) {
+    List<Signed> matching = matching(kind, subject);
+    if (matching.size() < members.quorum()) {
+      return null;
+    }
+    boolean[] valid = signatures.verify(Vote.statement(kind, subject), matching);
+    for (int i = 0; i < valid.length; i++) {
+      if (!valid[i]) {
+        forged[kind.code] |= 1L << matching.get(i).replica();
+      }
+    }
+    matching = matching(kind, subject);
+    return matching.size() < members.quorum()
+        ? null
+        : new QuorumCertificate(kind, subject, matching.subList(0, members.quorum()));
+  }
+
+  /** Returns the number of notarize votes for the block that has the most. */
+  int leadingVotes() {
+    int most = 0;
+    BlockId counted = null;
+    for (Vote vote : votes[Kind.NOTARIZE.code]) {
+      if (vote != null && !vote.subject().equals(counted)) {
+        counted = vote.subject();
+        most = Math.max(most, matching(Kind.NOTARIZE, counted).size());
+      }
+    }
+    return most;
+  }
+
+  private List<Signed> matching(Kind kind, BlockId subject) {
+    List<Signed> matching = new ArrayList<>();
+    for (int replica = 1; replica <= members.size(); replica++) {
+      Vote vote = vote(kind, replica);
+      boolean spoiled = (forged[kind.code] & (1L << replica)) != 0;
+      if (vote != null && !spoiled && vote.subject().equals(subject)) {
+        matching.add(new Signed(replica, vote.signature()));
+      }
+    }
+    return matching;
+  }
+
+  /** Notes that a replica has said that it will never finalize this round. */
+  void giveUp(int replica) {
+    givenUp |= 1L << replica;
+  }
+
+  boolean hasGivenUp(int replica) {
+    return (givenUp & (1L << replica)) != 0;
+  }
+
+  int givenUpCount() {
+    return Long.bitCount(givenUp);
+  }
+
+  @Nullable QuorumCertificate certificate(Kind kind) {
+    return certificates[kind.code];
+  }
+
+  void put(QuorumCertificate certificate) {
+    certificates[certificate.kind().code] = certificate;
+  }
+
+  /** Tells whether a certificate of this kind would be news. A finalization settles the round. */
+  boolean lacks(Kind kind) {
+    return certificate(kind) == null && certificate(Kind.FINALIZE) == null;
+  }
+
+  /** Returns the strongest certificate for a real block of this round. */
+  @Nullable QuorumCertificate notarization() {
+    QuorumCertificate finalization = certificate(Kind.FINALIZE);
+    return finalization != null ? finalization : certificate(Kind.NOTARIZE);
+  }
+
+  List<QuorumCertificate> certificates() {
+    List<QuorumCertificate> held = new ArrayList<>();
+    for (QuorumCertificate certificate : certificates) {
+      if (certificate != null) {
+        held.add(certificate);
+      }
+    }
+    return held;
+  }
+
+  @Nullable Block block(BlockId id) {
+    if (fetched != null && fetched.id().equals(id)) {
+      return fetched;
+    }
+    return proposal != null && proposal.id().equals(id) ? proposal : null;
+  }
+}

@@ -1,0 +1,330 @@
+package org.quorate.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.BlockTree.Chain;
+import org.quorate.consensus.BlockTree.Footing;
+import org.quorate.consensus.Vote.Kind;
+
+/**
+ * One replica of Simplex (Chan and Pass, 2023), as a deterministic state machine with no clock,
+ * thread, disk or socket. Give it messages with {@link #receive}, then call {@link #step} and do
+ * what that returns.
+ *
+ * <p>A replica notarizes at most one block in a round, and never both finalizes and nullifies one.
+ * So a finalized round has no other notarized block and cannot be skipped, and every later
+ * notarized block extends it. With at most f faulty replicas, all honest ones commit one chain.
+ */
+public final class Simplex {
+  /** Proposals and votes are kept this many rounds ahead, which bounds what a liar can fill. */
+  private static final int ROUNDS_AHEAD = 16;
+
+  /**
+   * Who this replica is.
+   *
+   * @param incarnation a positive number drawn at random at every start
+   */
+  public record Config(
+      int self, Membership members, Signatures signatures, Timing timing, long incarnation) {
+    public Config {
+      Decoder.require(members.contains(self), "this replica is not a member");
+      Decoder.require(incarnation > 0, "the incarnation must be positive");
+    }
+  }
+
+  private final int self;
+  private final int[] others;
+  private final Membership members;
+  private final Signatures signatures;
+  private final Timing timing;
+  private final Application application;
+  private final BlockTree tree;
+  private final Peers peers;
+  private final Pacemaker pacemaker;
+  private final Recovery recovery;
+  private final Fetcher fetcher;
+  private final HistoryServer historyServer;
+  private final Repair repair;
+  private Effects effects;
+  private long current;
+  private long lastProposalAt = -Timing.NEVER;
+  private long behindSince = Timing.NEVER;
+
+  /**
+   * Starts from what the disk holds, which may be old or nothing.
+   *
+   * @param lastCommit the finalization in the last {@link Application#commit} that is durable
+   * @param journal any prefix of what earlier runs journalled
+   */
+  public Simplex(
+      Config config,
+      Application application,
+      @Nullable QuorumCertificate lastCommit,
+      List<Message> journal) {
+    this.application = application;
+    self = config.self();
+    members = config.members();
+    others = members.others(self);
+    signatures = config.signatures();
+    timing = config.timing();
+    tree = new BlockTree(members, lastCommit);
+    peers = new Peers(members, timing);
+    pacemaker = new Pacemaker(self, members, timing, peers);
+    recovery = new Recovery(members, timing, config.incarnation());
+    fetcher = new Fetcher(others, tree, peers, pacemaker);
+    historyServer = new HistoryServer(members, tree, application);
+    repair = new Repair(self, members, timing, tree, peers, recovery);
+    effects = new Effects(others);
+    current = tree.restore(self, journal) + 1;
+  }
+
+  public long round() {
+    return current;
+  }
+
+  /** Tells whether this replica has caught up with a quorum since it started. It then stays so. */
+  public boolean isReady() {
+    return recovery.isReady();
+  }
+
+  /** Returns messages that can replace the journal, once every commit so far is durable. */
+  public List<Message> snapshot() {
+    return tree.snapshot(self, current);
+  }
+
+  /** Takes a message from another replica, whose identity the link has proved. */
+  public void receive(int from, Message message, long now) {
+    Decoder.require(from != self && members.contains(from), "the sender is not a peer");
+    switch (message) {
+      case Block block -> receiveProposal(from, block, now);
+      case Vote vote -> count(from, vote, now);
+      case QuorumCertificate certificate -> receiveCertificate(from, certificate, now);
+      case Status status -> receiveStatus(from, status);
+      case Fetch fetch -> historyServer.request(from, fetch);
+      case History history -> receiveHistory(from, history, now);
+    }
+    peers.heard(from, message, now);
+  }
+
+  /** Acts on what has been received and on the time, in milliseconds that never go back. */
+  public Effects step(long now) {
+    long round;
+    do {
+      round = current;
+      commit(now);
+      if (!isReady()
+          && behindSince == Timing.NEVER
+          && recovery.tryToFinish(current, tree.committed().round(), now, effects)) {
+        repair.beatAtOnce();
+      }
+      if (isReady()) {
+        play(tree.at(current), now);
+      }
+    } while (round != current);
+
+    Footing footing = footing(tree.at(current));
+    fetcher.want(firstAbsent(footing), now, effects);
+    historyServer.answer(now, effects);
+    repair.run(current, footing.missing(), isReady() && !pacemaker.isWorking(), now, effects);
+    Effects done = effects;
+    effects = new Effects(others);
+    return done;
+  }
+
+  private boolean isOpen(long round) {
+    return round > tree.highestFinalized() && round <= current + ROUNDS_AHEAD;
+  }
+
+  private void receiveProposal(int from, Block block, long now) {
+    // A proposal may arrive after its own finalization.
+    boolean useful = isOpen(block.round()) || tree.find(block.round()) != null;
+    if (from == members.leader(block.round()) && useful) {
+      Round round = tree.at(block.round());
+      if (round.proposal == null) {
+        round.proposal = block;
+        lastProposalAt = now;
+      }
+    }
+  }
+
+  private void count(int from, Vote vote, long now) {
+    if (!isOpen(vote.subject().round())) {
+      return;
+    }
+    Round round = tree.at(vote.subject().round());
+    if (round.add(from, vote) && round.lacks(vote.kind())) {
+      QuorumCertificate certificate = round.certify(vote.kind(), vote.subject(), signatures);
+      if (certificate != null) {
+        learn(certificate, now);
+      }
+    }
+  }
+
+  private void receiveCertificate(int from, QuorumCertificate certificate, long now) {
+    if (!tree.isNews(certificate.kind(), certificate.round()) || peers.isDistrusted(from, now)) {
+      return;
+    }
+    if (certificate.verifies(members, signatures)) {
+      learn(certificate, now);
+    } else {
+      peers.distrust(from, now);
+    }
+  }
+
+  private void receiveStatus(int from, Status status) {
+    repair.received(from, status);
+    recovery.report(from, status);
+    if (status.abstainsThrough() >= status.round() && isOpen(status.round())) {
+      tree.at(status.round()).giveUp(from);
+    }
+  }
+
+  private void receiveHistory(int from, History history, long now) {
+    if (!fetcher.claimAnswer(from)) {
+      return;
+    }
+    QuorumCertificate finalization = history.finalization();
+    if (finalization != null) {
+      receiveCertificate(from, finalization, now);
+    }
+    for (Block block : fetcher.accept(from, history.blocks(), now)) {
+      if (block.round() > tree.highestFinalized()) {
+        effects.record(block);
+      }
+    }
+  }
+
+  /** Takes in a checked certificate: the only thing that moves a replica to a later round. */
+  private void learn(QuorumCertificate certificate, long now) {
+    long number = certificate.round();
+    if (number >= current || (certificate.kind() != Kind.FINALIZE && isOpen(number))) {
+      effects.record(certificate);
+    }
+    tree.put(certificate);
+    if (number >= current) {
+      if (number == current) {
+        pacemaker.roundEnded(tree.at(number), certificate.kind(), now);
+      }
+      pacemaker.setWorking(false, now);
+      current = number + 1;
+      effects.broadcast(certificate);
+      if (isReady() && current <= recovery.abstainsThrough()) {
+        repair.beatAtOnce();
+      }
+    }
+    if (certificate.kind() == Kind.NOTARIZE
+        && isOpen(number)
+        && number > recovery.abstainsThrough()
+        && tree.at(number).vote(Kind.NULLIFY, self) == null) {
+      cast(Kind.FINALIZE, certificate.subject(), now);
+    }
+  }
+
+  private void commit(long now) {
+    for (QuorumCertificate next; (next = tree.nextFinalization()) != null; ) {
+      Chain chain = tree.chainTo(next.subject());
+      if (chain.absent() != null) {
+        behindSince = Math.min(behindSince, now);
+        return;
+      }
+      application.commit(new History(chain.blocks(), next));
+      tree.markCommitted(next);
+      pacemaker.committed();
+    }
+    behindSince = Timing.NEVER;
+  }
+
+  /** Does whatever this replica can in its current round. */
+  private void play(Round round, long now) {
+    BlockId tip = tree.footing(round.number).block();
+    pacemaker.setWorking(
+        !tree.committed().equals(tip)
+            || application.hasWork()
+            || round.proposal != null
+            || round.givenUpCount() > members.faults(),
+        now);
+    boolean nullified = round.vote(Kind.NULLIFY, self) != null;
+    if (round.number <= recovery.abstainsThrough()) {
+      if (!nullified && recovery.mayNullify(round, now, effects)) {
+        cast(Kind.NULLIFY, BlockId.dummy(round.number), now);
+      }
+      return;
+    }
+    boolean leading = members.leader(round.number) == self && round.proposal == null;
+    if (leading && !nullified && tip != null) {
+      propose(round, tip, now);
+    }
+    notarize(round, now);
+    if (nullified || round.number != current) {
+      return;
+    }
+    long deadline = pacemaker.deadline(round, now);
+    if (leading) {
+      // A leader that is busy catching up hands its turn back.
+      deadline = Math.min(deadline, behindSince + timing.beatMs());
+    }
+    if (effects.due(deadline, now)) {
+      cast(Kind.NULLIFY, BlockId.dummy(round.number), now);
+    }
+  }
+
+  private void propose(Round round, BlockId parent, long now) {
+    if (!pacemaker.isWorking() || !effects.due(lastProposalAt + timing.paceMs(), now)) {
+      return;
+    }
+    Chain chain = tree.chainTo(parent);
+    if (chain.absent() != null) {
+      return;
+    }
+    byte[] payload = application.propose(chain.blocks());
+    // An empty block serves only to commit its ancestors, if their own finalization fails.
+    if (payload.length > 0 || effects.due(pacemaker.emptyBlockAt(), now)) {
+      Block block = new Block(round.number, parent, payload);
+      round.proposal = block;
+      lastProposalAt = now;
+      effects.broadcast(block);
+    }
+  }
+
+  private void notarize(Round round, long now) {
+    Block block = round.proposal;
+    if (block == null || round.refused || round.vote(Kind.NOTARIZE, self) != null) {
+      return;
+    }
+    if (tree.footing(block).block() == null || tree.chainTo(block.parent()).absent() != null) {
+      return;
+    }
+    if (application.accepts(block)) {
+      effects.record(block);
+      cast(Kind.NOTARIZE, block.id(), now);
+    } else {
+      round.refused = true;
+    }
+  }
+
+  private void cast(Kind kind, BlockId subject, long now) {
+    Vote vote = Vote.sign(kind, subject, signatures);
+    effects.recordDurably(vote);
+    effects.broadcast(vote);
+    repair.voted();
+    count(self, vote, now);
+  }
+
+  /**
+   * Returns the footing that matters most: this replica's own if it has a gap, else the leader's.
+   */
+  private Footing footing(Round round) {
+    Footing own = tree.footing(round.number);
+    if (own.block() == null || round.proposal == null) {
+      return own;
+    }
+    Footing leaders = tree.footing(round.proposal);
+    return leaders.block() != null ? leaders : new Footing(own.block(), leaders.missing());
+  }
+
+  private @Nullable BlockId firstAbsent(Footing footing) {
+    QuorumCertificate finalization = tree.nextFinalization();
+    BlockId target = finalization != null ? finalization.subject() : footing.block();
+    return target == null ? null : tree.chainTo(target).absent();
+  }
+}

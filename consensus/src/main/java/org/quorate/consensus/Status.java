@@ -1,0 +1,33 @@
+package org.quorate.consensus;
+
+/**
+ * The heartbeat. It asks for what the sender lacks, and tells a starting replica how far things
+ * have gone. Nothing in it is believed without a certificate, except what it says of the sender.
+ *
+ * @param incarnation a random number that the sender drew when it started
+ * @param echo the receiver's incarnation as last heard, which shows that this message is fresh
+ * @param round the sender's round
+ * @param committed the round of its last committed block
+ * @param missing a round whose certificates it lacks, or 0
+ * @param abstainsThrough it will not propose, notarize or finalize in this round or earlier ones
+ * @param idle it has no work, so its next status may be a whole idle beat away
+ */
+public record Status(
+    long incarnation,
+    long echo,
+    long round,
+    long committed,
+    long missing,
+    long abstainsThrough,
+    boolean idle)
+    implements Message {
+  @Override
+  public void write(Encoder out) {
+    out.u64(incarnation).u64(echo).u64(round).u64(committed).u64(missing);
+    out.u64(abstainsThrough).flag(idle);
+  }
+
+  static Status read(Decoder in) {
+    return new Status(in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.flag());
+  }
+}

@@ -1,0 +1,36 @@
+package org.quorate.consensus;
+
+import java.time.Duration;
+
+/**
+ * The waits of the protocol, in milliseconds. None but the grace bears on safety.
+ *
+ * @param paceMs the least time between two proposals, since each round costs every replica syncs
+ * @param timeoutMs the least time that a leader is given; it grows when rounds are slow
+ * @param beatMs the gap between status messages and resends while there is work
+ * @param idleBeatMs the same gap when there is none
+ * @param graceMs how long a starting replica waits for a quorum of others before it settles for a
+ *     quorum that counts its own disk
+ */
+public record Timing(long paceMs, long timeoutMs, long beatMs, long idleBeatMs, long graceMs) {
+  public static final Timing DEFAULT = new Timing(10, 400, 100, 1000, 500);
+
+  /** A time that never comes, and to which a wait can be added without overflow. */
+  public static final long NEVER = Long.MAX_VALUE / 4;
+
+  public Timing {
+    Decoder.require(paceMs >= 0 && graceMs >= 0 && beatMs > 0, "a wait is negative");
+    Decoder.require(idleBeatMs >= beatMs, "the idle beat must be no faster than the beat");
+    Decoder.require(
+        timeoutMs >= 2 * Math.max(paceMs, beatMs),
+        "the time-out must be at least twice the pace and twice the beat");
+  }
+
+  public Timing withPace(Duration pace) {
+    return new Timing(pace.toMillis(), timeoutMs, beatMs, idleBeatMs, graceMs);
+  }
+
+  public Timing withGrace(Duration grace) {
+    return new Timing(paceMs, timeoutMs, beatMs, idleBeatMs, grace.toMillis());
+  }
+}
