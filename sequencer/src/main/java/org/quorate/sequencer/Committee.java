@@ -1,0 +1,114 @@
+package org.quorate.sequencer;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Encoder;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Signatures;
+import org.quorate.consensus.Signed;
+import org.quorate.group.Schnorr;
+import org.quorate.group.SigningKey;
+import org.quorate.group.VerifyingKey;
+
+/** The replicas' Schnorr keys. Every ack and vote is bound to one election. Thread-safe. */
+public final class Committee {
+  private static final String ACK = "quorate/batch-ack/1";
+  private static final String VOTE = "quorate/vote/1";
+
+  private final byte[] electionId;
+  private final List<VerifyingKey> keys;
+  private final Membership members;
+
+  /** Takes the keys in order, replica 1 first. */
+  public Committee(byte[] electionId, List<VerifyingKey> keys) {
+    this.electionId = electionId.clone();
+    this.keys = keys.stream().map(VerifyingKey::precomputed).toList();
+    members = new Membership(keys.size());
+  }
+
+  public Membership members() {
+    return members;
+  }
+
+  public int size() {
+    return members.size();
+  }
+
+  public int faults() {
+    return members.faults();
+  }
+
+  public int quorum() {
+    return members.quorum();
+  }
+
+  public byte[] signAck(SigningKey key, Digest batch) {
+    return key.sign(ACK, bind(batch.bytes()));
+  }
+
+  public byte[][] signAcks(SigningKey key, List<Digest> batches) {
+    return key.signAll(ACK, batches.stream().map(batch -> bind(batch.bytes())).toList());
+  }
+
+  /** Returns what must hold for the ack to be valid. Throws if its signer is not a member. */
+  public Schnorr.Claim ackClaim(Digest batch, Ack ack) {
+    return new Schnorr.Claim(key(ack.replica()), ACK, bind(batch.bytes()), ack.signature());
+  }
+
+  public boolean verifies(Certificate certificate) {
+    return verifyAll(List.of(certificate))[0];
+  }
+
+  /** Tells which certificates hold valid acks only, from a quorum. Checks all as one batch. */
+  public boolean[] verifyAll(List<Certificate> certificates) {
+    boolean[] valid = new boolean[certificates.size()];
+    List<Schnorr.Claim> claims = new ArrayList<>();
+    for (int i = 0; i < valid.length; i++) {
+      Certificate certificate = certificates.get(i);
+      valid[i] =
+          members.contains(certificate.header().origin())
+              && members.isQuorum(certificate.signers());
+      if (valid[i]) {
+        certificate.acks().forEach(ack -> claims.add(ackClaim(certificate.digest(), ack)));
+      }
+    }
+    boolean[] holds = Schnorr.verifyAll(claims);
+    for (int i = 0, claim = 0; i < valid.length; i++) {
+      int acks = valid[i] ? certificates.get(i).acks().size() : 0;
+      for (int end = claim + acks; claim < end; claim++) {
+        valid[i] &= holds[claim];
+      }
+    }
+    return valid;
+  }
+
+  /** Returns the signer and checker of consensus votes for the holder of a key. */
+  public Signatures votes(SigningKey key) {
+    return new Signatures() {
+      @Override
+      public byte[] sign(byte[] statement) {
+        return key.sign(VOTE, bind(statement));
+      }
+
+      @Override
+      public boolean[] verify(byte[] statement, List<Signed> signatures) {
+        byte[] message = bind(statement);
+        return Schnorr.verifyAll(
+            signatures.stream()
+                .map(one -> new Schnorr.Claim(key(one.replica()), VOTE, message, one.signature()))
+                .toList());
+      }
+    };
+  }
+
+  VerifyingKey key(int replica) {
+    Decoder.require(members.contains(replica), "the signer is not a replica of this election");
+    return keys.get(replica - 1);
+  }
+
+  private byte[] bind(byte[] statement) {
+    return new Encoder().bytes(electionId).fixed(statement).toBytes();
+  }
+}

@@ -1,0 +1,183 @@
+package org.quorate.sequencer;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.quorate.consensus.Application;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Effects;
+import org.quorate.consensus.History;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.Simplex;
+import org.quorate.consensus.Timing;
+import org.quorate.tlog.Hash;
+
+/**
+ * The whole sequencer but its threads and clock. It is deterministic, so the simulator runs this
+ * very code. Once any method has thrown, it must not be used again.
+ */
+final class Core implements AutoCloseable {
+  /**
+   * Who this replica is, and its cryptography.
+   *
+   * @param checker tells which certificates are valid
+   * @param journalBytes how far the journal grows before it is compacted
+   */
+  record Setup(
+      Simplex.Config consensus,
+      Hash manifestLeaf,
+      Function<List<Certificate>, boolean[]> checker,
+      Heads heads,
+      long journalBytes) {}
+
+  /** What readers may be told between turns: all of it is durable. */
+  record View(long round, long size, long headSize, byte[] head, boolean ready) {}
+
+  private final int self;
+  private final Ledger ledger;
+  private final ChainStore chain;
+  private final Journal journal;
+  private final Pool pool;
+  private final Gossip gossip;
+  private final HeadCertifier heads;
+  private final Simplex simplex;
+  private boolean poolIsStale;
+  private long now;
+
+  /** Replays the disk. */
+  Core(Setup setup, Disk disk) {
+    Simplex.Config config = setup.consensus();
+    self = config.self();
+    String owner = setup.manifestLeaf().hex() + " " + self;
+    ledger = new Ledger(setup.manifestLeaf());
+    chain = new ChainStore(disk, owner, ledger);
+    List<Message> journalled = new ArrayList<>();
+    try {
+      journal = new Journal(disk, owner, setup.journalBytes(), journalled::add);
+    } catch (RuntimeException e) {
+      chain.close();
+      throw e;
+    }
+    pool = new Pool(config.members().size());
+    gossip = new Gossip(setup, ledger, pool);
+    heads = new HeadCertifier(self, config.members(), setup.heads(), config.timing());
+    heads.committed(ledger.head());
+    simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
+  }
+
+  void submit(Certificate certificate, long time) {
+    gossip.receive(self, certificate, time);
+  }
+
+  void receive(int from, Envelope envelope, long time) {
+    envelope.certificates().forEach(certificate -> gossip.receive(from, certificate, time));
+    envelope.consensus().forEach(message -> simplex.receive(from, message, time));
+    envelope.heads().forEach(vote -> heads.receive(from, vote));
+  }
+
+  /**
+   * Acts on all that has come since the last turn. Nothing leaves before the syncs, so a crash at
+   * any point loses only what nobody has been told.
+   *
+   * @return when to turn again at the latest
+   */
+  long turn(long time, Outbox outbox) {
+    now = time;
+    gossip.checkIfDue(now);
+    Effects effects = simplex.step(now);
+
+    journal.append(effects.journal());
+    if (effects.mustSync()) {
+      journal.sync();
+    }
+    chain.sync();
+
+    Mailbag mail = new Mailbag();
+    effects.sends().forEach(send -> mail.add(send.to(), send.message()));
+    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
+    dropCommitted();
+    long gossipAt = gossip.spread(now, mail);
+    mail.sendAll(outbox);
+
+    journal.compactIfLarge(simplex::snapshot);
+    return Math.min(effects.wakeAt(), Math.min(headsAt, gossipAt));
+  }
+
+  View view() {
+    return new View(
+        simplex.round(),
+        ledger.size(),
+        heads.certifiedSize(),
+        heads.certifiedNote(),
+        simplex.isReady());
+  }
+
+  /** Reads entries below the size of a {@link #view}. Any thread may call this. */
+  List<Feed.Batch> batches(long from, long to) {
+    return chain.batches(from, to);
+  }
+
+  @Override
+  public void close() {
+    try (chain) {
+      journal.close();
+    }
+  }
+
+  private void dropCommitted() {
+    if (poolIsStale) {
+      pool.retain(ledger::wants);
+      poolIsStale = false;
+    }
+  }
+
+  /** The sequencer as consensus sees it. */
+  private final class Ordering implements Application {
+    @Override
+    public boolean hasWork() {
+      dropCommitted();
+      return !pool.isEmpty();
+    }
+
+    @Override
+    public byte[] propose(List<Block> uncommitted) {
+      gossip.checkQueued(now);
+      dropCommitted();
+      Set<Digest> ordered = new HashSet<>();
+      for (Block block : uncommitted) {
+        Payload.decode(block.payload()).forEach(certificate -> ordered.add(certificate.digest()));
+      }
+      return Payload.encode(pool.select(ordered));
+    }
+
+    @Override
+    public boolean accepts(Block block) {
+      List<Certificate> certificates;
+      try {
+        certificates = Payload.decode(block.payload());
+      } catch (IllegalArgumentException e) {
+        return false;
+      }
+      return gossip.checkProposed(certificates, now);
+    }
+
+    @Override
+    public void commit(History history) {
+      long before = ledger.size();
+      chain.append(history);
+      if (ledger.size() > before) {
+        heads.committed(ledger.head());
+        poolIsStale = true;
+      }
+    }
+
+    @Override
+    public Iterator<History> committedAfter(long round) {
+      return chain.after(round);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.quorate.sequencer;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** A real folder. The caller holds the lock that keeps other processes out of it. */
+final class FolderDisk implements Disk {
+  private final Path folder;
+
+  FolderDisk(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder).toAbsolutePath();
+    Path parent = this.folder.getParent();
+    if (parent != null) {
+      syncFolder(parent);
+    }
+  }
+
+  @Override
+  public File open(String name) {
+    Path path = folder.resolve(name);
+    try {
+      FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+      syncFolder(folder);
+      return new ChannelFile(path, channel, channel.size());
+    } catch (IOException e) {
+      throw failure("open", path, e);
+    }
+  }
+
+  @Override
+  public void replace(String name, byte[] contents) {
+    String draft = name + ".new";
+    try (File file = open(draft)) {
+      file.truncate(0);
+      file.append(contents);
+      file.sync();
+    }
+    try {
+      Files.move(folder.resolve(draft), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      syncFolder(folder);
+    } catch (IOException e) {
+      throw failure("replace", folder.resolve(name), e);
+    }
+  }
+
+  private static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static UncheckedIOException failure(String verb, Path path, IOException cause) {
+    return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
+  }
+
+  private static final class ChannelFile implements File {
+    private final Path path;
+    private final FileChannel channel;
+    private long size;
+
+    ChannelFile(Path path, FileChannel channel, long size) {
+      this.path = path;
+      this.channel = channel;
+      this.size = size;
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      byte[] bytes = new byte[length];
+      try {
+        for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+          if (channel.read(buffer, offset + buffer.position()) < 0) {
+            throw new EOFException("the file has shrunk");
+          }
+        }
+      } catch (IOException e) {
+        throw failure("read", path, e);
+      }
+      return bytes;
+    }
+
+    @Override
+    public void append(byte[] bytes) {
+      try {
+        for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+          size += channel.write(buffer, size);
+        }
+      } catch (IOException e) {
+        throw failure("write", path, e);
+      }
+    }
+
+    @Override
+    public void truncate(long newSize) {
+      try {
+        channel.truncate(newSize);
+        size = newSize;
+      } catch (IOException e) {
+        throw failure("truncate", path, e);
+      }
+    }
+
+    @Override
+    public void sync() {
+      try {
+        channel.force(false);
+      } catch (IOException e) {
+        throw failure("sync", path, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+      } catch (IOException e) {
+        throw failure("close", path, e);
+      }
+    }
+  }
+}

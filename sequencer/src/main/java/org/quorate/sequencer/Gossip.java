@@ -1,0 +1,138 @@
+package org.quorate.sequencer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Timing;
+
+/**
+ * The door to the pool. It checks certificates in batches, spreads those of this replica's workers,
+ * and spreads again any that stay uncommitted, so that every leader comes to hold them.
+ */
+final class Gossip {
+  /** The most bytes from one sender in one batch of checks; the sender resends the rest. */
+  private static final int MAX_UNCHECKED_BYTES = 1 << 20;
+
+  /** The most bytes resent at a time. Leaders drain a backlog from their own pools. */
+  private static final int RESEND_BYTES = 64 << 10;
+
+  private final int self;
+  private final int[] others;
+  private final Membership members;
+  private final Timing timing;
+  private final Function<List<Certificate>, boolean[]> checker;
+  private final Ledger ledger;
+  private final Pool pool;
+  private final Map<Certificate, Integer> unchecked = new LinkedHashMap<>();
+  private final List<Certificate> unspread = new ArrayList<>();
+  private final int[] uncheckedBytes;
+  private final long[] distrustedUntil;
+  private long checkAt = -Timing.NEVER;
+  private long resendAt = -Timing.NEVER;
+
+  Gossip(Core.Setup setup, Ledger ledger, Pool pool) {
+    self = setup.consensus().self();
+    members = setup.consensus().members();
+    others = members.others(self);
+    timing = setup.consensus().timing();
+    checker = setup.checker();
+    this.ledger = ledger;
+    this.pool = pool;
+    uncheckedBytes = new int[members.size() + 1];
+    distrustedUntil = new long[members.size() + 1];
+    Arrays.fill(distrustedUntil, -Timing.NEVER);
+  }
+
+  /** Queues a certificate from a peer or, if {@code from} is this replica, from a worker. */
+  void receive(int from, Certificate certificate, long now) {
+    if (now >= distrustedUntil[from]
+        && uncheckedBytes[from] < MAX_UNCHECKED_BYTES
+        && members.contains(certificate.header().origin())
+        && ledger.wants(certificate.header())
+        && pool.wants(certificate)
+        && unchecked.putIfAbsent(certificate, from) == null) {
+      uncheckedBytes[from] += certificate.encodedBytes();
+    }
+  }
+
+  /** Checks what is queued, unless that was done just now: checks are cheaper in bulk. */
+  void checkIfDue(long now) {
+    if (now >= checkAt) {
+      checkQueued(now);
+    }
+  }
+
+  void checkQueued(long now) {
+    check(List.of(), now);
+  }
+
+  /** Tells whether all of a leader's certificates are valid. Checks those not seen before. */
+  boolean checkProposed(List<Certificate> proposed, long now) {
+    if (!proposed.stream().allMatch(one -> members.contains(one.header().origin()))) {
+      return false;
+    }
+    List<Certificate> unknown = proposed.stream().filter(one -> !pool.holds(one)).toList();
+    if (!check(unknown, now)) {
+      return false;
+    }
+    proposed.forEach(certificate -> keep(certificate, now));
+    return true;
+  }
+
+  /** Checks the queue and the extra certificates in one batch, and tells if the extra are valid. */
+  private boolean check(List<Certificate> extra, long now) {
+    extra.forEach(unchecked::remove);
+    List<Certificate> all = new ArrayList<>(unchecked.keySet());
+    int queued = all.size();
+    all.addAll(extra);
+    Arrays.fill(uncheckedBytes, 0);
+    if (all.isEmpty()) {
+      return true;
+    }
+    checkAt = now + timing.paceMs() / 2;
+    boolean[] valid = checker.apply(all);
+    int index = 0;
+    for (int from : unchecked.values()) {
+      Certificate certificate = all.get(index);
+      if (valid[index++]) {
+        keep(certificate, now);
+        if (from == self) {
+          unspread.add(certificate);
+        }
+      } else if (from != self) {
+        distrustedUntil[from] = now + timing.idleBeatMs();
+      }
+    }
+    unchecked.clear();
+    return IntStream.range(queued, valid.length).allMatch(i -> valid[i]);
+  }
+
+  private void keep(Certificate certificate, long now) {
+    if (ledger.wants(certificate.header())) {
+      pool.add(certificate, now);
+    }
+  }
+
+  /** Sends what is new or stale, and returns when to run again at the latest. */
+  long spread(long now, Mailbag mail) {
+    long gap = 2 * timing.beatMs();
+    if (now >= resendAt && !pool.isEmpty()) {
+      resendAt = now + gap;
+      for (Certificate certificate : pool.stale(now - gap, RESEND_BYTES)) {
+        unspread.add(certificate);
+        pool.add(certificate, now);
+      }
+    }
+    for (int peer : others) {
+      unspread.forEach(certificate -> mail.add(peer, certificate));
+    }
+    unspread.clear();
+    return Math.min(
+        unchecked.isEmpty() ? Timing.NEVER : checkAt, pool.isEmpty() ? Timing.NEVER : resendAt);
+  }
+}

@@ -1,0 +1,199 @@
+package org.quorate.sequencer;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Simplex;
+import org.quorate.consensus.Timing;
+import org.quorate.group.SigningKey;
+import org.quorate.tlog.Hash;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's sequencer: it agrees with the others on the order of certificates, applies the
+ * ledger's rule and certifies tree heads. It knows nothing of ballots or sockets. Every method is
+ * thread-safe, and none but {@link #start} and {@link #close} blocks.
+ */
+public final class Sequencer implements AutoCloseable {
+  /** No message between sequencers is larger, in bytes. */
+  public static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+  /** The journal is compacted after it grows by this many bytes, so a restart reads little. */
+  private static final long JOURNAL_BYTES = 16 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+
+  /** Who this replica is, in which election. {@code key} signs its votes. */
+  public record Config(
+      int self,
+      Committee committee,
+      SigningKey key,
+      byte[] manifestLeafHash,
+      Heads heads,
+      Timing timing) {
+    public Config {
+      Decoder.require(
+          committee.key(self).equals(key.verifyingKey()), "the key is not this replica's");
+    }
+  }
+
+  /** The round that this replica is in, its leader, and the size of the durable log. */
+  public record Status(long round, int leader, long size, boolean ready) {}
+
+  private interface Loop {
+    void run() throws InterruptedException;
+  }
+
+  private final int self;
+  private final Membership members;
+  private final Core core;
+  private final Outbox outbox;
+  private final Consumer<Throwable> onFatal;
+  private final Inbox inbox;
+  private final FeedServer feeds;
+  private final List<Thread> threads;
+  private final long startedAt = System.nanoTime();
+
+  private Sequencer(Config config, Core core, Outbox outbox, Consumer<Throwable> onFatal) {
+    this.self = config.self();
+    this.members = config.committee().members();
+    this.core = core;
+    this.outbox = outbox;
+    this.onFatal = onFatal;
+    inbox = new Inbox(members.size());
+    feeds = new FeedServer(core);
+    threads = List.of(thread("sequencer-", this::order), thread("sequencer-feed-", feeds::serve));
+  }
+
+  /**
+   * Replays the data folder, which may be old, torn or empty, and starts.
+   *
+   * @param onFatal told if a write, sync or read fails. The sequencer has then stopped, and has
+   *     confirmed nothing that was not durable
+   * @throws IOException if the folder cannot be used, or is another election's or replica's
+   */
+  public static Sequencer start(
+      Config config, Path dataDir, Outbox outbox, Consumer<Throwable> onFatal) throws IOException {
+    Committee committee = config.committee();
+    Simplex.Config consensus =
+        new Simplex.Config(
+            config.self(),
+            committee.members(),
+            committee.votes(config.key()),
+            config.timing(),
+            new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    Hash manifest = Hash.of(config.manifestLeafHash());
+    Core.Setup setup =
+        new Core.Setup(consensus, manifest, committee::verifyAll, config.heads(), JOURNAL_BYTES);
+    try {
+      Core core = new Core(setup, new FolderDisk(dataDir));
+      Sequencer sequencer = new Sequencer(config, core, outbox, onFatal);
+      sequencer.threads.forEach(Thread::start);
+      return sequencer;
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Takes a message from a replica whose identity the link has proved. It may be dropped. */
+  public void receive(int fromReplica, byte[] message) {
+    if (members.contains(fromReplica)
+        && fromReplica != self
+        && message.length <= MAX_MESSAGE_BYTES) {
+      inbox.offer(fromReplica, message.length, new Inbox.FromPeer(fromReplica, message));
+    }
+  }
+
+  /** Asks for a certificate to be ordered. It may be dropped; asking again does no harm. */
+  public void submit(Certificate certificate) {
+    inbox.offer(self, certificate.encodedBytes(), new Inbox.FromWorker(certificate));
+  }
+
+  /**
+   * Returns the entries from a position on, as soon as there are any, or there is a certified head
+   * larger than the known one, or readiness changes, or a second has passed.
+   */
+  public CompletableFuture<Feed> feed(long fromPosition, long knownHeadSize) {
+    Decoder.require(fromPosition >= 1, "the feed starts at position 1, after the manifest");
+    return feeds.poll(fromPosition, knownHeadSize);
+  }
+
+  public Status status() {
+    Core.View view = feeds.view();
+    return new Status(view.round(), members.leader(view.round()), view.size(), view.ready());
+  }
+
+  /** Stops after the current turn. Feeds that wait then fail. */
+  @Override
+  public void close() {
+    inbox.close();
+    feeds.close();
+    try {
+      for (Thread thread : threads) {
+        if (!thread.equals(Thread.currentThread())) {
+          thread.join();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    core.close();
+  }
+
+  private void order() throws InterruptedException {
+    long wakeAt = 0;
+    while (!inbox.isClosed()) {
+      List<Inbox.Letter> letters = inbox.takeAll(wakeAt - now());
+      long now = now();
+      for (Inbox.Letter letter : letters) {
+        switch (letter) {
+          case Inbox.FromWorker(Certificate certificate) -> core.submit(certificate, now);
+          case Inbox.FromPeer(int replica, byte[] message) -> open(replica, message, now);
+        }
+      }
+      wakeAt = core.turn(now, outbox);
+      Core.View view = core.view();
+      if (view.ready() && !feeds.view().ready()) {
+        LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
+      }
+      feeds.publish(view);
+    }
+  }
+
+  private void open(int replica, byte[] message, long now) {
+    Envelope envelope;
+    try {
+      envelope = Envelope.decode(message);
+    } catch (IllegalArgumentException e) {
+      LOG.debug("Dropped a malformed message from replica {}: {}", replica, e.getMessage());
+      return;
+    }
+    core.receive(replica, envelope, now);
+  }
+
+  private long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedAt);
+  }
+
+  private Thread thread(String name, Loop loop) {
+    Runnable guarded =
+        () -> {
+          try {
+            loop.run();
+          } catch (InterruptedException | RuntimeException | Error e) {
+            inbox.close();
+            feeds.close();
+            onFatal.accept(e);
+          }
+        };
+    return Thread.ofPlatform().name(name + self).daemon().unstarted(guarded);
+  }
+}
