@@ -1,0 +1,78 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import org.quorate.group.Scalar;
+
+/**
+ * A ballot, without the member's signature that ends its log entry. Holding one shows only that it
+ * is well formed; {@link BallotVerifier} shows that it is valid.
+ *
+ * @param session E
+ * @param shares the masked shares y, by authority and then by lane
+ * @param seal the sealer's signature
+ */
+public record Ballot(
+    int member,
+    int sealer,
+    byte[] session,
+    List<Slot> slots,
+    FirstMove first,
+    List<Scalar> shares,
+    Scalar tau,
+    Responses responses,
+    byte[] seal) {
+
+  /** Reads a ballot entry, with no curve arithmetic. */
+  public static Ballot decode(Parameters parameters, byte[] entry) {
+    return Reader.whole(
+        Format.BALLOT,
+        entry,
+        in -> {
+          SessionName name = SessionName.read(parameters, in);
+          Ballot ballot =
+              new Ballot(
+                  name.member(),
+                  name.sealer(),
+                  name.id(),
+                  Slot.readAll(parameters, in, true),
+                  FirstMove.read(in),
+                  in.scalars(parameters.authorities() * parameters.lanes()),
+                  in.scalar(),
+                  Responses.read(parameters, in),
+                  in.signature());
+          var unused = in.signature();
+          return ballot;
+        });
+  }
+
+  /** Returns the log entry: the ballot and the member's signature on it. */
+  public byte[] sign(Manifest manifest, MemberKey key) {
+    return Signed.all(manifest, Label.BALLOT, List.of(new Signed.Draft(key, unsigned()))).getFirst();
+  }
+
+  public Ballot withSlots(List<Slot> other) {
+    return new Ballot(member, sealer, session, other, first, shares, tau, responses, seal);
+  }
+
+  public Ballot withShares(List<Scalar> other) {
+    return new Ballot(member, sealer, session, slots, first, other, tau, responses, seal);
+  }
+
+  public Ballot withTau(Scalar other) {
+    return new Ballot(member, sealer, session, slots, first, shares, other, responses, seal);
+  }
+
+  public Ballot withResponses(Responses other) {
+    return new Ballot(member, sealer, session, slots, first, shares, tau, other, seal);
+  }
+
+  SessionName name() {
+    return new SessionName(member, sealer, session);
+  }
+
+  byte[] unsigned() {
+    Writer out = Slot.writeAll(name().write(Writer.of(Format.BALLOT)), slots, true);
+    out.raw(first.points()).scalars(shares).scalar(tau);
+    return responses.write(out).raw(seal).bytes();
+  }
+}

@@ -1,0 +1,144 @@
+package org.quorate.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quorate.group.MultiScalar;
+import org.quorate.group.Point;
+import org.quorate.group.Schnorr;
+import org.quorate.group.VerifyingKey;
+
+/**
+ * Public verification. A ballot's verdict does not depend on its neighbours, except with chance
+ * about 2^-128 a check. Whether a member appears twice is the log's concern, and is not checked.
+ */
+public final class BallotVerifier {
+  /**
+   * The most ballots in one multi-scalar multiplication. More would save little, and would deepen
+   * the search for bad ones.
+   */
+  private static final int MAX_BALLOTS_AT_ONCE = 256;
+
+  private record Parsed(byte[] entry, Ballot ballot) {}
+
+  private record Decoded(byte[] entry, Point memberKey, Proof proof) {}
+
+  /** The signatures are the member's, the seal, and then each fresh slot's. */
+  private record Prepared(Point memberKey, Proof proof, List<Schnorr.Equation> signatures) {
+    void addAll(MultiScalar sum) {
+      signatures.forEach(signature -> signature.addTo(sum));
+      proof.addAll(sum);
+    }
+  }
+
+  private final Manifest manifest;
+  private final PublicFiles files;
+
+  public BallotVerifier(Manifest manifest, PublicFiles files) {
+    this.manifest = manifest;
+    this.files = files;
+  }
+
+  /** Returns a verdict for each entry, in order. A refusal's cause names the check that failed. */
+  public List<Result<VerifiedBallot>> verify(List<byte[]> entries) {
+    List<Result<VerifiedBallot>> verdicts = new ArrayList<>(entries.size());
+    for (int from = 0; from < entries.size(); from += MAX_BALLOTS_AT_ONCE) {
+      int to = Math.min(entries.size(), from + MAX_BALLOTS_AT_ONCE);
+      verdicts.addAll(
+          Batch.of(entries.subList(from, to))
+              .each(this::parse)
+              .decode(this::points, this::decoded)
+              .pooled(this::claims, Signed::prepare, BallotVerifier::prepared)
+              .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
+              .each(b -> new VerifiedBallot(b.proof.ballot(), b.proof.commitments(), b.memberKey))
+              .results());
+    }
+    return verdicts;
+  }
+
+  private Parsed parse(byte[] entry) {
+    Ballot ballot = Ballot.decode(manifest.parameters(), entry);
+    for (int j = 1; j <= ballot.slots().size(); j++) {
+      Slot slot = ballot.slots().get(j - 1);
+      if (slot.kind() == Slot.Kind.STANDBY
+          && !Arrays.equals(slot.commitment(), files.standbyEntry(j, ballot.member()))) {
+        throw Refusal.INVALID.because("standby slot " + j + " is not the table's entry");
+      }
+    }
+    return new Parsed(entry, ballot);
+  }
+
+  /** P_i, E, the first move, and each C_j. */
+  private List<byte[]> points(Parsed parsed) {
+    Ballot ballot = parsed.ballot;
+    List<byte[]> points = new ArrayList<>(2 + FirstMove.POINTS + ballot.slots().size());
+    points.add(files.rollKey(ballot.member()));
+    points.add(ballot.session());
+    points.addAll(ballot.first().points());
+    ballot.slots().forEach(slot -> points.add(slot.commitment()));
+    return points;
+  }
+
+  private Decoded decoded(Parsed parsed, List<Point> points) {
+    Ballot ballot = parsed.ballot;
+    if (points.get(0).isIdentity() || points.get(1).isIdentity()) {
+      throw Refusal.INVALID.because("the member's key or the session id is the identity");
+    }
+    Proof proof =
+        new Proof(
+            manifest,
+            ballot,
+            Challenge.of(manifest, ballot.name(), ballot.slots(), ballot.first()),
+            points.subList(2, 2 + FirstMove.POINTS),
+            points.subList(2 + FirstMove.POINTS, points.size()));
+    return new Decoded(parsed.entry, points.getFirst(), proof);
+  }
+
+  private List<Schnorr.Claim> claims(Decoded decoded) {
+    Ballot ballot = decoded.proof.ballot();
+    List<Schnorr.Claim> claims = new ArrayList<>(2 + ballot.slots().size());
+    VerifyingKey member = VerifyingKey.of(decoded.memberKey);
+    claims.add(Signed.claim(manifest, Label.BALLOT, member, decoded.entry));
+    claims.add(decoded.proof.challenge().sealClaim(manifest, ballot));
+    for (int j = 1; j <= ballot.slots().size(); j++) {
+      Slot slot = ballot.slots().get(j - 1);
+      if (slot.isFresh()) {
+        claims.add(slot.claim(manifest, ballot.name(), j));
+      }
+    }
+    return claims;
+  }
+
+  private static Prepared prepared(Decoded decoded, List<Result<Schnorr.Equation>> signatures) {
+    return new Prepared(
+        decoded.memberKey, decoded.proof, signatures.stream().map(Result::value).toList());
+  }
+
+  /** Names the first failed check of a ballot known to be bad. What anyone can spoil comes first. */
+  private static String diagnose(Prepared ballot) {
+    List<Schnorr.Equation> signatures = ballot.signatures;
+    if (fails(signatures.get(0)::addTo)) {
+      return "the member's signature is wrong";
+    }
+    if (fails(signatures.get(1)::addTo)) {
+      return "the seal is wrong";
+    }
+    if (fails(sum -> signatures.subList(2, signatures.size()).forEach(s -> s.addTo(sum)))) {
+      return "an authority's signature on a fresh slot is wrong";
+    }
+    if (fails(ballot.proof::addBinding)) {
+      return "the proof fails: the shares are not those fixed before the challenge";
+    }
+    if (fails(ballot.proof::addSharing)) {
+      return "the proof fails: the shares are not a sharing of the answers";
+    }
+    return "the proof fails: an answer is neither 0 nor 1";
+  }
+
+  private static boolean fails(Consumer<MultiScalar> equation) {
+    MultiScalar sum = new MultiScalar();
+    equation.accept(sum);
+    return !sum.isIdentity();
+  }
+}

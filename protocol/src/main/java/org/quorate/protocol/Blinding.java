@@ -1,0 +1,37 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import org.quorate.group.Scalar;
+
+/**
+ * A sealer's random choices for one session, other than k. They come from a seed at each step, so
+ * that a waiting session holds 32 bytes in their place.
+ *
+ * @param delta coefficients 1 to t - 1 of a sharing of zero
+ */
+record Blinding(
+    List<Scalar> b,
+    List<Scalar> beta,
+    List<Scalar> delta,
+    Scalar tau,
+    Scalar xi,
+    Scalar eta,
+    Scalar zeta,
+    Scalar nu) {
+
+  static Blinding from(Manifest manifest, Scalar seed) {
+    int questions = manifest.parameters().questions();
+    int lists = 2 * questions + Sharing.coefficients(manifest.parameters());
+    byte[] hash = Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.idBytes()).scalar(seed));
+    List<Scalar> drawn = Hashes.expand(hash, lists + 5);
+    return new Blinding(
+        drawn.subList(0, questions),
+        drawn.subList(questions, 2 * questions),
+        drawn.subList(2 * questions, lists),
+        drawn.get(lists),
+        drawn.get(lists + 1),
+        drawn.get(lists + 2),
+        drawn.get(lists + 3),
+        drawn.get(lists + 4));
+  }
+}

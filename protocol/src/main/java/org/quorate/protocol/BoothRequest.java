@@ -1,0 +1,76 @@
+package org.quorate.protocol;
+
+/**
+ * A voter's request to an authority, signed whole with her credential. It names its recipient, step
+ * and session, so it is of no use anywhere else. Decoding does not authenticate it.
+ *
+ * @param session the session id E; for {@link Step#OPEN}, the sealer's nonce
+ * @param body empty for open, the sealer's number for a mask, and otherwise a commit
+ *     or a response
+ */
+public record BoothRequest(
+    Step step, int recipient, int member, byte[] session, byte[] body, byte[] signature) {
+  public static final int NONCE_BYTES = 32;
+
+  /** The steps that pass through the booth. */
+  public enum Step {
+    OPEN(1),
+    MASK(2),
+    COMMIT(3),
+    RESPOND(4);
+
+    private final int code;
+
+    Step(int code) {
+      this.code = code;
+    }
+  }
+
+  /** Reads a request with no curve arithmetic, so that a server can shed it cheaply. */
+  public static BoothRequest decode(Parameters parameters, byte[] bytes) {
+    return Reader.whole(
+        Format.REQUEST,
+        bytes,
+        in -> {
+          if (bytes.length > maxBytes(parameters)) {
+            throw in.malformed("it is longer than " + maxBytes(parameters) + " bytes");
+          }
+          return new BoothRequest(
+              step(in),
+              parameters.checkAuthority(in.u8()),
+              parameters.checkMember(in.u32()),
+              in.bytes32(),
+              in.raw(in.remaining() - Sizes.SIGNATURE),
+              in.signature());
+        });
+  }
+
+  /** The size of the longest request. */
+  public static int maxBytes(Parameters parameters) {
+    int frame = Sizes.HEADER + 2 + Integer.BYTES + Sizes.POINT + Sizes.SIGNATURE;
+    return frame + Math.max(CommitRequest.maxBytes(parameters), RespondRequest.bytes(parameters));
+  }
+
+  public byte[] encode() {
+    return write(step, recipient, member, session, body).raw(signature).bytes();
+  }
+
+  static Signed.Draft draft(MemberKey key, Step step, int recipient, byte[] session, byte[] body) {
+    return new Signed.Draft(key, write(step, recipient, key.member(), session, body).bytes());
+  }
+
+  private static Writer write(Step step, int recipient, int member, byte[] session, byte[] body) {
+    Writer out = Writer.of(Format.REQUEST).u8(step.code).u8(recipient).u32(member);
+    return out.raw(session).raw(body);
+  }
+
+  private static Step step(Reader in) {
+    int code = in.u8();
+    for (Step step : Step.values()) {
+      if (step.code == code) {
+        return step;
+      }
+    }
+    throw in.malformed("its step is unknown");
+  }
+}

@@ -1,0 +1,33 @@
+package org.quorate.protocol;
+
+import org.quorate.group.Scalar;
+
+/** The sealer's reply in step 3. */
+public sealed interface CommitReply {
+  /** The residues matched: the re-randomised first move, and N. */
+  record Accepted(FirstMove first, byte[] n) implements CommitReply {
+    @Override
+    public byte[] encode() {
+      return Writer.of(Format.COMMIT_REPLY).u8(0).raw(first.points()).raw(n).bytes();
+    }
+  }
+
+  /** A residue differed. The session is over, and k lets the voter see who lied. */
+  record Mismatch(Scalar k) implements CommitReply {
+    @Override
+    public byte[] encode() {
+      return Writer.of(Format.COMMIT_REPLY).u8(1).scalar(k).bytes();
+    }
+  }
+
+  /** Its size is the same in every election; the parameters keep all replies' decoders alike. */
+  static CommitReply decode(Parameters parameters, byte[] bytes) {
+    return Reader.<CommitReply>whole(
+        Format.COMMIT_REPLY,
+        bytes,
+        in ->
+            in.flag() ? new Mismatch(in.scalar()) : new Accepted(FirstMove.read(in), in.bytes32()));
+  }
+
+  byte[] encode();
+}

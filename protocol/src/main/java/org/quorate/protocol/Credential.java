@@ -1,0 +1,126 @@
+package org.quorate.protocol;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.quorate.group.Entropy;
+
+/**
+ * A member's secret: her roll index, 128 random bits, and check bits that catch typing errors. The
+ * check bits authenticate nothing: a client's trust anchor is the election id.
+ */
+public final class Credential {
+  private static final int SECRET_BYTES = 16;
+
+  /** Fills the code to a whole number of letters. One slip in 10^12 goes unnoticed. */
+  private static final int CHECK_BYTES = 5;
+
+  private final int member;
+  private final byte[] secret;
+  private final byte[] definitionHash;
+
+  private Credential(byte[] definitionHash, int member, byte[] secret) {
+    this.definitionHash = definitionHash;
+    this.member = member;
+    this.secret = secret;
+  }
+
+  /** Draws credentials for {@code count} members in a row. */
+  public static List<Credential> generate(Definition definition, int firstMember, int count) {
+    return generate(definition, firstMember, count, Entropy.secure());
+  }
+
+  /** Draws from the given generator, which must be secure for any real election. */
+  public static List<Credential> generate(
+      Definition definition, int firstMember, int count, RandomGenerator random) {
+    byte[] hash = definition.hash();
+    Parameters parameters = definition.parameters();
+    List<Credential> credentials = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      byte[] secret = new byte[SECRET_BYTES];
+      random.nextBytes(secret);
+      credentials.add(new Credential(hash, parameters.checkMember(firstMember + i), secret));
+    }
+    return credentials;
+  }
+
+  /** Rebuilds a credential from {@link #member} and {@link #secret}. */
+  public static Credential of(Definition definition, int member, byte[] secret) {
+    return of(definition.hash(), definition.parameters(), member, secret);
+  }
+
+  /** The same, without hashing the definition again. */
+  public static Credential of(Manifest manifest, int member, byte[] secret) {
+    return of(manifest.definitionHash(), manifest.parameters(), member, secret);
+  }
+
+  /** Rebuilds many, hashing the definition once. */
+  public static List<Credential> ofAll(Definition definition, int[] members, List<byte[]> secrets) {
+    byte[] hash = definition.hash();
+    Parameters parameters = definition.parameters();
+    List<Credential> credentials = new ArrayList<>(members.length);
+    for (int i = 0; i < members.length; i++) {
+      credentials.add(of(hash, parameters, members[i], secrets.get(i)));
+    }
+    return credentials;
+  }
+
+  private static Credential of(byte[] hash, Parameters parameters, int member, byte[] secret) {
+    Sizes.require(secret, SECRET_BYTES, "a credential's secret");
+    return new Credential(hash, parameters.checkMember(member), secret.clone());
+  }
+
+  /**
+   * Reads a typed code. Case, spaces and dashes do not matter, O is read as 0, and I and L as 1.
+   *
+   * @throws IllegalArgumentException if it is mistyped or is for another election; the message
+   *     holds no part of the code
+   */
+  public static Credential parse(Definition definition, String typed) {
+    byte[] bytes = TypedCode.parse(typed);
+    if (bytes[0] >= 0) {
+      Credential credential =
+          Reader.field(
+              "code",
+              Arrays.copyOf(bytes, bytes.length - CHECK_BYTES),
+              in -> new Credential(definition.hash(), in.u32(), in.raw(SECRET_BYTES)));
+      if (credential.member < definition.members()
+          && MessageDigest.isEqual(bytes, credential.bytes())) {
+        return credential;
+      }
+    }
+    throw new IllegalArgumentException(
+        "the code is mistyped, or is for another election: check it against your letter");
+  }
+
+  /** Returns the code to type: eight groups of five letters and digits. */
+  public String code() {
+    return TypedCode.format(bytes());
+  }
+
+  public int member() {
+    return member;
+  }
+
+  /** Returns the 16 random bytes. */
+  public byte[] secret() {
+    return secret.clone();
+  }
+
+  @Override
+  public String toString() {
+    return "Credential[hidden]";
+  }
+
+  private byte[] bytes() {
+    byte[] check =
+        Hashes.hash(Label.CREDENTIAL_CHECK.begin().raw(definitionHash).u32(member).raw(secret));
+    return new Writer(TypedCode.BYTES)
+        .u32(member)
+        .raw(secret)
+        .raw(Arrays.copyOf(check, CHECK_BYTES))
+        .bytes();
+  }
+}

@@ -1,0 +1,131 @@
+package org.quorate.protocol;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An election as the organiser lays it down, before there is a roll. Times are kept to the
+ * millisecond. The arrays must not be changed.
+ *
+ * @param zone the zone in which people are shown the times
+ * @param grace how long after {@code closes} the board still takes ballots
+ * @param salt 32 random bytes, which make every derived secret this election's own
+ * @param officerKey the key whose signed order may close the election early, if there is one
+ */
+public record Definition(
+    String title,
+    List<String> questions,
+    int threshold,
+    int answersPerLane,
+    int members,
+    Instant opens,
+    Instant closes,
+    ZoneId zone,
+    Duration grace,
+    byte[] salt,
+    byte @Nullable [] officerKey,
+    List<Authority> authorities,
+    List<Replica> replicas) {
+
+  /**
+   * An authority.
+   *
+   * @param pin the SHA-256 of its TLS key
+   * @param servers host:port of each mask and seal server; member i uses number i modulo their count
+   * @param counter host:port of the process that follows the log and opens the sums
+   */
+  public record Authority(
+      String name, AuthorityKeys keys, byte[] pin, List<String> servers, String counter) {
+    public Authority {
+      servers = List.copyOf(servers);
+    }
+  }
+
+  /**
+   * A replica of the board.
+   *
+   * @param signingKey the Schnorr key of its votes and acknowledgements
+   * @param logKey the Ed25519 key that signs tree heads under the log's name
+   * @param cosignerKey the Ed25519 key that signs tree heads under its own name
+   * @param pin the SHA-256 of its TLS key
+   * @param sequencer host:port at which other replicas reach its sequencer
+   */
+  public record Replica(
+      String name,
+      byte[] signingKey,
+      byte[] logKey,
+      byte[] cosignerKey,
+      byte[] pin,
+      List<Worker> workers,
+      String sequencer) {
+    public Replica {
+      workers = List.copyOf(workers);
+    }
+  }
+
+  /** A replica's worker: host:port for the public, and host:port for other replicas. */
+  public record Worker(String address, String peerAddress) {}
+
+  /** Refuses a definition that breaks any rule of the specification. */
+  public Definition {
+    questions = List.copyOf(questions);
+    authorities = List.copyOf(authorities);
+    replicas = List.copyOf(replicas);
+    opens = opens.truncatedTo(ChronoUnit.MILLIS);
+    closes = closes.truncatedTo(ChronoUnit.MILLIS);
+    grace = grace.truncatedTo(ChronoUnit.MILLIS);
+    var unused =
+        new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, members);
+    Sizes.require(salt, Sizes.HASH, "the salt");
+    DefinitionRules.checkTexts(title, questions);
+    DefinitionRules.checkTimes(opens, closes, grace);
+    DefinitionRules.checkParties(authorities, replicas, officerKey);
+  }
+
+  /** The most answers that fit in a lane, which is the default. */
+  public static int widestPacking(int members, int questions) {
+    return Parameters.widestPacking(members, questions);
+  }
+
+  public static Definition decode(byte[] bytes) {
+    return DefinitionCodec.decode(bytes);
+  }
+
+  public byte[] encode() {
+    return DefinitionCodec.encode(this);
+  }
+
+  /** The SHA-256 of the encoding. It stands for the election until there is a manifest. */
+  public byte[] hash() {
+    return Hashes.sha256(encode());
+  }
+
+  public Parameters parameters() {
+    return new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, members);
+  }
+
+  /** Returns authority j, counting from 1. */
+  public Authority authority(int j) {
+    return authorities.get(
+        Parameters.within(j, 1, authorities.size(), "an authority's number") - 1);
+  }
+
+  /** Returns replica r, counting from 1. */
+  public Replica replica(int r) {
+    return replicas.get(Parameters.within(r, 1, replicas.size(), "a replica's number") - 1);
+  }
+
+  /** f: how many replicas may crash or lie. */
+  public int faults() {
+    return (replicas.size() - 1) / 3;
+  }
+
+  /** All but f replicas, which is 2f + 1 of 3f + 1. Any two quorums share an honest replica. */
+  public int quorum() {
+    return replicas.size() - faults();
+  }
+}

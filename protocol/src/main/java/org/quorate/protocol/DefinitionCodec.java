@@ -1,0 +1,104 @@
+package org.quorate.protocol;
+
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import org.quorate.protocol.Definition.Authority;
+import org.quorate.protocol.Definition.Replica;
+import org.quorate.protocol.Definition.Worker;
+
+/** A definition's bytes. Each definition has exactly one encoding. */
+final class DefinitionCodec {
+  private DefinitionCodec() {}
+
+  static byte[] encode(Definition definition) {
+    Writer out = Writer.of(Format.DEFINITION).text(definition.title());
+    out.u16(definition.questions().size());
+    definition.questions().forEach(out::text);
+    out.u8(definition.threshold()).u8(definition.answersPerLane()).u32(definition.members());
+    out.u64(definition.opens().toEpochMilli()).u64(definition.closes().toEpochMilli());
+    out.text(definition.zone().getId()).u64(definition.grace().toMillis()).raw(definition.salt());
+    byte[] officerKey = definition.officerKey();
+    if (officerKey == null) {
+      out.u8(0);
+    } else {
+      out.u8(1).raw(officerKey);
+    }
+    out.u8(definition.authorities().size());
+    definition.authorities().forEach(authority -> write(out, authority));
+    out.u8(definition.replicas().size());
+    definition.replicas().forEach(replica -> write(out, replica));
+    return out.bytes();
+  }
+
+  static Definition decode(byte[] bytes) {
+    return Reader.whole(
+        Format.DEFINITION,
+        bytes,
+        in ->
+            new Definition(
+                in.text(),
+                in.list(in.u16(), Reader::text),
+                in.u8(),
+                in.u8(),
+                in.u32(),
+                Instant.ofEpochMilli(in.u64()),
+                Instant.ofEpochMilli(in.u64()),
+                zone(in),
+                Duration.ofMillis(in.u64()),
+                in.bytes32(),
+                in.flag() ? in.bytes32() : null,
+                in.list(in.u8(), DefinitionCodec::authority),
+                in.list(in.u8(), DefinitionCodec::replica)));
+  }
+
+  private static void write(Writer out, Authority authority) {
+    AuthorityKeys keys = authority.keys();
+    out.text(authority.name()).raw(keys.signing()).raw(keys.standby()).raw(keys.session());
+    out.raw(authority.pin()).u8(authority.servers().size());
+    authority.servers().forEach(out::text);
+    out.text(authority.counter());
+  }
+
+  private static Authority authority(Reader in) {
+    return new Authority(
+        in.text(),
+        new AuthorityKeys(in.bytes32(), in.bytes32(), in.bytes32()),
+        in.bytes32(),
+        in.list(in.u8(), Reader::text),
+        in.text());
+  }
+
+  private static void write(Writer out, Replica replica) {
+    out.text(replica.name()).raw(replica.signingKey()).raw(replica.logKey());
+    out.raw(replica.cosignerKey()).raw(replica.pin()).u8(replica.workers().size());
+    replica.workers().forEach(worker -> out.text(worker.address()).text(worker.peerAddress()));
+    out.text(replica.sequencer());
+  }
+
+  private static Replica replica(Reader in) {
+    return new Replica(
+        in.text(),
+        in.bytes32(),
+        in.bytes32(),
+        in.bytes32(),
+        in.bytes32(),
+        in.list(in.u8(), worker -> new Worker(worker.text(), worker.text())),
+        in.text());
+  }
+
+  private static ZoneId zone(Reader in) {
+    String id = in.text();
+    ZoneId zone;
+    try {
+      zone = ZoneId.of(id);
+    } catch (DateTimeException e) {
+      throw in.malformed("its time zone is unknown to this JDK");
+    }
+    if (!zone.getId().equals(id)) {
+      throw in.malformed("its time zone is not in normal form");
+    }
+    return zone;
+  }
+}

@@ -1,0 +1,119 @@
+package org.quorate.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What a definition must satisfy beyond its {@link Parameters}. */
+final class DefinitionRules {
+  /** Room for a motion of a few paragraphs. */
+  private static final int MAX_TEXT_BYTES = 4096;
+
+  /** Names appear in tables and status lines. */
+  private static final int MAX_NAME_BYTES = 200;
+
+  /** Every receipt carries a signature from a quorum of them. */
+  private static final int MAX_REPLICAS = 64;
+
+  /** Servers of one authority, or workers of one replica: the count is one byte. */
+  private static final int MAX_PROCESSES = 255;
+
+  /** Keeps all sums of times far from overflow, in any language. */
+  private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
+
+  /** The grace only lets members who have started finish. */
+  private static final Duration MAX_GRACE = Duration.ofDays(1);
+
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?:[A-Za-z0-9._-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):[0-9]{1,5}");
+
+  private DefinitionRules() {}
+
+  static void checkTexts(String title, List<String> questions) {
+    text(title, MAX_TEXT_BYTES, "the title");
+    for (int q = 0; q < questions.size(); q++) {
+      text(questions.get(q), MAX_TEXT_BYTES, "question " + (q + 1));
+    }
+  }
+
+  static void checkTimes(Instant opens, Instant closes, Duration grace) {
+    if (opens.isBefore(Instant.EPOCH) || closes.isAfter(LATEST)) {
+      throw new IllegalArgumentException("the election's times must lie in the years 1970 to 9999");
+    }
+    if (!opens.isBefore(closes)) {
+      throw new IllegalArgumentException("the election must open before it closes");
+    }
+    if (grace.isNegative() || grace.compareTo(MAX_GRACE) > 0) {
+      throw new IllegalArgumentException("the grace period must be from zero to one day");
+    }
+  }
+
+  /** No key may appear twice, or one party would count as two. */
+  static void checkParties(
+      List<Definition.Authority> authorities,
+      List<Definition.Replica> replicas,
+      byte @Nullable [] officerKey) {
+    Parameters.within(replicas.size(), 1, MAX_REPLICAS, "the number of replicas");
+    Set<String> keys = new HashSet<>();
+    for (Definition.Authority authority : authorities) {
+      text(authority.name(), MAX_NAME_BYTES, "an authority's name");
+      String who = "authority " + authority.name();
+      AuthorityKeys own = authority.keys();
+      distinct(keys, who, own.signing(), own.standby(), own.session());
+      Sizes.require(authority.pin(), Sizes.HASH, "the TLS pin of " + who);
+      Parameters.within(authority.servers().size(), 1, MAX_PROCESSES, "the servers of " + who);
+      authority.servers().forEach(server -> address(server, who));
+      address(authority.counter(), who);
+    }
+    Set<String> pins = new HashSet<>();
+    for (Definition.Replica replica : replicas) {
+      text(replica.name(), MAX_NAME_BYTES, "a replica's name");
+      String who = "replica " + replica.name();
+      AuthorityKeys.requireKey(replica.signingKey(), "the signing key of " + who);
+      distinct(keys, who, replica.signingKey(), replica.logKey(), replica.cosignerKey());
+      distinct(pins, who, replica.pin());
+      Parameters.within(replica.workers().size(), 1, MAX_PROCESSES, "the workers of " + who);
+      for (Definition.Worker worker : replica.workers()) {
+        address(worker.address(), who);
+        address(worker.peerAddress(), who);
+      }
+      address(replica.sequencer(), who);
+    }
+    if (officerKey != null) {
+      AuthorityKeys.requireKey(officerKey, "the officer's key");
+    }
+  }
+
+  private static void distinct(Set<String> seen, String who, byte[]... keys) {
+    for (byte[] key : keys) {
+      Sizes.require(key, Sizes.POINT, "a key of " + who);
+      if (!seen.add(HexFormat.of().formatHex(key))) {
+        throw new IllegalArgumentException(
+            "a key of " + who + " appears twice: each party must make keys of its own");
+      }
+    }
+  }
+
+  private static void address(String address, String who) {
+    if (!ADDRESS.matcher(address).matches()) {
+      throw new IllegalArgumentException("an address of " + who + " is not host:port");
+    }
+    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    Parameters.within(port, 1, 65_535, "a port of " + who);
+  }
+
+  private static void text(String text, int maxBytes, String name) {
+    if (text.isEmpty() || text.getBytes(StandardCharsets.UTF_8).length > maxBytes) {
+      throw new IllegalArgumentException(name + " must be 1 to " + maxBytes + " bytes of text");
+    }
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException(name + " is not valid Unicode");
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.quorate.protocol;
+
+/** Every stored or sent format. Each begins with {@link #VERSION} and then its tag. */
+enum Format {
+  MANIFEST(0x00, "manifest", 8192),
+  BALLOT(0x01, "ballot", 2400),
+  CLOSE(0x02, "close entry", 128),
+  OPENING(0x03, "opening", 256),
+  DEFINITION(0x10, "definition", 8192),
+  DRAFT(0x11, "draft manifest", 8192),
+  ROLL_PROOF(0x12, "roll proof", 1024),
+  STANDBY_PROOFS(0x13, "standby proof", 1024),
+  REQUEST(0x20, "booth request", 1024),
+  OPEN_REPLY(0x21, "open reply", 640),
+  MASK_REPLY(0x22, "mask reply", 256),
+  COMMIT_REPLY(0x23, "commit reply", 192),
+  SEAL_REPLY(0x24, "seal reply", 1024),
+  AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
+  PUBLIC_SUMS(0x31, "public sums", 1024),
+  PRIVATE_SUMS(0x32, "private sums", 192);
+
+  static final int VERSION = 1;
+
+  private final int tag;
+  private final String noun;
+  private final int typicalBytes;
+
+  Format(int tag, String noun, int typicalBytes) {
+    this.tag = tag;
+    this.noun = noun;
+    this.typicalBytes = typicalBytes;
+  }
+
+  int tag() {
+    return tag;
+  }
+
+  /** What error messages call it. */
+  String noun() {
+    return noun;
+  }
+
+  /** A first buffer size, not a limit. */
+  int typicalBytes() {
+    return typicalBytes;
+  }
+}

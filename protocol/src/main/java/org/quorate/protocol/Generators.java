@@ -1,0 +1,70 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.quorate.group.FixedBase;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Sums;
+
+/**
+ * The commitment bases. Each is the hash of a fixed label to the group, so nobody knows a relation
+ * between them, and no party to an election has a say in them.
+ */
+final class Generators {
+  private record Name(char letter, int authority, int index) {}
+
+  /** Shared by all elections in a process, since a base's table is costly to build. */
+  private static final Map<Name, FixedBase> BASES = new ConcurrentHashMap<>();
+
+  final FixedBase h = base('H', 0, 0);
+  final List<FixedBase> g;
+  final List<FixedBase> k;
+  final List<FixedBase> u;
+
+  /** J, in the order of a ballot's shares: by authority, then by lane. */
+  final List<FixedBase> j;
+
+  Generators(Parameters parameters) {
+    g = row('G', 0, parameters.lanes());
+    k = row('K', 0, parameters.questions());
+    u = row('U', 0, parameters.questions());
+    j =
+        IntStream.rangeClosed(1, parameters.authorities())
+            .boxed()
+            .flatMap(authority -> row('J', authority, parameters.lanes()).stream())
+            .toList();
+  }
+
+  /** Adds Com(m; r). */
+  Sums.Sum com(Sums.Sum sum, List<Scalar> m, Scalar r) {
+    return dot(sum, m, g).add(r, h);
+  }
+
+  /** Adds Bind(y; tau). */
+  Sums.Sum bind(Sums.Sum sum, List<Scalar> y, Scalar tau) {
+    return dot(sum, y, j).add(tau, h);
+  }
+
+  static Sums.Sum dot(Sums.Sum sum, List<Scalar> scalars, List<FixedBase> bases) {
+    for (int i = 0; i < bases.size(); i++) {
+      sum.add(scalars.get(i), bases.get(i));
+    }
+    return sum;
+  }
+
+  private static List<FixedBase> row(char letter, int authority, int count) {
+    return IntStream.range(0, count).mapToObj(index -> base(letter, authority, index)).toList();
+  }
+
+  private static FixedBase base(char letter, int authority, int index) {
+    return BASES.computeIfAbsent(
+        new Name(letter, authority, index),
+        _ -> {
+          Writer input = Label.GENERATOR.begin().u8(letter).u8(authority).u16(index);
+          return FixedBase.of(Point.fromUniformBytes(Hashes.hash(input)));
+        });
+  }
+}

@@ -1,0 +1,51 @@
+package org.quorate.protocol;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.group.Scalar;
+
+/** The protocol's hash functions. */
+final class Hashes {
+  private static final ThreadLocal<MessageDigest> SHA512 =
+      ThreadLocal.withInitial(() -> digest("SHA-512"));
+
+  private Hashes() {}
+
+  /** Names a definition or a manifest. */
+  static byte[] sha256(byte[] input) {
+    return digest("SHA-256").digest(input);
+  }
+
+  /** The specification's {@code Hash}, of an input begun by {@link Label#begin}. */
+  static byte[] hash(Writer input) {
+    return SHA512.get().digest(input.bytes());
+  }
+
+  /** The specification's {@code Expand}: independent uniform scalars from one hash. */
+  static List<Scalar> expand(byte[] hash, int count) {
+    MessageDigest sha512 = SHA512.get();
+    List<Scalar> scalars = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      sha512.update(hash);
+      sha512.update((byte) (i >>> Byte.SIZE));
+      sha512.update((byte) i);
+      scalars.add(Scalar.reduceWide(sha512.digest()));
+    }
+    return scalars;
+  }
+
+  /** The specification's {@code HashToScalar}. */
+  static Scalar scalar(Writer input) {
+    return Scalar.reduceWide(hash(input));
+  }
+
+  private static MessageDigest digest(String algorithm) {
+    try {
+      return MessageDigest.getInstance(algorithm);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JDK lacks " + algorithm, e);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.quorate.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+
+/**
+ * One label for each use of a hash, PRF or signature, so that no value made for one use is valid
+ * for another. {@code CREDENTIAL_KEY} is {@code quorate/1/credential-key}, and so on.
+ */
+enum Label {
+  // Hashes and PRFs.
+  GENERATOR,
+  CREDENTIAL_CHECK,
+  CREDENTIAL_KEY,
+  STANDBY,
+  MASK,
+  SIGMA,
+  CHALLENGE,
+  VOTER_CHALLENGE,
+  SEALER_SESSION,
+  // Signatures.
+  TABLE,
+  MANIFEST,
+  REQUEST,
+  SLOT,
+  SEAL,
+  BALLOT,
+  CLOSE,
+  OPENING;
+
+  private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');
+
+  String text() {
+    return text;
+  }
+
+  /** Starts a hash input with this label, prefixed by its length. */
+  Writer begin() {
+    return new Writer().u8(text.length()).raw(text.getBytes(StandardCharsets.US_ASCII));
+  }
+}

@@ -1,0 +1,59 @@
+package org.quorate.protocol;
+
+import java.util.Collections;
+import java.util.List;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+
+/**
+ * What hides one authority's share of one ballot: a value for each lane, and a blinding factor.
+ * This is the one place where masks are derived.
+ */
+public record Mask(List<Scalar> values, Scalar blinding) {
+  /** A clear slot's mask. */
+  static Mask zero(Parameters parameters) {
+    return new Mask(Collections.nCopies(parameters.lanes(), Scalar.ZERO), Scalar.ZERO);
+  }
+
+  /** A fresh slot's m_j and whole blinding r_j, which only its authority can compute. */
+  static Mask fresh(Manifest manifest, AuthoritySecrets secrets, SessionName name, byte[] serial) {
+    Writer input = name.write(Label.MASK.begin().raw(manifest.idBytes()).raw(secrets.seed()));
+    return expand(input.raw(serial), manifest.parameters());
+  }
+
+  /**
+   * sigma_j, the part of a fresh slot's blinding that the voter never learns.
+   *
+   * @param shared d_j E, which the sealer computes as k D_j
+   */
+  static Scalar sigma(
+      Manifest manifest, SessionName name, int authority, byte[] serial, Point shared) {
+    Writer input = name.write(Label.SIGMA.begin().raw(manifest.idBytes()));
+    return Hashes.scalar(input.u8(authority).raw(serial).raw(shared.encode()));
+  }
+
+  /**
+   * A standby slot's m and rho.
+   *
+   * @param shared x_j P_i, which the member computes from her key and X_j
+   */
+  static Mask standby(
+      byte[] definitionHash, Parameters parameters, int member, int authority, Point shared) {
+    Writer input = Label.STANDBY.begin().raw(definitionHash).u32(member).u8(authority);
+    return expand(input.raw(shared.encode()), parameters);
+  }
+
+  Mask plus(Mask other) {
+    return new Mask(Sharing.plus(values, other.values), blinding.add(other.blinding));
+  }
+
+  @Override
+  public String toString() {
+    return "Mask[hidden]";
+  }
+
+  private static Mask expand(Writer input, Parameters parameters) {
+    List<Scalar> scalars = Hashes.expand(Hashes.hash(input), parameters.lanes() + 1);
+    return new Mask(scalars.subList(0, parameters.lanes()), scalars.getLast());
+  }
+}

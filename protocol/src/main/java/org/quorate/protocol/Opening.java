@@ -1,0 +1,57 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import org.quorate.group.Scalar;
+
+/**
+ * An authority's sums of its masks over all ballots. A wrong one is signed evidence against it.
+ *
+ * @param closeSize the log's size just after the close entry
+ * @param closeRoot the log's root at that size
+ * @param masks M_j, one per lane
+ * @param blinding W_j
+ */
+public record Opening(
+    int authority, long closeSize, byte[] closeRoot, List<Scalar> masks, Scalar blinding) {
+  public Opening {
+    Sizes.require(closeRoot, Sizes.HASH, "a tree's root");
+    masks = List.copyOf(masks);
+  }
+
+  /** Reads an opening, and checks that the authority it names signed it for this election. */
+  public static Opening decode(Manifest manifest, byte[] entry) {
+    Parameters parameters = manifest.parameters();
+    return Reader.whole(
+        Format.OPENING,
+        entry,
+        in -> {
+          Opening opening =
+              new Opening(
+                  parameters.checkAuthority(in.u8()),
+                  in.u64(),
+                  in.bytes32(),
+                  in.scalars(parameters.lanes()),
+                  in.scalar());
+          byte[] statement = manifest.statement(opening.unsigned().bytes());
+          if (!manifest
+              .signingKey(opening.authority)
+              .verifies(Label.OPENING.text(), statement, in.signature())) {
+            throw new IllegalArgumentException(
+                "the opening is not signed by authority " + opening.authority);
+          }
+          return opening;
+        });
+  }
+
+  /** Returns the log entry. Each call gives another signature, so keep the bytes to post again. */
+  public byte[] sign(Manifest manifest, AuthoritySecrets secrets) {
+    Writer out = unsigned();
+    byte[] statement = manifest.statement(out.bytes());
+    return out.raw(secrets.signing().sign(Label.OPENING.text(), statement)).bytes();
+  }
+
+  private Writer unsigned() {
+    Writer out = Writer.of(Format.OPENING).u8(authority).u64(closeSize).raw(closeRoot);
+    return out.scalars(masks).scalar(blinding);
+  }
+}

@@ -1,0 +1,102 @@
+package org.quorate.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Sums;
+
+/**
+ * What anyone can add up: each authority's sum of C_j and of y_j. Sums over disjoint sets of ballots
+ * merge, in any order. The caller adds each ballot once. Not thread-safe.
+ */
+public final class PublicSums {
+  private final Parameters parameters;
+  private final Point[] commitments;
+  private List<Scalar> shares;
+  private long ballots;
+
+  /** The sums of no ballots. */
+  public PublicSums(Parameters parameters) {
+    this.parameters = parameters;
+    commitments = new Point[parameters.authorities()];
+    Arrays.fill(commitments, Point.IDENTITY);
+    shares = Collections.nCopies(parameters.authorities() * parameters.lanes(), Scalar.ZERO);
+  }
+
+  public static PublicSums decode(Parameters parameters, byte[] bytes) {
+    return Reader.whole(
+        Format.PUBLIC_SUMS,
+        bytes,
+        in -> {
+          PublicSums sums = new PublicSums(parameters);
+          sums.add(
+              in.u64(),
+              in.list(parameters.authorities(), _ -> Point.decode(in.bytes32())),
+              in.scalars(sums.shares.size()));
+          return sums;
+        });
+  }
+
+  public byte[] encode() {
+    Writer out = Writer.of(Format.PUBLIC_SUMS).u64(ballots);
+    return out.raw(List.of(Point.encodeAll(commitments))).scalars(shares).bytes();
+  }
+
+  public void add(List<VerifiedBallot> verified) {
+    verified.forEach(ballot -> add(1, ballot.commitments(), ballot.ballot().shares()));
+  }
+
+  public void merge(PublicSums other) {
+    if (!other.parameters.equals(parameters)) {
+      throw new IllegalArgumentException("these sums are of another election");
+    }
+    add(other.ballots, List.of(other.commitments), other.shares);
+  }
+
+  public PublicSums copy() {
+    PublicSums copy = new PublicSums(parameters);
+    copy.merge(this);
+    return copy;
+  }
+
+  public long ballots() {
+    return ballots;
+  }
+
+  /** Whether Com(M_j; W_j) is the sum of that authority's C_j. It does not look at the head. */
+  public boolean opens(Opening opening) {
+    if (opening.masks().size() != parameters.lanes()) {
+      return false;
+    }
+    Sums sums = new Sums();
+    new Generators(parameters).com(sums.next(), opening.masks(), opening.blinding());
+    return sums.evaluate()[0].equals(
+        commitments[parameters.checkAuthority(opening.authority()) - 1]);
+  }
+
+  /** Returns each question's count, from right openings of t different authorities. */
+  List<Long> count(List<Opening> right) {
+    Sharing sharing = new Sharing(parameters);
+    List<Scalar> unmasked = new ArrayList<>();
+    for (Opening opening : right) {
+      unmasked.addAll(Sharing.minus(sharing.of(opening.authority(), shares), opening.masks()));
+    }
+    List<Scalar> weights = Sharing.lagrange(right.stream().map(Opening::authority).toList(), 0);
+    return sharing.unpack(sharing.combine(weights, unmasked));
+  }
+
+  Parameters parameters() {
+    return parameters;
+  }
+
+  private void add(long count, List<Point> moreCommitments, List<Scalar> moreShares) {
+    ballots += count;
+    for (int j = 0; j < commitments.length; j++) {
+      commitments[j] = commitments[j].add(moreCommitments.get(j));
+    }
+    shares = Sharing.plus(shares, moreShares);
+  }
+}

@@ -1,0 +1,21 @@
+package org.quorate.protocol;
+
+import org.quorate.group.Scalar;
+
+/** The body of step 4: f~, z1~ and z2~, and the opening of her own challenge c. */
+record RespondRequest(Responses responses, Scalar c, byte[] salt) {
+  static RespondRequest decode(Parameters parameters, byte[] body) {
+    return Reader.field(
+        "response",
+        body,
+        in -> new RespondRequest(Responses.read(parameters, in), in.scalar(), in.bytes32()));
+  }
+
+  static int bytes(Parameters parameters) {
+    return (parameters.questions() + 3) * Sizes.SCALAR + Sizes.HASH;
+  }
+
+  byte[] encode() {
+    return responses.write(new Writer(Format.REQUEST.typicalBytes())).scalar(c).raw(salt).bytes();
+  }
+}

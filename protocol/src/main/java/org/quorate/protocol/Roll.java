@@ -1,0 +1,44 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Point;
+
+/** The roll: one 32-byte public key per member. Both calls take any stretch of it. */
+public final class Roll {
+  private Roll() {}
+
+  /** Returns the credentials' public keys, one after another. */
+  public static byte[] keys(Definition definition, List<Credential> credentials) {
+    Writer out = new Writer(credentials.size() * Sizes.POINT);
+    MemberKey.derive(definition, credentials).forEach(key -> out.raw(key.publicKey()));
+    return out.bytes();
+  }
+
+  /**
+   * Checks that each key is canonical and not the identity. That no key appears twice is a property
+   * of the whole roll, and is the caller's to check.
+   *
+   * @throws IllegalArgumentException naming the first member whose key is not
+   */
+  public static void check(byte[] keys, int firstMember) {
+    var unused = decode(keys, firstMember);
+  }
+
+  static Point[] decode(byte[] keys, int firstMember) {
+    if (keys.length % Sizes.POINT != 0) {
+      throw new IllegalArgumentException("the roll is not a whole number of 32-byte keys");
+    }
+    @Nullable Point[] decoded = Point.decodeAll(keys);
+    Point[] points = new Point[decoded.length];
+    for (int i = 0; i < points.length; i++) {
+      Point point = decoded[i];
+      if (point == null || point.isIdentity()) {
+        throw new IllegalArgumentException(
+            "the roll's key for member " + (firstMember + i) + " is not a valid public key");
+      }
+      points[i] = point;
+    }
+    return points;
+  }
+}

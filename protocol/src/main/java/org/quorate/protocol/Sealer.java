@@ -1,0 +1,204 @@
+package org.quorate.protocol;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.quorate.group.Entropy;
+import org.quorate.group.FixedBase;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Sums;
+import org.quorate.protocol.BoothRequest.Step;
+import org.quorate.protocol.SealerSession.BeforeCommit;
+import org.quorate.protocol.SealerSession.BeforeResponse;
+
+/**
+ * Steps 1, 3 and 4 on the sealer's side: it re-randomises a voter's shares and proof without
+ * learning her answers. A malformed or misdirected request leaves its session as it was.
+ *
+ * <p>The caller keeps the sessions, and sees to it that an open request's nonce is accepted once.
+ */
+public final class Sealer {
+  /** A new session, and the reply that tells the voter of it. */
+  public record Opened(SealerSession session, OpenReply reply) {}
+
+  /** A request, and the member's live session. */
+  public record Call(SealerSession session, Authentic request) {}
+
+  private record Drawn(int member, BeforeCommit secrets) {}
+
+  private record Parsed(SealerSession session, CommitRequest commit) {}
+
+  private record Taken(
+      SealerSession session, CommitRequest commit, List<Point> first, BeforeCommit secrets) {
+    Residues.Question question() {
+      return new Residues.Question(session.name(), secrets.k(), commit.slots(), commit.residues());
+    }
+  }
+
+  private record Checked(Taken taken, Residues residues) {}
+
+  private record Answered(BeforeResponse state, Blinding blinding, Responses responses, Scalar c) {}
+
+  private final Manifest manifest;
+  private final Generators bases;
+  private final int authority;
+  private final AuthoritySecrets secrets;
+  private final RandomGenerator random;
+
+  public Sealer(Manifest manifest, int authority, AuthoritySecrets secrets) {
+    this(manifest, authority, secrets, Entropy.secure());
+  }
+
+  /** Draws from the given generator, which must be secure and thread-safe for a real election. */
+  public Sealer(Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
+    this.manifest = manifest;
+    this.bases = manifest.generators();
+    this.authority = authority;
+    this.secrets = secrets.requireOf(manifest.definition(), authority);
+    this.random = random;
+  }
+
+  /** Step 1. */
+  public List<Result<Opened>> open(List<Authentic> requests) {
+    return Batch.of(requests).each(this::draw).combine(this::openTerms, this::opened).results();
+  }
+
+  /** Step 3. The first well-formed commit consumes k, by revealing it or by dropping it. */
+  public List<Result<CommitReply>> commit(List<Call> calls) {
+    Batch<Taken> taken =
+        Batch.of(calls)
+            .each(this::parseCommit)
+            .decode(
+                parsed -> parsed.commit.first().points(),
+                (p, first) -> new Taken(p.session, p.commit, first, p.session.takeForCommit()));
+    return Residues.check(manifest, taken, Taken::question, Checked::new)
+        .combine(this::commitTerms, this::committed)
+        .results();
+  }
+
+  /** Step 4. It ends the session, and releases nothing unless c opens and the bit equation holds. */
+  public List<Result<SealReply>> respond(List<Call> calls) {
+    return Batch.of(calls)
+        .each(this::answer)
+        .check(
+            (a, sum) ->
+                Proof.addBits(
+                    sum, manifest, a.state.challenge().e(), a.state.x(), a.state.y(), a.responses),
+            _ -> Refusal.INVALID.because("the response fails the bit equation"))
+        .together(this::seal, Sealer::sealed)
+        .results();
+  }
+
+  private Drawn draw(Authentic authentic) {
+    BoothRequest request = authentic.expect(Step.OPEN, authority);
+    Sizes.require(request.body(), 0, "an open request's body");
+    Scalar k;
+    do {
+      k = Scalar.random(random);
+    } while (k.isZero());
+    return new Drawn(request.member(), new BeforeCommit(k, Scalar.random(random)));
+  }
+
+  /** E, then each B_q. */
+  private void openTerms(Drawn drawn, Supplier<Sums.Sum> sums) {
+    sums.get().add(drawn.secrets.k(), FixedBase.BASE);
+    Blinding blinding = Blinding.from(manifest, drawn.secrets.seed());
+    for (int q = 0; q < bases.u.size(); q++) {
+      sums.get().add(blinding.b().get(q), bases.u.get(q)).add(blinding.beta().get(q), bases.h);
+    }
+  }
+
+  private Opened opened(Drawn drawn, List<Point> points) {
+    SessionName name = new SessionName(drawn.member, authority, points.getFirst().encode());
+    List<byte[]> blinders = points.stream().skip(1).map(Point::encode).toList();
+    return new Opened(
+        new SealerSession(name, drawn.secrets), new OpenReply(name.id().clone(), blinders));
+  }
+
+  private Parsed parseCommit(Call call) {
+    byte[] body = own(call, Step.COMMIT).body();
+    return new Parsed(call.session, CommitRequest.decode(manifest.parameters(), body));
+  }
+
+  /** T, X, Y, Z and N, or nothing if a residue differs. */
+  private void commitTerms(Checked checked, Supplier<Sums.Sum> sums) {
+    if (!checked.residues.wrong().isEmpty()) {
+      return;
+    }
+    List<Point> first = checked.taken.first;
+    Blinding blinding = Blinding.from(manifest, checked.taken.secrets.seed());
+    List<Scalar> b = blinding.b();
+    List<Scalar> minusSquares = b.stream().map(x -> x.square().negate()).toList();
+    Sharing sharing = manifest.sharing();
+    bases.bind(sums.get().add(first.get(0)), sharing.shareZero(blinding.delta()), blinding.tau());
+    Generators.dot(sums.get().add(first.get(1)), b, bases.u).add(blinding.xi(), bases.h);
+    Sums.Sum y = Generators.dot(sums.get().add(first.get(2)), b, bases.k);
+    Generators.dot(y, minusSquares, bases.u).add(blinding.eta(), bases.h);
+    bases.com(sums.get().add(first.get(3)), sharing.pack(b), blinding.zeta());
+    sums.get().add(blinding.nu(), bases.h);
+  }
+
+  private CommitReply committed(Checked checked, List<Point> points) {
+    Taken taken = checked.taken;
+    if (!checked.residues.wrong().isEmpty()) {
+      taken.session.end();
+      return new CommitReply.Mismatch(taken.secrets.k());
+    }
+    FirstMove first = FirstMove.of(points);
+    Challenge challenge = Challenge.of(manifest, taken.session.name(), taken.commit.slots(), first);
+    taken.session.awaitResponse(
+        new BeforeResponse(
+            taken.secrets.seed(),
+            challenge,
+            challenge.weigh(checked.residues.sigmas()),
+            points.get(1),
+            points.get(2),
+            taken.commit.challengeHash()));
+    return new CommitReply.Accepted(first, points.getLast().encode());
+  }
+
+  private Answered answer(Call call) {
+    RespondRequest request =
+        RespondRequest.decode(manifest.parameters(), own(call, Step.RESPOND).body());
+    BeforeResponse state = call.session.takeForResponse();
+    byte[] hash =
+        CommitRequest.hashChallenge(manifest, call.session.name(), request.c(), request.salt());
+    if (!MessageDigest.isEqual(hash, state.challengeHash())) {
+      throw Refusal.INVALID.because("the response does not open the voter's challenge");
+    }
+    Blinding blinding = Blinding.from(manifest, state.seed());
+    Responses hers = request.responses();
+    Scalar e = state.challenge().e();
+    Scalar cross = Scalar.ZERO;
+    for (int q = 0; q < hers.f().size(); q++) {
+      cross = hers.f().get(q).multiplyAdd(blinding.beta().get(q), cross);
+    }
+    Responses responses =
+        new Responses(
+            Sharing.plus(hers.f(), blinding.b()),
+            hers.z1().add(blinding.xi().multiplyAdd(e, blinding.eta())).subtract(cross.add(cross)),
+            hers.z2().add(blinding.zeta()).subtract(e.multiply(state.s())));
+    return new Answered(state, blinding, responses, request.c());
+  }
+
+  private List<byte[]> seal(List<Answered> all) {
+    List<byte[]> statements = new ArrayList<>(all.size());
+    all.forEach(a -> statements.add(a.state.challenge().sealStatement(manifest, a.responses)));
+    return List.of(secrets.signing().signAll(Label.SEAL.text(), statements));
+  }
+
+  private static SealReply sealed(Answered answered, byte[] seal) {
+    Blinding blinding = answered.blinding;
+    Scalar u = answered.c.multiplyAdd(answered.state.s(), blinding.nu());
+    return new SealReply(answered.responses, u, blinding.tau(), List.copyOf(blinding.delta()), seal);
+  }
+
+  private BoothRequest own(Call call, Step step) {
+    BoothRequest request = call.request.expect(step, authority);
+    call.session.requireOwn(request);
+    return request;
+  }
+}

@@ -1,0 +1,88 @@
+package org.quorate.protocol;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+
+/**
+ * One member's session with a sealer. It takes one commit and one response, and lives in memory
+ * only. Each step takes its secrets out atomically, so of any racing requests one gets them: nobody
+ * ever gets both k and a seal.
+ */
+public final class SealerSession {
+  /** What the commit takes. The seed gives all of the sealer's other random choices. */
+  record BeforeCommit(Scalar k, Scalar seed) {}
+
+  /** What the response takes. It has no k. */
+  record BeforeResponse(
+      Scalar seed, Challenge challenge, Scalar s, Point x, Point y, byte[] challengeHash) {}
+
+  private final SessionName name;
+  private @Nullable BeforeCommit beforeCommit;
+  private @Nullable BeforeResponse beforeResponse;
+  private boolean ended;
+
+  SealerSession(SessionName name, BeforeCommit secrets) {
+    this.name = name;
+    beforeCommit = secrets;
+  }
+
+  public int member() {
+    return name.member();
+  }
+
+  /** E. */
+  public byte[] id() {
+    return name.id().clone();
+  }
+
+  public synchronized boolean ended() {
+    return ended;
+  }
+
+  /** Drops the session's secrets, as when it expires or a new one replaces it. */
+  public synchronized void end() {
+    ended = true;
+    beforeCommit = null;
+    beforeResponse = null;
+  }
+
+  SessionName name() {
+    return name;
+  }
+
+  /** Refuses a request that is not for this session. */
+  void requireOwn(BoothRequest request) {
+    if (request.member() != name.member()
+        || request.recipient() != name.sealer()
+        || !Arrays.equals(request.session(), name.id())) {
+      throw Refusal.WRONG_STEP.because("the request names another session");
+    }
+  }
+
+  synchronized BeforeCommit takeForCommit() {
+    BeforeCommit taken = beforeCommit;
+    if (taken == null) {
+      throw Refusal.WRONG_STEP.because("the session has had its commit, or has ended");
+    }
+    beforeCommit = null;
+    return taken;
+  }
+
+  synchronized void awaitResponse(BeforeResponse secrets) {
+    if (ended) {
+      throw Refusal.WRONG_STEP.because("the session has ended");
+    }
+    beforeResponse = secrets;
+  }
+
+  synchronized BeforeResponse takeForResponse() {
+    BeforeResponse taken = beforeResponse;
+    if (taken == null) {
+      throw Refusal.WRONG_STEP.because("the session is not waiting for a response");
+    }
+    end();
+    return taken;
+  }
+}

@@ -1,0 +1,40 @@
+package org.quorate.protocol;
+
+import java.util.List;
+
+/** One member's entries in some standby tables, each with its path to the manifest. */
+public record StandbyProofs(int member, List<Item> items) {
+  /** The entry in one authority's table. */
+  public record Item(int authority, byte[] entry, List<byte[]> path) {}
+
+  public static StandbyProofs decode(byte[] bytes) {
+    return Reader.whole(
+        Format.STANDBY_PROOFS,
+        bytes,
+        in ->
+            new StandbyProofs(
+                in.u32(),
+                in.list(in.u8(), _ -> new Item(in.u8(), in.bytes32(), MerklePath.read(in)))));
+  }
+
+  public byte[] encode() {
+    Writer out = Writer.of(Format.STANDBY_PROOFS).u32(member).u8(items.size());
+    items.forEach(item -> MerklePath.write(out.u8(item.authority).raw(item.entry), item.path));
+    return out.bytes();
+  }
+
+  /**
+   * Checks that each entry is in its authority's table, at exactly the member asked about.
+   *
+   * @throws IllegalArgumentException if one is not
+   */
+  public void verify(Manifest manifest, int expectedMember) {
+    if (member != expectedMember) {
+      throw new IllegalArgumentException("the standby entries are for another member");
+    }
+    for (Item item : items) {
+      byte[] root = manifest.tableRoot(item.authority);
+      MerklePath.verify(manifest, root, expectedMember, item.entry, item.path);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import org.quorate.group.Point;
+
+/**
+ * A ballot that passed every public check, which only {@link BallotVerifier} makes. It keeps the
+ * decoded commitments, so that summing them costs no second decoding.
+ */
+public final class VerifiedBallot {
+  private final Ballot ballot;
+  private final List<Point> commitments;
+  private final Point memberKey;
+
+  VerifiedBallot(Ballot ballot, List<Point> commitments, Point memberKey) {
+    this.ballot = ballot;
+    this.commitments = commitments;
+    this.memberKey = memberKey;
+  }
+
+  public int member() {
+    return ballot.member();
+  }
+
+  public Ballot ballot() {
+    return ballot;
+  }
+
+  List<Point> commitments() {
+    return commitments;
+  }
+
+  Point memberKey() {
+    return memberKey;
+  }
+}

@@ -1,0 +1,181 @@
+package org.quorate.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.quorate.group.Entropy;
+import org.quorate.group.Point;
+import org.quorate.protocol.VoterSession.AskedToOpen;
+import org.quorate.protocol.VoterSession.Begun;
+import org.quorate.protocol.VoterSession.Gathering;
+
+/**
+ * The voter's side of casting, with every check and blame rule. Each step takes the last reply and
+ * gives the next request, for any number of sessions at once.
+ *
+ * <p>A step that blames an authority ends its session, and she begins another. A step taken out of
+ * turn fails, blames nobody and changes nothing.
+ */
+public final class Voter {
+  /** One session's input to a step. */
+  public record In<T>(VoterSession session, T value) {}
+
+  private record Opened(VoterSession session, OpenReply reply) {}
+
+  private final Manifest manifest;
+  private final SlotFiller filler;
+  private final Prover prover;
+
+  public Voter(Manifest manifest) {
+    this.manifest = manifest;
+    filler = new SlotFiller(manifest);
+    prover = new Prover(manifest);
+  }
+
+  /** Starts an attempt. The sealer should be drawn at random from those that have not failed. */
+  public VoterSession begin(MemberKey key, int sealer) {
+    return begin(key, sealer, Entropy.secure());
+  }
+
+  /** Draws her {@link Choices} from the given generator, which must be secure for a real vote. */
+  public VoterSession begin(MemberKey key, int sealer, RandomGenerator random) {
+    return new VoterSession(manifest.parameters(), key, sealer, random);
+  }
+
+  /** Step 1: from the sealer's nonce to the open request. */
+  public List<Step<byte[]>> open(List<In<byte[]>> nonces) {
+    Batch<Signed.Draft> drafts =
+        Batch.of(nonces)
+            .each(
+                in -> {
+                  VoterSession session = in.session;
+                  var unused = session.take(Begun.class);
+                  Sizes.require(in.value, BoothRequest.NONCE_BYTES, "the sealer's nonce");
+                  session.advance(new AskedToOpen());
+                  return BoothRequest.draft(
+                      session.key(), BoothRequest.Step.OPEN, session.sealer(), in.value, new byte[0]);
+                });
+    return blamingSealer(nonces, sign(drafts, Label.REQUEST));
+  }
+
+  /** Step 2: from the open reply to a mask request for each authority, in order. */
+  public List<Step<List<byte[]>>> requestMasks(List<In<byte[]>> openReplies) {
+    return blamingSealer(
+        openReplies,
+        Batch.of(openReplies)
+            .each(
+                in -> {
+                  var unused = in.session.take(AskedToOpen.class);
+                  return new Opened(in.session, OpenReply.decode(manifest.parameters(), in.value));
+                })
+            .decode(Voter::points, this::maskRequests)
+            .pooled(
+                drafts -> drafts,
+                drafts -> Signed.all(manifest, Label.REQUEST, drafts),
+                (_, signed) -> signed));
+  }
+
+  /**
+   * Step 2: fills fresh slots from mask replies, by authority. It may be called again as more
+   * arrive. The value blames each authority whose reply was refused; the session goes on.
+   */
+  public List<Step<List<Blame>>> takeMasks(List<In<Map<Integer, byte[]>>> replies) {
+    return steps(replies, filler.fresh(replies), (_, _) -> List.of());
+  }
+
+  /**
+   * Fills the slots named in {@link VoterSession#wantStandby} from a replica's {@link
+   * StandbyProofs}. The value lists the authorities whose tables are provably wrong, and whose slots
+   * are therefore clear. Bad proofs blame the replica, and the session goes on.
+   */
+  public List<Step<List<Integer>>> takeStandby(List<In<byte[]>> proofs) {
+    return steps(
+        proofs,
+        filler.standby(proofs),
+        (_, cause) -> List.of(new Blame(0, Blame.Role.REPLICA, cause)));
+  }
+
+  /** Step 3: from her answers to the commit request. Every slot must be filled. */
+  public List<Step<byte[]>> commit(List<In<boolean[]>> answers) {
+    return steps(answers, sign(prover.commit(answers), Label.REQUEST), (_, _) -> List.of());
+  }
+
+  /** Step 4: from the commit reply to the respond request, or to blame if k was revealed. */
+  public List<Step<byte[]>> respond(List<In<byte[]>> commitReplies) {
+    Map<VoterSession, List<Blame>> liars = new HashMap<>();
+    return steps(
+        commitReplies,
+        sign(prover.respond(commitReplies, liars::put), Label.REQUEST),
+        (session, cause) -> liars.getOrDefault(session, sealerAlone(session, cause)));
+  }
+
+  /** Step 5: from the seal reply to the signed ballot entry, which she has verified. */
+  public List<Step<byte[]>> finish(List<In<byte[]>> sealReplies) {
+    List<Step<byte[]>> ballots =
+        blamingSealer(sealReplies, sign(prover.finish(sealReplies), Label.BALLOT));
+    for (int i = 0; i < ballots.size(); i++) {
+      if (ballots.get(i).ok()) {
+        sealReplies.get(i).session.end();
+      }
+    }
+    return ballots;
+  }
+
+  private static List<byte[]> points(Opened opened) {
+    List<byte[]> points = new ArrayList<>(opened.reply.blinders());
+    points.add(opened.reply.session());
+    return points;
+  }
+
+  private List<Signed.Draft> maskRequests(Opened opened, List<Point> points) {
+    if (points.getLast().isIdentity()) {
+      throw Refusal.INVALID.because("the session id is the identity");
+    }
+    VoterSession session = opened.session;
+    SessionName name = new SessionName(session.member(), session.sealer(), opened.reply.session());
+    session.advance(new Gathering(name, points.subList(0, points.size() - 1)));
+    byte[] body = {(byte) session.sealer()};
+    return IntStream.rangeClosed(1, manifest.parameters().authorities())
+        .mapToObj(j -> BoothRequest.draft(session.key(), BoothRequest.Step.MASK, j, name.id(), body))
+        .toList();
+  }
+
+  private Batch<byte[]> sign(Batch<Signed.Draft> drafts, Label label) {
+    return drafts.together(all -> Signed.all(manifest, label, all), (_, signed) -> signed);
+  }
+
+  /** Who caused a refusal. */
+  private interface Culprit {
+    List<Blame> of(VoterSession session, String cause);
+  }
+
+  private static List<Blame> sealerAlone(VoterSession session, String cause) {
+    return List.of(new Blame(session.sealer(), Blame.Role.SEALER, cause));
+  }
+
+  private static <I, T> List<Step<T>> blamingSealer(List<In<I>> inputs, Batch<T> batch) {
+    return steps(inputs, batch, Voter::sealerAlone);
+  }
+
+  private static <I, T> List<Step<T>> steps(List<In<I>> inputs, Batch<T> batch, Culprit culprit) {
+    List<Step<T>> steps = new ArrayList<>(inputs.size());
+    for (int i = 0; i < inputs.size(); i++) {
+      Result<T> result = batch.results().get(i);
+      VoterSession session = inputs.get(i).session;
+      if (result.ok()) {
+        steps.add(Step.of(result.value()));
+        continue;
+      }
+      List<Blame> blame =
+          result.refusal() == Refusal.WRONG_STEP ? List.of() : culprit.of(session, result.cause());
+      if (blame.stream().anyMatch(b -> b.role() != Blame.Role.REPLICA)) {
+        session.end();
+      }
+      steps.add(Step.failed(blame, result.cause()));
+    }
+    return steps;
+  }
+}
