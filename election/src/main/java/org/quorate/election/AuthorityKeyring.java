@@ -1,0 +1,63 @@
+package org.quorate.election;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.Definition;
+import org.quorate.wire.TlsIdentity;
+
+/** An authority's secret keys. All of its processes share them. */
+public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implements Keyring {
+  static final String KIND = "authority-keys";
+
+  public static AuthorityKeyring generate() {
+    return new AuthorityKeyring(AuthoritySecrets.generate(), TlsIdentity.generate());
+  }
+
+  public static AuthorityKeyring read(Path file) throws IOException {
+    return Fields.read(file, AuthorityKeyring::of);
+  }
+
+  static AuthorityKeyring of(Fields fields) {
+    fields.expect(KIND);
+    return new AuthorityKeyring(
+        AuthoritySecrets.decode(fields.get("secrets")), TlsIdentity.decode(fields.get("tls")));
+  }
+
+  /**
+   * Removes the mask seed and the Diffie-Hellman keys from a key file, for good. After a crash the
+   * file holds either the old keys or the erased ones.
+   */
+  public static void erase(Path file) throws IOException {
+    Path real = file.toRealPath();
+    AuthorityKeyring keys = read(real);
+    try (PendingFile pending = PendingFile.openSecret(real)) {
+      pending.write(0, new AuthorityKeyring(keys.secrets.erased(), keys.tls).fields().encode());
+      Fields.scrub(real, pending::commit);
+    }
+  }
+
+  @Override
+  public Card card() {
+    return Card.authority(secrets.publicKeys(), tls.pin().bytes());
+  }
+
+  /** This authority's number, from 1. Throws unless the definition lists exactly these keys. */
+  public int numberIn(Definition definition) {
+    return card().numberAmong(definition.authorities().stream().map(Card::of).toList());
+  }
+
+  @Override
+  public void write(Path file) throws IOException {
+    fields().writeSecret(file);
+  }
+
+  private Fields fields() {
+    return new Fields(KIND).put("secrets", secrets.encode()).put("tls", tls.encode());
+  }
+
+  @Override
+  public String toString() {
+    return "AuthorityKeyring[secret]";
+  }
+}

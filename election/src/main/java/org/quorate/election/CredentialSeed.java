@@ -1,0 +1,110 @@
+package org.quorate.election;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.group.Entropy;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+
+/**
+ * The registrar's one secret. Every credential and the roll's order follow from it, so no code
+ * exists anywhere until the manifest is signed, and erasing it erases them all.
+ */
+public final class CredentialSeed {
+  private static final String KIND = "credential-seed";
+  private static final int SEED_BYTES = 32;
+  private static final int CREDENTIAL_BYTES = 16;
+  private static final byte[] CREDENTIAL = "quorate/1/registrar/credential".getBytes(US_ASCII);
+  private static final byte[] ORDER = "quorate/1/registrar/order".getBytes(US_ASCII);
+
+  private final Definition definition;
+  private final byte[] seed;
+  private final byte[] listDigest;
+
+  private CredentialSeed(Definition definition, byte[] seed, byte[] listDigest) {
+    this.definition = definition;
+    this.seed = seed.clone();
+    this.listDigest = listDigest.clone();
+  }
+
+  /** A new seed for this election, and for the member list that has this digest. */
+  public static CredentialSeed generate(Definition definition, byte[] listDigest) {
+    return new CredentialSeed(definition, Entropy.bytes(SEED_BYTES), listDigest);
+  }
+
+  public static CredentialSeed read(Path file, Definition definition) throws IOException {
+    return Fields.read(
+        file,
+        fields -> {
+          if (!Arrays.equals(fields.expect(KIND).get("definition"), definition.hash())) {
+            throw new IllegalArgumentException("it was made for another election's definition");
+          }
+          return new CredentialSeed(definition, fields.get("seed"), fields.get("list"));
+        });
+  }
+
+  /** Writes a file that only its owner can read. It never replaces one. */
+  public void write(Path file) throws IOException {
+    new Fields(KIND)
+        .put("definition", definition.hash())
+        .put("list", listDigest)
+        .put("seed", seed)
+        .writeSecret(file);
+  }
+
+  /** Deletes a seed's file and overwrites its blocks. */
+  public static void erase(Path file) throws IOException {
+    Path real = file.toRealPath();
+    Fields.scrub(real, () -> Files.delete(real));
+  }
+
+  public boolean isForList(byte[] digest) {
+    return Arrays.equals(listDigest, digest);
+  }
+
+  public Credential credential(int member) {
+    return credentials(new int[] {member}).getFirst();
+  }
+
+  /** Much cheaper than one call a member. */
+  public List<Credential> credentials(int[] members) {
+    List<byte[]> secrets =
+        Arrays.stream(members)
+            .mapToObj(member -> Arrays.copyOf(prf(CREDENTIAL, member), CREDENTIAL_BYTES))
+            .toList();
+    return Credential.ofAll(definition, members, secrets);
+  }
+
+  List<Credential> credentials(int from, int to) {
+    return credentials(IntStream.range(from, to).toArray());
+  }
+
+  /** The roll index of each row of the member list: a secret, uniform permutation. */
+  public int[] rollOrder() {
+    int[] order = new int[definition.members()];
+    for (int row = 0; row < order.length; row++) {
+      // Fisher-Yates, inside out. Reducing 64 bits to at most 31 leaves a bias under 2^-33.
+      int other = Math.floorMod(ByteBuffer.wrap(prf(ORDER, row)).getLong(), row + 1);
+      order[row] = order[other];
+      order[other] = row;
+    }
+    return order;
+  }
+
+  /** Inputs under one label have one length, so SHA-256's length extension gains nothing. */
+  private byte[] prf(byte[] label, int index) {
+    return Sha256.of(label, seed, ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
+  }
+
+  @Override
+  public String toString() {
+    return "CredentialSeed[secret]";
+  }
+}

@@ -1,0 +1,246 @@
+package org.quorate.election;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.PublicFiles;
+import org.quorate.protocol.RollProof;
+import org.quorate.protocol.StandbyProofs;
+
+/**
+ * The public files of an election whose manifest is signed. Every roll key and table entry that it
+ * returns has been checked against the manifest's roots. Thread-safe, with nothing to close.
+ */
+public final class ElectionFolder implements PublicFiles {
+  static final String MANIFEST = "manifest";
+  static final String POLICY = "policy";
+  static final String ROLL = "roll";
+  private static final String CACHE = ".index";
+
+  private final Path dir;
+  private final Manifest manifest;
+
+  /** The roll, then the tables of authorities 1 to n. */
+  private final List<Column> columns;
+
+  private ElectionFolder(Path dir, Manifest manifest, List<Column> columns) {
+    this.dir = dir;
+    this.manifest = manifest;
+    this.columns = List.copyOf(columns);
+  }
+
+  /** For nodes. The first time on a machine it hashes every byte; later it uses a cache. */
+  public static ElectionFolder open(Path dir) throws IOException {
+    return open(dir, true, Progress.NONE);
+  }
+
+  /** For audits. It hashes every byte now, and neither reads nor writes a cache. */
+  public static ElectionFolder openAndCheck(Path dir) throws IOException {
+    return openAndCheck(dir, Progress.NONE);
+  }
+
+  public static ElectionFolder openAndCheck(Path dir, Progress progress) throws IOException {
+    return open(dir, false, progress);
+  }
+
+  /** Reads the manifest alone, and checks its signatures. */
+  public static Manifest readManifest(Path dir) throws IOException {
+    return readSmall(
+        dir.resolve(MANIFEST),
+        "Name the election's folder, as `quorate election assemble` finished it.",
+        Manifest::decode);
+  }
+
+  private static ElectionFolder open(Path dir, boolean cached, Progress progress)
+      throws IOException {
+    Manifest manifest = readManifest(dir);
+    byte[] policy = readSmall(dir.resolve(POLICY), "Copy the whole folder.", bytes -> bytes);
+    if (!Arrays.equals(policy, policyBytes(manifest))) {
+      throw mismatch(dir.resolve(POLICY));
+    }
+    Definition definition = manifest.definition();
+    Column[] columns = new Column[definition.authorities().size() + 1];
+    long total = (long) columns.length * definition.members();
+    try (Progress.Task task = progress.start("Hashing the roll and tables", total)) {
+      Parallel.forEachChunk(
+          columns.length, 1, (j, _) -> columns[j] = openColumn(dir, manifest, j, cached, task));
+    }
+    return new ElectionFolder(dir, manifest, List.of(columns));
+  }
+
+  private static Column openColumn(
+      Path dir, Manifest manifest, int j, boolean cached, Progress.Task task) throws IOException {
+    ColumnFile file = mapColumn(dir, manifest.definition(), j);
+    byte[] root = root(manifest, j);
+    Optional<Column> known =
+        cached ? ColumnCache.load(cache(dir, j), file, root) : Optional.empty();
+    if (known.isPresent()) {
+      return known.get();
+    }
+    Column column = hashAndCheck(file, root, task);
+    if (cached) {
+      ColumnCache.save(cache(dir, j), column);
+    }
+    return column;
+  }
+
+  /** Checks a copy of column j, wherever it lies, against the manifest. */
+  public static void checkColumn(Path file, Manifest manifest, int j) throws IOException {
+    ColumnFile mapped =
+        ColumnFile.map(file, ColumnFile.Kind.of(j), manifest.definition().members());
+    hashAndCheck(mapped, root(manifest, j), _ -> {});
+  }
+
+  /** The length of the roll's file, and of each table's. */
+  public static long columnBytes(Definition definition) {
+    return ColumnFile.offset(definition.members());
+  }
+
+  private static Column hashAndCheck(ColumnFile file, byte[] root, Progress.Task task)
+      throws IOException {
+    Column column = Column.hash(file, task);
+    if (!Arrays.equals(column.root(), root)) {
+      throw mismatch(file.path());
+    }
+    return column;
+  }
+
+  private static byte[] root(Manifest manifest, int j) {
+    return j == 0 ? manifest.rollRoot() : manifest.tableRoot(j);
+  }
+
+  /** Checks that the roll's keys are valid and distinct, as each authority did before it signed. */
+  public void checkRollKeys(Progress progress) throws IOException {
+    try (Progress.Task task = progress.start("Checking the roll's keys", roll().size())) {
+      RollCheck.check(roll().file(), task);
+    }
+  }
+
+  public Manifest manifest() {
+    return manifest;
+  }
+
+  public byte[] manifestBytes() {
+    return manifest.encode();
+  }
+
+  public Definition definition() {
+    return manifest.definition();
+  }
+
+  public Column roll() {
+    return columns.getFirst();
+  }
+
+  public Column table(int authority) {
+    return columns.get(Objects.checkIndex(authority - 1, columns.size() - 1) + 1);
+  }
+
+  @Override
+  public byte[] rollKey(int member) {
+    return roll().entry(member);
+  }
+
+  @Override
+  public byte[] standbyEntry(int authority, int member) {
+    return table(authority).entry(member);
+  }
+
+  public RollProof rollProof(int member) {
+    return new RollProof(member, rollKey(member), roll().path(member));
+  }
+
+  public StandbyProofs standbyProofs(int member, Collection<Integer> authorities) {
+    return new StandbyProofs(
+        member,
+        authorities.stream()
+            .sorted()
+            .map(j -> new StandbyProofs.Item(j, standbyEntry(j, member), table(j).path(member)))
+            .toList());
+  }
+
+  /** The path of one of {@link #fileNames()}. Any other name is refused. */
+  public Path file(String name) {
+    if (!fileNames().contains(name)) {
+      throw new IllegalArgumentException("the election has no such file");
+    }
+    return dir.resolve(name);
+  }
+
+  public List<String> fileNames() {
+    return fileNames(columns.size() - 1);
+  }
+
+  /** The files that the public record holds too, at the same paths. */
+  public static List<String> fileNames(int authorities) {
+    List<String> names = new ArrayList<>(List.of(MANIFEST, POLICY));
+    for (int j = 0; j <= authorities; j++) {
+      names.add(columnName(j));
+    }
+    return List.copyOf(names);
+  }
+
+  /** Puts the public files in another folder, as hard links where the file system allows. */
+  public void copyTo(Path other) throws IOException {
+    for (String name : fileNames()) {
+      Path source = dir.resolve(name);
+      Path target = other.resolve(name);
+      if (Files.exists(target) && Files.isSameFile(source, target)) {
+        continue;
+      }
+      Files.createDirectories(target.getParent());
+      Files.deleteIfExists(target);
+      try {
+        Files.createLink(target, source);
+      } catch (FileSystemException | UnsupportedOperationException otherDisk) {
+        Files.copy(source, target);
+      }
+    }
+  }
+
+  /** Column 0 is the roll, and column j is authority j's table. */
+  public static String columnName(int j) {
+    return j == 0 ? ROLL : "tables/" + j;
+  }
+
+  static ColumnFile mapColumn(Path dir, Definition definition, int j) throws IOException {
+    return ColumnFile.map(dir.resolve(columnName(j)), ColumnFile.Kind.of(j), definition.members());
+  }
+
+  static Path cache(Path dir, int j) {
+    return dir.resolve(CACHE).resolve(Integer.toString(j));
+  }
+
+  static byte[] policyBytes(Manifest manifest) {
+    return manifest.policy().encode();
+  }
+
+  /** Decodes a file that is no larger than a log entry. */
+  static <T> T readSmall(Path file, String ifMissing, Function<byte[], T> decoder)
+      throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IllegalArgumentException(file + " is missing. " + ifMissing);
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return decoder.apply(in.readNBytes(Entry.MAX_BYTES + 1));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static IllegalArgumentException mismatch(Path file) {
+    return new IllegalArgumentException(file + " does not match the manifest. Copy it again.");
+  }
+}

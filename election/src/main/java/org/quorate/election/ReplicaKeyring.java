@@ -1,0 +1,70 @@
+package org.quorate.election;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.quorate.protocol.Definition;
+import org.quorate.tlog.SigningKey;
+import org.quorate.wire.TlsIdentity;
+
+/**
+ * A replica's secret keys. All of its processes share them.
+ *
+ * @param signing signs consensus votes and batch headers
+ * @param log signs tree heads as the log
+ * @param cosigner signs tree heads as one of the quorum
+ */
+public record ReplicaKeyring(
+    org.quorate.group.SigningKey signing, SigningKey log, SigningKey cosigner, TlsIdentity tls)
+    implements Keyring {
+  static final String KIND = "replica-keys";
+
+  public static ReplicaKeyring generate() {
+    return new ReplicaKeyring(
+        org.quorate.group.SigningKey.generate(),
+        SigningKey.generate(),
+        SigningKey.generate(),
+        TlsIdentity.generate());
+  }
+
+  public static ReplicaKeyring read(Path file) throws IOException {
+    return Fields.read(file, ReplicaKeyring::of);
+  }
+
+  static ReplicaKeyring of(Fields fields) {
+    fields.expect(KIND);
+    return new ReplicaKeyring(
+        org.quorate.group.SigningKey.decode(fields.get("signing")),
+        SigningKey.fromSeed(fields.get("log")),
+        SigningKey.fromSeed(fields.get("cosigner")),
+        TlsIdentity.decode(fields.get("tls")));
+  }
+
+  @Override
+  public Card card() {
+    return Card.replica(
+        signing.verifyingKey().encode(),
+        log.verifyingKey().bytes(),
+        cosigner.verifyingKey().bytes(),
+        tls.pin().bytes());
+  }
+
+  /** This replica's number, from 1. Throws unless the definition lists exactly these keys. */
+  public int numberIn(Definition definition) {
+    return card().numberAmong(definition.replicas().stream().map(Card::of).toList());
+  }
+
+  @Override
+  public void write(Path file) throws IOException {
+    new Fields(KIND)
+        .put("signing", signing.encode())
+        .put("log", log.exportSeed())
+        .put("cosigner", cosigner.exportSeed())
+        .put("tls", tls.encode())
+        .writeSecret(file);
+  }
+
+  @Override
+  public String toString() {
+    return "ReplicaKeyring[secret]";
+  }
+}
