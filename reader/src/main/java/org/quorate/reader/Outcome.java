@@ -3,6 +3,8 @@ package org.quorate.reader;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Tally;
+import org.quorate.tlog.Hash;
 
 /**
  * Where the count stands, as a function of a log prefix.
@@ -49,6 +51,21 @@ public record Outcome(
     used = List.copyOf(used);
     excluded = List.copyOf(excluded);
     waitingFor = List.copyOf(waitingFor);
+  }
+
+  /** The outcome of a closed log, given the size and root just after its close entry. */
+  public static Outcome of(Tally tally, long closeSize, byte[] closeRoot) {
+    return new Outcome(
+        tally.yes() == null ? State.WAITING : State.FINAL,
+        tally.ballots(),
+        tally.yes(),
+        tally.used(),
+        tally.excluded().stream()
+            .map(wrong -> new Exclusion(wrong.authority(), List.of(wrong.position())))
+            .toList(),
+        tally.waitingFor(),
+        closeSize,
+        Hash.of(closeRoot).hex());
   }
 
   /** The outcome of a log with no close entry. */

@@ -2,12 +2,18 @@ package org.quorate.reader;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 
 /**
  * One untrusted place that serves the public record's files. Calls block, end within a bounded time
  * of silence, and may come from many threads. {@code toString} names the place.
  */
 public interface RecordSource {
+  /** The files in a local folder. */
+  static RecordSource folder(Path folder) {
+    return new FolderSource(folder);
+  }
+
   /**
    * The file from {@code offset} to its end.
    *

@@ -1,0 +1,241 @@
+package org.quorate.reader;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Definition;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Network;
+
+/**
+ * The public record, wherever it is served from. Questions go to the sources in turn. One that is
+ * dead, slow, behind or lying is passed over at once and then rested, so one good source is enough.
+ * Thread-safe; calls block.
+ */
+public final class PublicRecord implements AutoCloseable {
+  /** The least wait before a second source is asked too: above a round trip between continents. */
+  private static final Duration LEAST_PATIENCE = Duration.ofMillis(250);
+
+  /** The most, so that one late answer cannot make readers patient with a stalling source. */
+  private static final Duration MOST_PATIENCE = Duration.ofSeconds(2);
+
+  /** A source is late once it has taken this many times the usual answer. */
+  private static final int LATE_FACTOR = 4;
+
+  /** Reads from one source and checks what it read. It may run on several sources at once. */
+  @FunctionalInterface
+  public interface Question<T> {
+    /** Throws IOException or IllegalArgumentException if this source has no right answer. */
+    T ask(RecordSource source) throws IOException;
+  }
+
+  private final List<Standing> sources;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final AtomicLong usualNanos = new AtomicLong();
+
+  private PublicRecord(List<? extends RecordSource> sources) {
+    if (sources.isEmpty()) {
+      throw new IllegalArgumentException("a record needs a source");
+    }
+    this.sources = sources.stream().map(Standing::new).toList();
+  }
+
+  public static PublicRecord of(List<? extends RecordSource> sources) {
+    return new PublicRecord(sources);
+  }
+
+  public static PublicRecord folder(Path folder) {
+    if (!Files.isDirectory(folder)) {
+      throw new IllegalArgumentException(
+          folder + " is not a folder; give the record's folder or its http(s) address");
+    }
+    return of(List.of(new FolderSource(folder)));
+  }
+
+  /** The record at an http or https URL, or else in a folder. */
+  public static PublicRecord at(String folderOrUrl) {
+    return folderOrUrl.startsWith("http://") || folderOrUrl.startsWith("https://")
+        ? of(List.of(new WebSource(URI.create(folderOrUrl))))
+        : folder(Path.of(folderOrUrl));
+  }
+
+  /**
+   * The record on every worker of every replica, over pinned TLS. The network stays the caller's.
+   */
+  public static PublicRecord replicas(Definition definition, Network network) {
+    // Neighbours in the list belong to different replicas, so a fail-over leaves a bad one.
+    List<RecordSource> sources = new ArrayList<>();
+    int most = definition.replicas().stream().mapToInt(r -> r.workers().size()).max().orElse(0);
+    for (int worker = 0; worker < most; worker++) {
+      for (int replica = 1; replica <= definition.replicas().size(); replica++) {
+        List<Endpoint> workers = Endpoints.workers(definition, replica);
+        if (worker < workers.size()) {
+          sources.add(new NodeSource("replica " + replica, workers.get(worker), network));
+        }
+      }
+    }
+    return of(sources);
+  }
+
+  public List<RecordSource> sources() {
+    return sources.stream().map(standing -> standing.source).toList();
+  }
+
+  /** The folder, if the record is a local one. */
+  public Optional<Path> localFolder() {
+    return sources.size() == 1 && sources.getFirst().source instanceof FolderSource local
+        ? Optional.of(local.folder())
+        : Optional.empty();
+  }
+
+  /** A file from the first source that has it, unchecked. */
+  public byte[] read(String path, int maxBytes) throws IOException {
+    return ask(source -> source.read(path, maxBytes));
+  }
+
+  /**
+   * The first right answer. A further source is asked whenever one fails or is late.
+   *
+   * @throws IOException once every source has failed; a {@link BadRecordException} if any of them
+   *     gave a wrong answer
+   */
+  public <T> T ask(Question<T> question) throws IOException {
+    if (sources.size() == 1) {
+      return askInTurn(question);
+    }
+    List<Standing> untried = inTurn();
+    CompletionService<T> answers = new ExecutorCompletionService<>(threads);
+    IOException failure = null;
+    for (int pending = 0; pending > 0 || !untried.isEmpty(); ) {
+      try {
+        Future<T> done;
+        if (untried.isEmpty()) {
+          done = answers.take();
+        } else {
+          Standing next = takeBest(untried);
+          Future<T> _ = answers.submit(() -> timed(next, question));
+          pending++;
+          done = answers.poll(patienceNanos(), TimeUnit.NANOSECONDS);
+          if (done == null) {
+            next.failed();
+            continue;
+          }
+        }
+        pending--;
+        try {
+          return Waiting.get(done);
+        } catch (IOException e) {
+          failure = worse(failure, e);
+        }
+      } catch (InterruptedException e) {
+        throw Waiting.interrupted();
+      } catch (RejectedExecutionException e) {
+        throw new InterruptedIOException("the record has been closed");
+      }
+    }
+    throw worse(failure, new IOException("no source answered"));
+  }
+
+  /** As {@link #ask}, but one source at a time on this thread: for long downloads. */
+  public <T> T askInTurn(Question<T> question) throws IOException {
+    List<Standing> untried = inTurn();
+    IOException failure = null;
+    while (!untried.isEmpty()) {
+      try {
+        return judged(takeBest(untried), question);
+      } catch (IOException e) {
+        failure = worse(failure, e);
+      }
+    }
+    throw worse(failure, new IOException("no source answered"));
+  }
+
+  /** Threads for this record's readers. They are interrupted when it is closed. */
+  ExecutorService threads() {
+    return threads;
+  }
+
+  private List<Standing> inTurn() {
+    List<Standing> order = new ArrayList<>(sources);
+    Collections.rotate(order, -Math.floorMod(turn.getAndIncrement(), order.size()));
+    return order;
+  }
+
+  /** Removes the first source that is not resting, or the first of all if they all are. */
+  private static Standing takeBest(List<Standing> untried) {
+    for (int i = 0; i < untried.size(); i++) {
+      if (untried.get(i).claim()) {
+        return untried.remove(i);
+      }
+    }
+    return untried.removeFirst();
+  }
+
+  private <T> T timed(Standing standing, Question<T> question) throws IOException {
+    long start = System.nanoTime();
+    T answer = judged(standing, question);
+    long took = Math.min(System.nanoTime() - start, MOST_PATIENCE.toNanos());
+    usualNanos.updateAndGet(usual -> usual + (took - usual) / 16);
+    return answer;
+  }
+
+  private static <T> T judged(Standing standing, Question<T> question) throws IOException {
+    try {
+      T answer = question.ask(standing.source);
+      standing.succeeded();
+      return answer;
+    } catch (IOException e) {
+      standing.failed();
+      throw e;
+    } catch (UncheckedIOException e) {
+      standing.failed();
+      throw e.getCause();
+    } catch (IllegalArgumentException e) {
+      standing.failed();
+      throw new BadRecordException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private long patienceNanos() {
+    return Math.clamp(
+        LATE_FACTOR * usualNanos.get(), LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+  }
+
+  private static IOException worse(@Nullable IOException first, IOException next) {
+    return first == null
+            || (next instanceof BadRecordException && !(first instanceof BadRecordException))
+        ? next
+        : first;
+  }
+
+  /** Abandons the requests still under way. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  @Override
+  public String toString() {
+    return sources.size() == 1 ? sources.getFirst().source.toString() : "the replicas";
+  }
+}
