@@ -1,6 +1,70 @@
 package org.quorate.cli;
 
+import java.time.Clock;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.board.Part;
+import org.quorate.board.ReplicaNode;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.wire.Fatal;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "replica")
-final class ReplicaCommand {}
+@Command(
+    name = "replica",
+    description = "Runs a replica of the board.",
+    subcommands = ReplicaCommand.Run.class)
+final class ReplicaCommand {
+  static final class OnePart {
+    @Option(
+        names = "--worker",
+        paramLabel = "N",
+        description = "Run only this replica's Nth worker, from 1.")
+    @Nullable Integer worker;
+
+    @Option(names = "--sequencer", description = "Run only the sequencer.")
+    boolean sequencer;
+
+    Part part() {
+      return worker == null ? Part.SEQUENCER : Part.worker(worker);
+    }
+  }
+
+  @Command(
+      name = "run",
+      description =
+          "Takes ballots, orders them with the other replicas and serves the public record.",
+      footer = {
+        "%nIt runs until it is stopped. It can be restarted at any time, with an old or",
+        "empty data folder too, and catches up by itself.",
+        "%nExamples:",
+        "  quorate replica run --election election --keys replica.key --data data",
+        "  quorate replica run ... --worker 2",
+        "  quorate replica run ... --certificate chain.pem --certificate-key key.pem"
+      })
+  static final class Run implements Callable<Integer> {
+    @Mixin NodeOptions node;
+
+    @ArgGroup @Nullable OnePart only;
+
+    @Override
+    public Integer call() throws Exception {
+      ReplicaKeyring keys = ReplicaKeyring.read(node.keys);
+      ReplicaNode.Config config =
+          new ReplicaNode.Config(
+              ElectionFolder.open(node.election),
+              keys,
+              node.data,
+              only == null ? Part.WHOLE : only.part(),
+              Clock.systemUTC(),
+              node.publicCertificate(),
+              ReplicaNode.Config.DEFAULT_PACE,
+              node.threads,
+              Fatal::stop);
+      return node.serve(keys.tls(), network -> ReplicaNode.start(config, network));
+    }
+  }
+}

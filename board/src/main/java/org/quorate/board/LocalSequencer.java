@@ -1,0 +1,116 @@
+package org.quorate.board;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.quorate.consensus.Timing;
+import org.quorate.sequencer.Certificate;
+import org.quorate.sequencer.Feed;
+import org.quorate.sequencer.Sequencer;
+import org.quorate.sequencer.TlogHeads;
+import org.quorate.tlog.Merkle;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Futures;
+import org.quorate.wire.Handler;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
+
+/** Runs the sequencer in this process, and joins it to its peers and to the replica's workers. */
+final class LocalSequencer implements Ordering, AutoCloseable {
+  /** Consensus repeats what matters, so an older message is not worth holding. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Response DONE = Response.ok(new byte[0]);
+
+  private final Peers peers;
+  private final List<Endpoint> others;
+  private final Sequencer sequencer;
+
+  LocalSequencer(Replica replica, Path folder) throws IOException {
+    peers = replica.peers();
+    others = IntStream.rangeClosed(1, peers.count()).mapToObj(peers::sequencer).toList();
+    var keys = replica.keys();
+    var config =
+        new Sequencer.Config(
+            peers.self(),
+            replica.committee(),
+            keys.signing(),
+            Merkle.leaf(replica.manifest().encode()).bytes(),
+            new TlogHeads(
+                replica.manifest().policy(),
+                peers.self(),
+                keys.log(),
+                keys.cosigner(),
+                replica.clock()),
+            Timing.DEFAULT.withPace(replica.pace()));
+    sequencer = Sequencer.start(config, folder, this::send, replica.onFatal());
+    replica
+        .metrics()
+        .gauge("quorate.sequencer.round", "The consensus round", () -> sequencer.status().round());
+  }
+
+  private void send(int to, byte[] message) {
+    Futures.then(
+        peers.send(others.get(to - 1), Request.post(PeerProtocol.CONSENSUS, message), TIMEOUT),
+        (_, _) -> {});
+  }
+
+  void route(Routes routes) {
+    routes.post(
+        PeerProtocol.CONSENSUS,
+        request -> {
+          sequencer.receive(peers.sender(request), request.body());
+          return DONE.now();
+        });
+    routes.post(
+        PeerProtocol.SUBMIT,
+        own(
+            request -> {
+              submit(Certificate.decode(request.body()));
+              return DONE.now();
+            }));
+    routes.get(
+        PeerProtocol.FEED,
+        own(
+            request -> {
+              long[] asked = PathNumbers.after(PeerProtocol.FEED, request, 2);
+              return feed(asked[0], asked[1]).thenApply(feed -> Response.ok(feed.encode()));
+            }));
+    routes.get(PeerProtocol.STATUS, own(_ -> status().thenApply(Response::json)));
+  }
+
+  private Handler own(Handler handler) {
+    return request ->
+        peers.sender(request) == peers.self()
+            ? handler.handle(request)
+            : Response.text(403, "only this replica's own workers may ask that").now();
+  }
+
+  boolean ready() {
+    return sequencer.status().ready();
+  }
+
+  @Override
+  public void submit(Certificate certificate) {
+    sequencer.submit(certificate);
+  }
+
+  @Override
+  public CompletableFuture<Feed> feed(long position, long headSize) {
+    return sequencer.feed(position, headSize);
+  }
+
+  @Override
+  public CompletableFuture<Sequencer.Status> status() {
+    return CompletableFuture.completedFuture(sequencer.status());
+  }
+
+  @Override
+  public void close() {
+    sequencer.close();
+  }
+}

@@ -1,0 +1,17 @@
+package org.quorate.board;
+
+import java.util.concurrent.CompletableFuture;
+import org.quorate.sequencer.Certificate;
+import org.quorate.sequencer.Feed;
+import org.quorate.sequencer.Sequencer;
+
+/** A worker's view of its own replica's sequencer, in this process or another. */
+interface Ordering {
+  /** May be lost; the worker repeats it until the log has decided the batch. */
+  void submit(Certificate certificate);
+
+  /** A long poll for the entries from a position on, and for a newer certified head. */
+  CompletableFuture<Feed> feed(long position, long headSize);
+
+  CompletableFuture<Sequencer.Status> status();
+}

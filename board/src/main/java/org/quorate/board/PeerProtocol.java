@@ -1,0 +1,57 @@
+package org.quorate.board;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The routes of the mutual-TLS ports, and the framing of their lists. */
+public final class PeerProtocol {
+  /** Worker to worker: a {@link Batch}; the answer is the 64-byte ack. */
+  public static final String SPREAD = "/peer/1/spread";
+
+  /** Worker to worker: a list of digests; the answer lists those batches that it holds. */
+  public static final String FETCH = "/peer/1/fetch";
+
+  /** Sequencer to sequencer: an envelope of consensus messages. */
+  public static final String CONSENSUS = "/peer/1/consensus";
+
+  /** Worker to its own sequencer: a certificate to order. */
+  static final String SUBMIT = "/own/1/submit";
+
+  /** Worker to its own sequencer: a long poll, followed by {@code position/headSize}. */
+  static final String FEED = "/own/1/feed/";
+
+  static final String STATUS = "/own/1/status";
+
+  /** One bundle of entries comes from at most this many batches. */
+  static final int MAX_FETCH = 256;
+
+  private PeerProtocol() {}
+
+  /** Each element after its 32-bit length. */
+  public static byte[] join(List<byte[]> elements) {
+    ByteBuffer out = ByteBuffer.allocate(elements.stream().mapToInt(e -> 4 + e.length).sum());
+    elements.forEach(element -> out.putInt(element.length).put(element));
+    return out.array();
+  }
+
+  /** Reads the rest of the buffer as {@link #join} wrote it. */
+  public static List<byte[]> split(ByteBuffer in, int maxElements) {
+    List<byte[]> elements = new ArrayList<>();
+    try {
+      while (in.hasRemaining()) {
+        int length = in.getInt();
+        if (length < 0 || length > in.remaining() || elements.size() == maxElements) {
+          throw new IllegalArgumentException("the list is cut short or has too many elements");
+        }
+        byte[] element = new byte[length];
+        in.get(element);
+        elements.add(element);
+      }
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("the list is cut short", e);
+    }
+    return elements;
+  }
+}

@@ -1,0 +1,53 @@
+package org.quorate.board;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.sequencer.Certificate;
+import org.quorate.sequencer.Feed;
+import org.quorate.sequencer.Sequencer;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Futures;
+import org.quorate.wire.Json;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** The replica's sequencer, when it runs in another process. */
+final class RemoteSequencer implements Ordering {
+  /** A feed is answered within a second, even if it is empty. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Peers peers;
+  private final Endpoint sequencer;
+
+  RemoteSequencer(Peers peers) {
+    this.peers = peers;
+    this.sequencer = peers.sequencer(peers.self());
+  }
+
+  @Override
+  public void submit(Certificate certificate) {
+    Futures.then(call(Request.post(PeerProtocol.SUBMIT, certificate.encode())), (_, _) -> {});
+  }
+
+  @Override
+  public CompletableFuture<Feed> feed(long position, long headSize) {
+    return call(Request.get(PeerProtocol.FEED + position + "/" + headSize)).thenApply(Feed::decode);
+  }
+
+  @Override
+  public CompletableFuture<Sequencer.Status> status() {
+    return call(Request.get(PeerProtocol.STATUS))
+        .thenApply(json -> Json.read(json, Sequencer.Status.class));
+  }
+
+  private CompletableFuture<byte[]> call(Request request) {
+    return peers.send(sequencer, request, TIMEOUT).thenApply(RemoteSequencer::body);
+  }
+
+  private static byte[] body(Response response) {
+    if (response.status() != 200) {
+      throw new IllegalStateException("the sequencer answered " + response.status());
+    }
+    return response.body();
+  }
+}

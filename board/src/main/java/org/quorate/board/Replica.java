@@ -1,0 +1,40 @@
+package org.quorate.board;
+
+import java.time.Clock;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Manifest;
+import org.quorate.sequencer.Committee;
+import org.quorate.wire.Metrics;
+
+/**
+ * What all the parts of a replica in one process share.
+ *
+ * @param pace under load, the least time between two batches and between two consensus rounds
+ */
+record Replica(
+    ElectionFolder election,
+    ReplicaKeyring keys,
+    Committee committee,
+    Peers peers,
+    Clock clock,
+    Duration pace,
+    int threads,
+    Metrics metrics,
+    Consumer<Throwable> onFatal) {
+
+  Manifest manifest() {
+    return election.manifest();
+  }
+
+  /** The member's number, checked against the roll's size. */
+  int member(long number) {
+    int members = election.definition().members();
+    if (number < 0 || number >= members) {
+      throw new IllegalArgumentException("members are numbered from 0 to " + (members - 1));
+    }
+    return (int) number;
+  }
+}

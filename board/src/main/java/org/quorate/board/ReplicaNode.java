@@ -1,0 +1,221 @@
+package org.quorate.board;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.group.Group;
+import org.quorate.group.VerifyingKey;
+import org.quorate.protocol.Definition;
+import org.quorate.sequencer.Committee;
+import org.quorate.sequencer.Sequencer;
+import org.quorate.wire.DataFolder;
+import org.quorate.wire.Fatal;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.ListenOptions.PublicCertificate;
+import org.quorate.wire.Metrics;
+import org.quorate.wire.Network;
+import org.quorate.wire.Routes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process of a replica: its sequencer, some of its workers, or all of them. */
+public final class ReplicaNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaNode.class);
+
+  /**
+   * How to run.
+   *
+   * @param pace under load, the least time between batches and between consensus rounds
+   * @param threads how many cores may verify ballots at once
+   * @param onFatal called when the disk fails; nothing is confirmed afterwards
+   */
+  public record Config(
+      ElectionFolder election,
+      ReplicaKeyring keys,
+      Path data,
+      Part part,
+      Clock clock,
+      @Nullable PublicCertificate certificate,
+      Duration pace,
+      int threads,
+      Consumer<Throwable> onFatal) {
+
+    public static final Duration DEFAULT_PACE =
+        Duration.ofMillis(Long.getLong("quorate.pace.ms", 10));
+
+    /** With the default pace and all cores; a disk failure ends the process. */
+    public Config(
+        ElectionFolder election,
+        ReplicaKeyring keys,
+        Path data,
+        Part part,
+        Clock clock,
+        @Nullable PublicCertificate certificate) {
+      this(
+          election,
+          keys,
+          data,
+          part,
+          clock,
+          certificate,
+          DEFAULT_PACE,
+          Runtime.getRuntime().availableProcessors(),
+          Fatal::stop);
+    }
+  }
+
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private ReplicaNode() {}
+
+  /** Returns once it listens. It catches up by itself, and answers voters only when it has. */
+  public static ReplicaNode start(Config config, Network network) throws IOException {
+    ReplicaNode node = new ReplicaNode();
+    try {
+      node.assemble(config, network);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void assemble(Config config, Network network) throws IOException {
+    Replica replica = replica(config, network);
+    Definition.Replica own = config.election().definition().replica(replica.peers().self());
+    List<Integer> workers = workers(config.part(), own);
+    DataFolder data = own(DataFolder.open(config.data()));
+    claim(data, replica);
+    Group.warmUpInBackground();
+
+    Map<String, Routes> peerPorts = new LinkedHashMap<>();
+    Ordering ordering = new RemoteSequencer(replica.peers());
+    if (!(config.part() instanceof Part.OneWorker)
+        || own.workers().get(workers.getFirst()).peerAddress().equals(own.sequencer())) {
+      LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, "sequencer")));
+      sequencer.route(
+          peerPorts.computeIfAbsent(
+              own.sequencer(), _ -> new Routes().observed(replica.metrics(), sequencer::ready)));
+      ordering = sequencer;
+    }
+    for (int index : workers) {
+      Definition.Worker addresses = own.workers().get(index);
+      Worker worker = new Worker(replica, index, folder(data, "worker-" + (index + 1)), ordering);
+      worker.start();
+      own(worker).routePeers(peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes()));
+      int maxBody = Math.max(4096, replica.manifest().parameters().maxBallotBytes());
+      own(
+          network.listen(
+              new ListenOptions(
+                  addresses.address(), config.keys().tls(), maxBody, null, config.certificate()),
+              worker.publicRoutes()));
+      LOG.info(
+          "replica {}, worker {}, is listening on {}",
+          replica.peers().self(),
+          index + 1,
+          addresses.address());
+    }
+    peerPorts.forEach(
+        (address, routes) ->
+            own(
+                network.listen(
+                    ListenOptions.peers(
+                        address,
+                        config.keys().tls(),
+                        Sequencer.MAX_MESSAGE_BYTES,
+                        replica.peers().pins()),
+                    routes)));
+  }
+
+  private static Replica replica(Config config, Network network) {
+    Definition definition = config.election().definition();
+    List<VerifyingKey> keys =
+        definition.replicas().stream()
+            .map(replica -> VerifyingKey.decode(replica.signingKey()))
+            .toList();
+    return new Replica(
+        config.election(),
+        config.keys(),
+        new Committee(config.election().manifest().id(), keys),
+        new Peers(definition, config.keys().numberIn(definition), network),
+        config.clock(),
+        config.pace(),
+        config.threads(),
+        new Metrics(),
+        config.onFatal());
+  }
+
+  /** The places, from 0, of the workers that this process runs. */
+  private static List<Integer> workers(Part part, Definition.Replica own) {
+    int count = own.workers().size();
+    return switch (part) {
+      case Part.Whole _ -> IntStream.range(0, count).boxed().toList();
+      case Part.SequencerOnly _ ->
+          IntStream.range(0, count)
+              .filter(i -> own.workers().get(i).peerAddress().equals(own.sequencer()))
+              .boxed()
+              .toList();
+      case Part.OneWorker(int number) -> {
+        if (number < 1 || number > count) {
+          throw new IllegalArgumentException(
+              "the definition gives this replica workers 1 to " + count);
+        }
+        yield List.of(number - 1);
+      }
+    };
+  }
+
+  /** Refuses a folder that another replica or election wrote. A damaged mark is written anew. */
+  private static void claim(DataFolder data, Replica replica) throws IOException {
+    String mark = "quorate-replica/1 " + replica.manifest().idHex() + " " + replica.peers().self();
+    String sealed = mark + " " + Integer.toHexString(mark.hashCode()) + "\n";
+    Path file = data.resolve("owner");
+    String found = Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
+    if (!found.equals(sealed)) {
+      int cut = Math.max(0, found.lastIndexOf(' '));
+      if (found.endsWith(" " + Integer.toHexString(found.substring(0, cut).hashCode()) + "\n")) {
+        throw new IOException(
+            data.path()
+                + " holds the data of another election or replica. Give this one a folder of its own.");
+      }
+      data.write("owner", sealed.getBytes(US_ASCII));
+    }
+  }
+
+  private static Path folder(DataFolder data, String name) throws IOException {
+    Path folder = Files.createDirectories(data.resolve(name));
+    data.sync();
+    return folder;
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Stops listening, then stops the parts. Everything confirmed is on disk already. */
+  @Override
+  public synchronized void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("a part did not stop cleanly", e);
+      }
+    }
+  }
+}

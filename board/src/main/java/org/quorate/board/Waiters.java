@@ -1,0 +1,69 @@
+package org.quorate.board;
+
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.quorate.tlog.SignedHead;
+import org.quorate.wire.Overloaded;
+
+/** Requests that wait for a certified head to cover the entry that decides them. */
+final class Waiters {
+  /** After this the client is told to ask again, here or elsewhere. */
+  static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+  static final int MAX_WAITING = 1 << 15;
+
+  private record Waiter(LongSupplier position, CompletableFuture<Long> covered, long since) {}
+
+  private final LogIndex log;
+  private final Queue<Waiter> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger count = new AtomicInteger();
+
+  Waiters(LogIndex log) {
+    this.log = log;
+  }
+
+  /** Completes with the position once it is decided and covered, or fails with Overloaded. */
+  CompletableFuture<Long> await(LongSupplier position) {
+    Waiter waiter = new Waiter(position, new CompletableFuture<>(), System.nanoTime());
+    if (!settle(waiter)) {
+      if (count.get() >= MAX_WAITING) {
+        return CompletableFuture.failedFuture(new Overloaded("the queue for receipts"));
+      }
+      count.incrementAndGet();
+      waiting.add(waiter);
+      settle(waiter); // a head may have come between the first look and now
+    }
+    return waiter.covered();
+  }
+
+  /** Call after each new head, and at least once a second, from one thread. */
+  void wake() {
+    for (var each = waiting.iterator(); each.hasNext(); ) {
+      if (settle(each.next())) {
+        each.remove();
+        count.decrementAndGet();
+      }
+    }
+  }
+
+  int count() {
+    return count.get();
+  }
+
+  private boolean settle(Waiter waiter) {
+    SignedHead head = log.head();
+    long position = waiter.position().getAsLong();
+    if (head != null && position != LogIndex.UNDECIDED && position < head.size()) {
+      waiter.covered().complete(position);
+    } else if (System.nanoTime() - waiter.since() > MAX_WAIT.toNanos()) {
+      waiter
+          .covered()
+          .completeExceptionally(new Overloaded("the board has no quorum, or its queue"));
+    }
+    return waiter.covered().isDone();
+  }
+}

@@ -1,0 +1,183 @@
+package org.quorate.board;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.board.Admission.Candidate;
+import org.quorate.protocol.Close;
+import org.quorate.reader.ReplicaStatus;
+import org.quorate.sequencer.Item;
+import org.quorate.sequencer.Sequencer;
+import org.quorate.wire.Handler;
+import org.quorate.wire.Metrics;
+import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
+
+/** One worker: its parts, its routes and its background threads. */
+final class Worker implements Closeable {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final String MEMBERS = "/members/";
+
+  private final Replica replica;
+  private final int index;
+  private final Ordering ordering;
+  private final LogIndex log;
+  private final BatchStore store;
+  private final Vault vault;
+  private final Admission admission;
+  private final Acknowledger acknowledger;
+  private final Spreader spreader;
+  private final Archive archive;
+  private final Waiters waiters;
+  private final Intake intake;
+  private final Follower follower;
+  private final Repair repair;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean closed;
+
+  /** {@code index} counts from 0. */
+  Worker(Replica replica, int index, Path folder, Ordering ordering) throws IOException {
+    this.replica = replica;
+    this.index = index;
+    this.ordering = ordering;
+    Peers peers = replica.peers();
+    Fetcher fetcher = new Fetcher(peers, index);
+    log = new LogIndex(replica.manifest(), folder);
+    store = new BatchStore(folder);
+    vault = new Vault(replica, store);
+    admission = new Admission(replica, log);
+    acknowledger = new Acknowledger(replica, admission, vault);
+    spreader = new Spreader(replica, index, log, vault, ordering);
+    archive = new Archive(replica.manifest().encode(), log, store, fetcher);
+    waiters = new Waiters(log);
+    intake = new Intake(replica, log, admission, spreader, waiters, archive);
+    follower = new Follower(replica.manifest().policy(), ordering, log, waiters);
+    repair =
+        new Repair(
+            log, store, vault, fetcher, lane -> lane % peers.workerCount(peers.self()) == index);
+  }
+
+  void start() {
+    Metrics metrics = replica.metrics();
+    metrics.gauge("quorate.log.size", "Committed entries", log.tree()::size);
+    metrics.gauge(
+        "quorate.ballots.undecided", "Ballots taken here and not yet ordered", spreader::undecided);
+    metrics.gauge("quorate.receipts.awaited", "Requests that wait for a receipt", waiters::count);
+    metrics.gauge(
+        "quorate.batches.missing", "Committed batches still to be fetched", repair::behind);
+    background("follow", () -> {}, Duration.ZERO, follower::step);
+    background("tick", () -> {}, TICK, this::tick);
+    background("repair", store::indexEarlierRuns, Repair.PERIOD, repair::pass);
+  }
+
+  private void tick() {
+    spreader.tick();
+    if (log.closePosition() == LogIndex.UNDECIDED
+        && !replica.clock().instant().isBefore(admission.boardCloses())) {
+      spreader.spread(List.of(Candidate.of(Close.scheduled().encode(replica.manifest()))));
+    }
+  }
+
+  void routePeers(Routes routes) {
+    routes
+        .post(PeerProtocol.SPREAD, acknowledger::receive)
+        .post(PeerProtocol.FETCH, archive::batches);
+  }
+
+  Routes publicRoutes() {
+    RecordRoutes record = new RecordRoutes(replica, log, archive);
+    Routes routes =
+        new Routes()
+            .post("/ballots", whenReady(request -> intake.post(Item.Kind.BALLOT, request)))
+            .post("/close", whenReady(request -> intake.post(Item.Kind.CLOSE, request)))
+            .post("/openings", whenReady(request -> intake.post(Item.Kind.OPENING, request)))
+            .get(
+                MEMBERS,
+                whenReady(
+                    request ->
+                        intake.member(replica.member(PathNumbers.after(MEMBERS, request, 1)[0]))))
+            .get("/close", whenReady(_ -> intake.closeEntry()))
+            .get("/checkpoint", whenReady(_ -> record.checkpoint()))
+            .get("/tile/", whenReady(record::tile))
+            .get(RecordRoutes.CONSISTENCY, whenReady(record::consistency))
+            .get(RecordRoutes.STANDBY, record::standby)
+            .get(RecordRoutes.ROLL, record::rollKey)
+            .get("/status", _ -> status())
+            .observed(replica.metrics(), follower::ready);
+    for (String name : replica.election().fileNames()) {
+      routes.get("/" + name, _ -> Response.ofFile(replica.election().file(name)).now());
+    }
+    return routes;
+  }
+
+  private Handler whenReady(Handler handler) {
+    return request ->
+        follower.ready()
+            ? handler.handle(request)
+            : Response.busy(Duration.ofMillis(200), "this replica is catching up").now();
+  }
+
+  private CompletableFuture<Response> status() {
+    return ordering
+        .status()
+        .exceptionally(_ -> new Sequencer.Status(0, 0, 0, false))
+        .thenApply(
+            sequencer ->
+                Response.json(
+                    new ReplicaStatus(
+                        replica.peers().self(),
+                        index + 1,
+                        follower.ready(),
+                        log.tree().size(),
+                        log.ballots(),
+                        log.closePosition() != LogIndex.UNDECIDED,
+                        sequencer.round(),
+                        sequencer.leader(),
+                        log.authoritiesOpened())));
+  }
+
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** A worker without one of these threads would fail silently, so a failure stops the node. */
+  private void background(String name, Task first, Duration pause, Task repeated) {
+    Runnable loop =
+        () -> {
+          try {
+            first.run();
+            while (!closed) {
+              repeated.run();
+              Thread.sleep(pause);
+            }
+          } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
+            if (!closed) {
+              replica.onFatal().accept(e);
+            }
+          }
+        };
+    threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    intake.close();
+    acknowledger.close();
+    spreader.close();
+    archive.close();
+    vault.close();
+    store.close();
+    threads.forEach(Thread::interrupt);
+    try {
+      threads.getFirst().join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    log.close();
+  }
+}
