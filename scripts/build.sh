@@ -13,7 +13,8 @@ maven() {
 }
 
 source_checksum() {
-  (cd "$home" && find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + |
+  (cd "$home" && shopt -s nullglob &&
+    find pom.xml ./*/pom.xml ./*/src/main web/*/static -type f -exec cksum {} + |
     LC_ALL=C sort | cksum | tr ' ' -)
 }
 

@@ -222,6 +222,7 @@ public final class LocalElection {
       return election;
     }
 
+    @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
     private Definition define(
         List<AuthorityKeyring> authorityKeys,
         List<ReplicaKeyring> replicaKeys,
