@@ -1,6 +1,46 @@
 package org.quorate.cli;
 
+import java.util.concurrent.Callable;
+import org.quorate.audit.Audit;
+import org.quorate.audit.AuditReport;
+import org.quorate.election.Progress;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "audit")
-final class AuditCommand {}
+@Command(
+    name = "audit",
+    description = "Check a public record from scratch, and recompute its result.",
+    footer = {
+      "",
+      "Exits 0 only if the record is valid. A valid record may have no result yet.",
+      "",
+      "Examples:",
+      "  quorate audit record/ --election ID",
+      "  quorate audit https://vote.example.org/record/ --json",
+      "  quorate audit election/ --replicas"
+    })
+final class AuditCommand implements Callable<Integer> {
+  @Mixin private RecordOptions source;
+
+  @Option(names = "--json", description = "Print the report as one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws Exception {
+    return source.use(
+        (record, id) -> {
+          Audit audit = new Audit(record).progress(Progress.to(System.err));
+          id.ifPresent(audit::election);
+          AuditReport report = audit.run();
+          System.out.println(json ? report.json() : report.text());
+          if (json && !report.ok()) {
+            System.err.println("quorate: " + report.problem());
+          }
+          if (!json && report.ok() && id.isEmpty()) {
+            System.out.println("\nCompare the id with the published one, or give --election ID.");
+          }
+          return report.ok() ? 0 : 1;
+        });
+  }
+}

@@ -1,0 +1,164 @@
+package org.quorate.audit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Progress;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.BadRecordException;
+import org.quorate.reader.CertifiedLog;
+import org.quorate.reader.Entries;
+import org.quorate.reader.ForkException;
+import org.quorate.reader.HeadTracker;
+import org.quorate.reader.Outcome;
+import org.quorate.reader.PublicRecord;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+/**
+ * Checks a public record from scratch and recomputes its result. It trusts no cache and no node. It
+ * streams the log on all cores, with a bit of memory for each member and a few bundles for each
+ * core.
+ */
+public final class Audit {
+  /** Hears of each valid ballot in log order. A later entry may still fail the audit. */
+  @FunctionalInterface
+  public interface BallotListener {
+    void accept(long position, long member, Hash leaf);
+  }
+
+  private final PublicRecord record;
+  private Optional<String> id = Optional.empty();
+  private Progress progress = Progress.NONE;
+  private BallotListener listener = (_, _, _) -> {};
+
+  public Audit(PublicRecord record) {
+    this.record = record;
+  }
+
+  /** Requires this election id. Without it, any self-consistent election passes. */
+  public Audit election(String idHex) {
+    this.id = Optional.of(idHex);
+    return this;
+  }
+
+  public Audit progress(Progress progress) {
+    this.progress = progress;
+    return this;
+  }
+
+  public Audit onBallot(BallotListener listener) {
+    this.listener = listener;
+    return this;
+  }
+
+  /**
+   * Runs the audit. A wrong or incomplete record gives a report with its first problem.
+   *
+   * @throws IOException if the record cannot be reached, which says nothing about it
+   */
+  public AuditReport run() throws IOException {
+    Manifest manifest = null;
+    SignedHead head = null;
+    try {
+      manifest = ElectionFiles.manifest(record, id);
+      CertifiedLog log = certifiedLog(manifest);
+      head = log.head();
+      return new AuditReport(null, manifest, head, withFiles(manifest, log));
+    } catch (BadRecordException e) {
+      return failure(new Problem(e.entry(), e.problem()), manifest, head);
+    } catch (NoSuchFileException e) {
+      return failure(new Problem(null, e.getFile() + " is missing"), manifest, head);
+    }
+  }
+
+  private static AuditReport failure(
+      Problem problem, @Nullable Manifest manifest, @Nullable SignedHead head) {
+    return new AuditReport(problem, manifest, head, Outcome.open(0));
+  }
+
+  private CertifiedLog certifiedLog(Manifest manifest) throws IOException {
+    HeadTracker tracker = new HeadTracker(record, manifest, _ -> {});
+    CertifiedLog log = tracker.compareAll();
+    if (tracker.fork().isPresent()) {
+      throw new BadRecordException(
+          new ForkException(tracker.fork().get()).getMessage()
+              + "; `quorate monitor` writes the evidence");
+    }
+    if (log.size() == 0) {
+      throw new BadRecordException(0, "the log is empty, so it lacks the manifest");
+    }
+    return log;
+  }
+
+  /** The roll and tables are read at random, so a remote record's are copied to disk first. */
+  private Outcome withFiles(Manifest manifest, CertifiedLog log) throws IOException {
+    Optional<Path> local = record.localFolder();
+    if (local.isPresent()) {
+      return walk(checkFiles(local.get(), manifest), log);
+    }
+    Path copy = Files.createTempDirectory("quorate-audit");
+    try {
+      ElectionFiles.download(record, manifest, copy, progress);
+      return walk(checkFiles(copy, manifest), log);
+    } finally {
+      try (Stream<Path> files = Files.walk(copy)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private ElectionFolder checkFiles(Path folder, Manifest manifest) throws IOException {
+    try {
+      ElectionFolder files = ElectionFolder.openAndCheck(folder, progress);
+      if (!files.manifest().idHex().equals(manifest.idHex())) {
+        throw new BadRecordException("the manifest changed during the audit");
+      }
+      files.checkRollKeys(progress);
+      return files;
+    } catch (IllegalArgumentException e) {
+      throw new BadRecordException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Outcome walk(ElectionFolder files, CertifiedLog log) throws IOException {
+    Manifest manifest = files.manifest();
+    BallotVerifier verifier = new BallotVerifier(manifest, files);
+    LogWalk walk = new LogWalk(manifest, listener);
+    try (Progress.Task task = progress.start("Verifying the log's entries", log.size())) {
+      log.read(
+          0,
+          log.size(),
+          Runtime.getRuntime().availableProcessors(),
+          entries -> {
+            checkLeafTile(log, entries);
+            return CheckedBundle.check(entries, verifier, manifest.parameters());
+          },
+          bundle -> {
+            walk.accept(bundle);
+            task.advance(bundle.entries().entries().size());
+          });
+    }
+    return walk.outcome(log);
+  }
+
+  /** Reading the bundles checks every tile above level 0. Others build proofs from level 0 too. */
+  private static void checkLeafTile(CertifiedLog log, Entries entries) {
+    try {
+      log.hashTile(0, entries.start() / Tile.WIDTH);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

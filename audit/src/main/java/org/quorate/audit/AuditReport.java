@@ -1,0 +1,121 @@
+package org.quorate.audit;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.Outcome;
+import org.quorate.tlog.SignedHead;
+import org.quorate.wire.Json;
+
+/**
+ * What an audit found. A report with a problem has no result.
+ *
+ * @param manifest null if the audit failed before it had one
+ * @param head the head that was audited; null if the audit failed before it had one
+ */
+public record AuditReport(
+    @Nullable Problem problem,
+    @Nullable Manifest manifest,
+    @Nullable SignedHead head,
+    Outcome outcome) {
+
+  /** Whether the record is right. It may still be open, or waiting for openings. */
+  public boolean ok() {
+    return problem == null;
+  }
+
+  public String electionId() {
+    return manifest == null ? "" : manifest.idHex();
+  }
+
+  public long size() {
+    return head == null ? 0 : head.size();
+  }
+
+  /** The audited root in hex. */
+  public String root() {
+    return head == null ? "" : head.root().hex();
+  }
+
+  public long ballots() {
+    return outcome.ballots();
+  }
+
+  public @Nullable List<Long> yes() {
+    return outcome.yes();
+  }
+
+  public List<Integer> excludedAuthorities() {
+    return outcome.excluded().stream().map(Outcome.Exclusion::authority).toList();
+  }
+
+  /** One line of JSON. */
+  public String json() {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("ok", ok());
+    fields.put("ballots", ballots());
+    fields.put("yes", yes());
+    fields.put("excluded_authorities", excludedAuthorities());
+    if (problem != null) {
+      fields.put("error", problem);
+    } else {
+      fields.put("state", outcome.state());
+      fields.put("used_authorities", outcome.used());
+      fields.put("waiting_for", outcome.waitingFor());
+      fields.put("election", electionId());
+      fields.put("size", size());
+      fields.put("root", root());
+    }
+    return Json.MAPPER.writeValueAsString(fields);
+  }
+
+  /** The report for a terminal. */
+  public String text() {
+    if (problem != null || manifest == null) {
+      return "The record is NOT valid: " + problem;
+    }
+    List<String> lines = new ArrayList<>();
+    lines.add("The record is valid.");
+    lines.add("Election  " + plain(manifest.definition().title()));
+    lines.add("Id        " + electionId());
+    lines.add(line("Log       %,d entries, root %s", size(), root()));
+    lines.add(line("Ballots   %,d of %,d members", ballots(), manifest.definition().members()));
+    for (Outcome.Exclusion excluded : outcome.excluded()) {
+      lines.add(
+          line(
+              "Excluded  authority %d signed a wrong opening, at entries %s",
+              excluded.authority(), excluded.positions()));
+    }
+    List<Long> yes = yes();
+    if (yes == null) {
+      lines.add(
+          outcome.state() == Outcome.State.OPEN
+              ? "No result: the log has no close entry yet."
+              : "No result yet: waiting for authorities " + outcome.waitingFor() + ".");
+    } else {
+      lines.add("Opened by authorities " + outcome.used());
+      lines.add("");
+      lines.add(line("%11s %11s  %s", "yes", "no", "question"));
+      List<String> questions = manifest.definition().questions();
+      for (int q = 0; q < yes.size(); q++) {
+        lines.add(
+            line("%,11d %,11d  %s", yes.get(q), ballots() - yes.get(q), plain(questions.get(q))));
+      }
+    }
+    return String.join("\n", lines);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private static String line(String format, Object... values) {
+    return String.format(Locale.ROOT, format, values);
+  }
+
+  /** Keeps an organiser's text from steering the terminal. */
+  private static String plain(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
+  }
+}

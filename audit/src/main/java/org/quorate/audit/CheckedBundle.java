@@ -1,0 +1,51 @@
+package org.quorate.audit;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.Result;
+import org.quorate.protocol.VerifiedBallot;
+import org.quorate.reader.Entries;
+
+/**
+ * A bundle after the work that needs no other bundle, which is all the curve arithmetic.
+ *
+ * @param faults why an entry is invalid, by log position
+ * @param sums over the valid ballots
+ */
+record CheckedBundle(Entries entries, Map<Long, String> faults, PublicSums sums) {
+  static CheckedBundle check(Entries entries, BallotVerifier verifier, Parameters parameters) {
+    Map<Long, String> faults = new HashMap<>();
+    List<byte[]> ballots = new ArrayList<>();
+    List<Long> positions = new ArrayList<>();
+    long position = entries.start();
+    for (byte[] entry : entries.entries()) {
+      try {
+        if (Entry.kind(entry) == Entry.Kind.BALLOT) {
+          ballots.add(entry);
+          positions.add(position);
+        }
+      } catch (IllegalArgumentException e) {
+        faults.put(position, String.valueOf(e.getMessage()));
+      }
+      position++;
+    }
+    List<Result<VerifiedBallot>> results = verifier.verify(ballots);
+    List<VerifiedBallot> valid = new ArrayList<>();
+    for (int i = 0; i < results.size(); i++) {
+      if (results.get(i).ok()) {
+        valid.add(results.get(i).value());
+      } else {
+        faults.put(positions.get(i), "invalid ballot: " + results.get(i).cause());
+      }
+    }
+    PublicSums sums = new PublicSums(parameters);
+    sums.add(valid);
+    return new CheckedBundle(entries, faults, sums);
+  }
+}

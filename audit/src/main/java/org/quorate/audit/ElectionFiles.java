@@ -1,0 +1,138 @@
+package org.quorate.audit;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Parallel;
+import org.quorate.election.PendingFile;
+import org.quorate.election.Progress;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.BadRecordException;
+import org.quorate.reader.PublicRecord;
+import org.quorate.reader.RecordSource;
+import org.quorate.tlog.Policy;
+
+/** Fetches the files that are fixed before voting: the manifest, policy, roll and tables. */
+public final class ElectionFiles {
+  private static final int COPY_BYTES = 1 << 20;
+
+  private ElectionFiles() {}
+
+  /** The record's manifest with its signatures checked, and its id if one is given in hex. */
+  public static Manifest manifest(PublicRecord record, Optional<String> id) throws IOException {
+    Optional<String> wanted = id.map(hex -> hex.toLowerCase(Locale.ROOT));
+    if (wanted.isPresent() && !wanted.get().matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("an election id is 64 hexadecimal digits");
+    }
+    return record.ask(
+        source -> {
+          Manifest manifest = decode(source);
+          if (!wanted.orElse(manifest.idHex()).equals(manifest.idHex())) {
+            throw new BadRecordException(
+                "the record is of election " + manifest.idHex() + ", not " + wanted.get());
+          }
+          return manifest;
+        });
+  }
+
+  private static Manifest decode(RecordSource source) throws IOException {
+    try {
+      return Manifest.decode(source.read("manifest", Entry.MAX_BYTES));
+    } catch (NoSuchFileException e) {
+      throw new BadRecordException(
+          "there is no manifest in "
+              + source
+              + "; name the place that holds manifest and checkpoint");
+    } catch (IllegalArgumentException e) {
+      throw new BadRecordException(0, "manifest: " + e.getMessage());
+    }
+  }
+
+  /** Makes {@code folder} hold them all, checked. What it holds already is kept if it is right. */
+  static void download(PublicRecord record, Manifest manifest, Path folder, Progress progress)
+      throws IOException {
+    byte[] policy = manifest.policy().encode();
+    PendingFile.replace(folder.resolve("manifest"), manifest.encode());
+    PendingFile.replace(
+        folder.resolve("policy"),
+        record.ask(
+            source -> {
+              if (!Arrays.equals(source.read("policy", Policy.MAX_BYTES), policy)) {
+                throw new BadRecordException("policy does not match the manifest");
+              }
+              return policy;
+            }));
+    Files.createDirectories(folder.resolve("tables"));
+    int columns = manifest.definition().authorities().size() + 1;
+    long bytes = ElectionFolder.columnBytes(manifest.definition());
+    try (Progress.Task task = progress.start("Copying the roll and tables", columns * bytes)) {
+      Parallel.forEachChunk(
+          columns, 1, (j, _) -> new Download(manifest, j, folder, task).from(record));
+    }
+  }
+
+  /** The download of the roll or of one table. An unfinished one continues where it stopped. */
+  private record Download(Manifest manifest, int column, Path folder, Progress.Task task) {
+    void from(PublicRecord record) throws IOException {
+      Path file = folder.resolve(name());
+      if (isRight(file)) {
+        task.advance(Files.size(file));
+        return;
+      }
+      Path part = record.askInTurn(this::fetch);
+      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private Path fetch(RecordSource source) throws IOException {
+      Path part = folder.resolve(name() + ".part");
+      long start = Files.exists(part) ? Files.size(part) : 0;
+      try (InputStream in = source.open(name(), start);
+          OutputStream out = Files.newOutputStream(part, CREATE, APPEND)) {
+        // One byte past the right length is enough to refuse a file that never ends.
+        long room = ElectionFolder.columnBytes(manifest.definition()) + 1 - start;
+        while (true) {
+          byte[] block = in.readNBytes(Math.clamp(room, 0, COPY_BYTES));
+          if (block.length == 0) {
+            break;
+          }
+          out.write(block);
+          room -= block.length;
+          task.advance(block.length);
+        }
+      }
+      if (isRight(part)) {
+        return part;
+      }
+      Files.delete(part);
+      if (start > 0) {
+        return fetch(source); // The wrong bytes may be the earlier ones, from another source.
+      }
+      throw new BadRecordException(name() + " does not match the manifest");
+    }
+
+    private boolean isRight(Path file) throws IOException {
+      try {
+        ElectionFolder.checkColumn(file, manifest, column);
+        return true;
+      } catch (IllegalArgumentException | NoSuchFileException e) {
+        return false;
+      }
+    }
+
+    private String name() {
+      return ElectionFolder.columnName(column);
+    }
+  }
+}

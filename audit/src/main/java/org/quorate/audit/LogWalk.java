@@ -1,0 +1,99 @@
+package org.quorate.audit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.Tally;
+import org.quorate.reader.BadRecordException;
+import org.quorate.reader.CertifiedLog;
+import org.quorate.reader.Outcome;
+import org.quorate.tlog.Hash;
+
+/**
+ * The rules that relate entries to each other: the manifest, then one ballot at most for each
+ * member, then one close entry, then openings. It takes the bundles in order, on one thread.
+ */
+final class LogWalk {
+  private final Manifest manifest;
+  private final Audit.BallotListener listener;
+  private final BitSet voted = new BitSet();
+  private final PublicSums sums;
+  private final List<Tally.Logged> openings = new ArrayList<>();
+
+  /** The log's size just after the close entry, or 0 before it. */
+  private long closeSize;
+
+  LogWalk(Manifest manifest, Audit.BallotListener listener) {
+    this.manifest = manifest;
+    this.listener = listener;
+    this.sums = new PublicSums(manifest.parameters());
+  }
+
+  /** Throws an UncheckedIOException around a BadRecordException for the first wrong entry. */
+  void accept(CheckedBundle bundle) {
+    List<byte[]> entries = bundle.entries().entries();
+    for (int i = 0; i < entries.size(); i++) {
+      long position = bundle.entries().start() + i;
+      try {
+        String fault = bundle.faults().get(position);
+        require(fault == null, String.valueOf(fault));
+        step(position, entries.get(i), bundle.entries().leaves().get(i));
+      } catch (IllegalArgumentException e) {
+        throw new UncheckedIOException(
+            new BadRecordException(position, String.valueOf(e.getMessage())));
+      }
+    }
+    sums.merge(bundle.sums());
+  }
+
+  private void step(long position, byte[] entry, Hash leaf) {
+    if (position == 0) {
+      require(Arrays.equals(entry, manifest.encode()), "the first entry is not the manifest");
+      return;
+    }
+    switch (Entry.kind(entry)) {
+      case MANIFEST -> throw new IllegalArgumentException("a second manifest");
+      case BALLOT -> {
+        int member = Entry.member(entry);
+        require(closeSize == 0, "a ballot after the close entry");
+        if (voted.get(member)) {
+          throw new IllegalArgumentException("a second ballot of member " + member);
+        }
+        voted.set(member);
+        listener.accept(position, member, leaf);
+      }
+      case CLOSE -> {
+        require(closeSize == 0, "a second close entry");
+        Close _ = Close.decode(manifest, entry);
+        closeSize = position + 1;
+      }
+      case OPENING -> {
+        require(closeSize > 0, "an opening before the close entry");
+        openings.add(new Tally.Logged(position, Opening.decode(manifest, entry)));
+      }
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+
+  /** The count, once the whole log has been taken. */
+  Outcome outcome(CertifiedLog log) throws IOException {
+    if (closeSize == 0) {
+      return Outcome.open(sums.ballots());
+    }
+    byte[] closeRoot = log.root(closeSize).bytes();
+    return Outcome.of(Tally.of(sums, closeSize, closeRoot, openings), closeSize, closeRoot);
+  }
+}

@@ -1,0 +1,238 @@
+package org.quorate.audit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.PendingFile;
+import org.quorate.election.Progress;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.CertifiedLog;
+import org.quorate.reader.Entries;
+import org.quorate.reader.ForkException;
+import org.quorate.reader.HeadTracker;
+import org.quorate.reader.PublicRecord;
+import org.quorate.reader.RecordSource;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+/**
+ * Keeps a folder as a static copy of the public record. It writes only what a certified head
+ * covers, and the checkpoint last, so a web server may serve the folder meanwhile. It checks hashes
+ * and heads; ballots are the audit's job. One thread at a time.
+ *
+ * <p>Tiles are not synced to disk. Each run checks what the folder holds, and continues from the
+ * first bundle that is missing or damaged.
+ */
+public final class Mirror {
+  /** Each update leaves a partial bundle behind until that bundle fills, so not too often. */
+  private static final Duration FOLLOW_EVERY = Duration.ofSeconds(2);
+
+  private static final int WRITERS = 4;
+  private static final String EVIDENCE = "evidence";
+  private static final String CHECKPOINT = "checkpoint";
+
+  private final Manifest manifest;
+  private final Path folder;
+  private final RecordSource stored;
+  private final HeadTracker tracker;
+  private final Progress progress;
+
+  /** The size that this run has written, or -1 before its first update. */
+  private long written = -1;
+
+  private Mirror(PublicRecord record, Manifest manifest, Path folder, Progress progress) {
+    this.folder = folder;
+    this.stored = RecordSource.folder(folder);
+    this.progress = progress;
+    this.manifest = manifest;
+    this.tracker = track(record);
+  }
+
+  /** Brings the folder up to the largest certified head, and returns that head. */
+  public static SignedHead copy(
+      PublicRecord record, Path folder, Optional<String> electionId, Progress progress)
+      throws IOException {
+    Mirror mirror = open(record, folder, electionId, progress);
+    try {
+      return mirror.update();
+    } catch (ForkException e) {
+      throw new IOException(mirror.describe(e), e);
+    }
+  }
+
+  /** The message for a fork that this mirror met, with where it put the evidence. */
+  public String describe(ForkException fork) {
+    return fork.getMessage() + "; the evidence is in " + folder.resolve(EVIDENCE);
+  }
+
+  /** Copies the manifest, policy, roll and tables. Refuses a folder that holds another election. */
+  public static Mirror open(
+      PublicRecord record, Path folder, Optional<String> electionId, Progress progress)
+      throws IOException {
+    Manifest manifest = ElectionFiles.manifest(record, electionId);
+    if (Files.exists(folder.resolve("manifest"))
+        && !ElectionFolder.readManifest(folder).idHex().equals(manifest.idHex())) {
+      throw new IllegalArgumentException(folder + " holds another election; choose a new folder");
+    }
+    ElectionFiles.download(record, manifest, folder, progress);
+    return new Mirror(record, manifest, folder, progress);
+  }
+
+  /**
+   * Copies what is new. The folder never moves to a smaller head or to another history.
+   *
+   * @throws ForkException if the sources conflict with each other or with the folder. The evidence
+   *     is then in the folder's {@code evidence/}
+   */
+  public SignedHead update() throws IOException, ForkException {
+    CertifiedLog log = tracker.compareAll();
+    requireNoFork(tracker);
+    if (written < 0 && Files.exists(folder.resolve(CHECKPOINT))) {
+      SignedHead kept = compareWithStoredHead(log);
+      if (kept.size() > log.size()) {
+        return kept;
+      }
+    }
+    if (log.size() > written) {
+      copyBundles(log, written < 0 ? intactBundles(log) : written / Tile.WIDTH);
+      copyUpperTiles(log);
+      PendingFile.replace(folder.resolve(CHECKPOINT), log.head().note());
+      written = log.size();
+    }
+    return log.head();
+  }
+
+  /** Updates until interrupted, through any outage, and reports each change. */
+  public void follow(Consumer<String> log) throws InterruptedException, ForkException {
+    String last = "";
+    while (true) {
+      String state;
+      try {
+        state = "mirrored " + update().size() + " entries";
+      } catch (IOException e) {
+        state = "will try again: " + e.getMessage();
+      }
+      if (!state.equals(last)) {
+        log.accept(state);
+      }
+      last = state;
+      Thread.sleep(FOLLOW_EVERY);
+    }
+  }
+
+  /** Returns the folder's head. The larger side has the tiles that the comparison needs. */
+  private SignedHead compareWithStoredHead(CertifiedLog log) throws IOException, ForkException {
+    SignedHead kept;
+    try {
+      kept = manifest.policy().verify(stored.read(CHECKPOINT, SignedHead.MAX_BYTES));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(folder.resolve(CHECKPOINT) + " is damaged; delete it and run again", e);
+    }
+    if (kept.size() <= log.size()) {
+      tracker.offer(kept);
+      requireNoFork(tracker);
+      return kept;
+    }
+    try (PublicRecord copy = PublicRecord.folder(folder)) {
+      HeadTracker ofCopy = track(copy);
+      ofCopy.offer(kept);
+      ofCopy.offer(log.head());
+      requireNoFork(ofCopy);
+      return kept;
+    }
+  }
+
+  private HeadTracker track(PublicRecord record) {
+    return new HeadTracker(
+        record, manifest, evidence -> EvidenceFile.write(folder.resolve(EVIDENCE), evidence));
+  }
+
+  private static void requireNoFork(HeadTracker heads) throws ForkException {
+    if (heads.fork().isPresent()) {
+      throw new ForkException(heads.fork().get());
+    }
+  }
+
+  private long intactBundles(CertifiedLog log) {
+    long index = 0;
+    try (Progress.Task task = progress.start("Checking the copy so far", log.size())) {
+      for (; index < Tile.count(0, log.size()); index++) {
+        Entries entries = log.bundleIn(stored, index);
+        if (!holds(Tile.at(0, index, log.size()), Hash.join(entries.leaves()))) {
+          break;
+        }
+        task.advance(entries.entries().size());
+      }
+    } catch (IOException missingOrDamaged) {
+      return index;
+    }
+    return index;
+  }
+
+  private void copyBundles(CertifiedLog log, long firstBundle) throws IOException {
+    long from = Math.min(firstBundle * Tile.WIDTH, log.size());
+    try (Progress.Task task = progress.start("Copying the log's entries", log.size() - from)) {
+      log.read(from, log.size(), WRITERS, this::writeBundle, task::advance);
+    }
+  }
+
+  private long writeBundle(Entries entries) {
+    long index = entries.start() / Tile.WIDTH;
+    int width = entries.entries().size();
+    try {
+      write(new Tile(Tile.ENTRIES, index, width), EntryBundle.encode(entries.entries()));
+      write(new Tile(0, index, width), Hash.join(entries.leaves()));
+      return width;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void copyUpperTiles(CertifiedLog log) throws IOException {
+    for (int level = 1; level < Tile.levels(log.size()); level++) {
+      long first = Math.max(0, Tile.count(level, Math.max(written, 0)) - 1);
+      for (long index = first; index < Tile.count(level, log.size()); index++) {
+        write(Tile.at(level, index, log.size()), Hash.join(log.hashTile(level, index)));
+      }
+    }
+  }
+
+  private boolean holds(Tile tile, byte[] bytes) throws IOException {
+    return Arrays.equals(stored.read(tile.path(), bytes.length), bytes);
+  }
+
+  private void write(Tile tile, byte[] bytes) throws IOException {
+    Path file = folder.resolve(tile.path());
+    Path part = folder.resolve(tile.path() + ".part");
+    Files.createDirectories(Objects.requireNonNull(file.getParent()));
+    Files.write(part, bytes);
+    Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+    if (tile.isFull()) {
+      deletePartials(folder.resolve(tile.path() + ".p"));
+    }
+  }
+
+  /** A reader with an older checkpoint takes the full tile in their place. */
+  private static void deletePartials(Path partials) throws IOException {
+    try (Stream<Path> files = Files.list(partials)) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    } catch (NoSuchFileException none) {
+      return;
+    }
+    Files.delete(partials);
+  }
+}

@@ -1,0 +1,156 @@
+package org.quorate.audit;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.quorate.election.PendingFile;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.CertifiedLog;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.HeadTracker;
+import org.quorate.reader.NodeSource;
+import org.quorate.reader.PublicRecord;
+import org.quorate.reader.RecordSource;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.SignedHead;
+import org.quorate.wire.Network;
+
+/**
+ * Compares the heads of every replica's workers and every authority's counter with each other and
+ * with all that it saw before, and writes a file for each conflict. It keeps its latest head in the
+ * evidence folder, so a history that changes while it is stopped is caught too.
+ */
+public final class Monitor implements AutoCloseable {
+  /** How long a round waits for nodes. A later answer is still compared when it comes. */
+  private static final Duration ROUND_WAIT = Duration.ofSeconds(2);
+
+  private final PublicRecord record;
+  private final List<RecordSource> watched;
+  private final HeadTracker tracker;
+  private final Path folder;
+  private final Path remembered;
+  private final Consumer<String> log;
+  private final List<Path> evidence = new CopyOnWriteArrayList<>();
+
+  /** Heads from files, kept until some replica serves the tiles to compare them by. */
+  private final List<SignedHead> waiting = new ArrayList<>();
+
+  private final Manifest manifest;
+  private String state = "";
+
+  /** Watches the nodes that the manifest pins. The network stays the caller's. */
+  public Monitor(Manifest manifest, Network network, Path evidenceFolder, Consumer<String> log)
+      throws IOException {
+    this(
+        manifest,
+        PublicRecord.replicas(manifest.definition(), network),
+        counters(manifest.definition(), network),
+        evidenceFolder,
+        log);
+  }
+
+  Monitor(
+      Manifest manifest,
+      PublicRecord record,
+      List<RecordSource> others,
+      Path folder,
+      Consumer<String> log)
+      throws IOException {
+    this.manifest = manifest;
+    this.record = record;
+    this.watched = new ArrayList<>(record.sources());
+    this.watched.addAll(others);
+    this.tracker = new HeadTracker(record, manifest, this::keep);
+    this.folder = Files.createDirectories(folder);
+    this.remembered = folder.resolve("." + manifest.idHex() + ".checkpoint");
+    this.log = log;
+    if (Files.exists(remembered)) {
+      offer(remembered);
+    }
+  }
+
+  private static List<RecordSource> counters(Definition definition, Network network) {
+    List<RecordSource> counters = new ArrayList<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      counters.add(new NodeSource("authority " + j, Endpoints.counter(definition, j), network));
+    }
+    return counters;
+  }
+
+  /** Adds a checkpoint file that someone else was shown to the next rounds' comparison. */
+  public void offer(Path checkpoint) throws IOException {
+    try (InputStream in = Files.newInputStream(checkpoint)) {
+      waiting.add(manifest.policy().open(in.readNBytes(SignedHead.MAX_BYTES + 1)));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("cannot use " + checkpoint + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Asks every node once. Returns whether the monitor holds a certified head. */
+  public boolean round() throws IOException {
+    if (tracker.latest().isEmpty()) {
+      try {
+        tracker.refresh();
+      } catch (IOException e) {
+        report("no replica shows a certified head: " + e.getMessage());
+        return false;
+      }
+    }
+    tracker.compareAll(watched, ROUND_WAIT);
+    waiting.removeIf(this::compared);
+    CertifiedLog latest = tracker.latest().orElseThrow();
+    boolean changed =
+        report(
+            "certified head: size %d, root %s%s"
+                .formatted(
+                    latest.size(),
+                    latest.head().root(),
+                    waiting.isEmpty() ? "" : "; no replica has the saved head " + waiting));
+    if (changed && waiting.isEmpty()) {
+      PendingFile.replace(remembered, latest.head().note());
+    }
+    return true;
+  }
+
+  private boolean compared(SignedHead head) {
+    try {
+      tracker.offer(head);
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private boolean report(String now) {
+    boolean changed = !now.equals(state);
+    if (changed) {
+      log.accept(now);
+    }
+    state = now;
+    return changed;
+  }
+
+  private void keep(ForkEvidence found) {
+    log.accept(new EvidenceFile(manifest, found).text());
+    Path file = EvidenceFile.write(folder, found);
+    evidence.add(file);
+    log.accept("wrote " + file);
+  }
+
+  /** The files that this run has written. */
+  public List<Path> evidence() {
+    return List.copyOf(evidence);
+  }
+
+  @Override
+  public void close() {
+    record.close();
+  }
+}

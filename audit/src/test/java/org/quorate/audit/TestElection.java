@@ -1,0 +1,201 @@
+package org.quorate.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.quorate.election.LocalElection;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.PrivateSums;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.Result;
+import org.quorate.protocol.VerifiedBallot;
+import org.quorate.protocol.lab.LocalBooth;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.HeadSigner;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.MerkleTree;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
+
+/** An election whose every secret a test holds, so that it can sign any log as a record. */
+final class TestElection {
+  static final int AUTHORITIES = 7;
+  static final int QUESTIONS = 18;
+
+  final LocalElection election;
+  final Manifest manifest;
+
+  TestElection(Path folder, int members) throws IOException {
+    election =
+        LocalElection.offline(AUTHORITIES, 4)
+            .members(members)
+            .questions(QUESTIONS)
+            .threshold(4)
+            .answersPerLane(10)
+            .create(folder);
+    manifest = election.folder().manifest();
+  }
+
+  static boolean[] answers(int member) {
+    Random random = new Random(31L * member * member + 7);
+    boolean[] answers = new boolean[QUESTIONS];
+    for (int q = 0; q < QUESTIONS; q++) {
+      answers[q] = random.nextInt(QUESTIONS + 1) <= q;
+    }
+    return answers;
+  }
+
+  /** The tally of the first {@code voters} members' answers. */
+  static List<Long> yes(int voters) {
+    return IntStream.range(0, QUESTIONS)
+        .mapToObj(q -> IntStream.range(0, voters).filter(member -> answers(member)[q]).count())
+        .toList();
+  }
+
+  AuthoritySecrets secrets(int authority) {
+    return election.authorityKeys(authority).secrets();
+  }
+
+  List<AuthoritySecrets> allSecrets() {
+    return IntStream.rangeClosed(1, AUTHORITIES).mapToObj(this::secrets).toList();
+  }
+
+  List<MemberKey> keys(int from, int to) {
+    return MemberKey.derive(
+        manifest.definition(),
+        IntStream.range(from, to).mapToObj(election.credentials()::credential).toList());
+  }
+
+  /**
+   * New ballots of the members from {@code from} up to {@code to}, with some authorities absent.
+   */
+  List<byte[]> ballots(int from, int to, Integer... absent) {
+    LocalBooth.Outage outage =
+        new LocalBooth.Outage(
+            Set.of(absent), member -> election.folder().standbyProofs(member, Set.of(absent)));
+    return new LocalBooth(manifest, election.folder(), allSecrets())
+        .cast(
+            keys(from, to),
+            IntStream.range(from, to).mapToObj(TestElection::answers).toList(),
+            outage);
+  }
+
+  /** The manifest and the ballots. */
+  List<byte[]> openLog(List<byte[]> ballots) {
+    List<byte[]> log = new ArrayList<>(List.of(manifest.encode()));
+    log.addAll(ballots);
+    return log;
+  }
+
+  byte[] close() {
+    return Close.ordered(manifest, election.officerKeys().signing()).encode(manifest);
+  }
+
+  /** Each authority's opening of the valid ballots, for a log that ends with its close entry. */
+  List<Opening> openings(List<byte[]> closedLog) {
+    List<VerifiedBallot> valid =
+        new BallotVerifier(manifest, election.folder())
+            .verify(closedLog.subList(1, closedLog.size() - 1)).stream()
+                .filter(Result::ok)
+                .map(Result::value)
+                .toList();
+    PublicSums sums = new PublicSums(manifest.parameters());
+    sums.add(valid);
+    byte[] root = tree(closedLog).root(closedLog.size()).bytes();
+    List<Opening> openings = new ArrayList<>();
+    for (int j = 1; j <= AUTHORITIES; j++) {
+      PrivateSums own = new PrivateSums(manifest, j, secrets(j));
+      own.add(valid);
+      openings.add(own.open(sums, closedLog.size(), root));
+    }
+    return openings;
+  }
+
+  byte[] sign(Opening opening) {
+    return opening.sign(manifest, secrets(opening.authority()));
+  }
+
+  /** A whole log: the manifest, the ballots, the close entry and all seven openings. */
+  List<byte[]> wholeLog(List<byte[]> ballots) {
+    List<byte[]> log = openLog(ballots);
+    log.add(close());
+    openings(log).forEach(opening -> log.add(sign(opening)));
+    return log;
+  }
+
+  static MerkleTree tree(List<byte[]> log) {
+    MerkleTree tree = MerkleTree.inMemory();
+    log.forEach(entry -> tree.append(Merkle.leaf(entry)));
+    return tree;
+  }
+
+  SignedHead signHead(Manifest under, TreeHead head, int... replicas) {
+    return under
+        .policy()
+        .assemble(
+            head,
+            Arrays.stream(replicas)
+                .mapToObj(
+                    r -> {
+                      ReplicaKeyring keys = election.replicaKeys(r);
+                      return new HeadSigner(under.policy(), r, keys.log(), keys.cosigner())
+                          .sign(head, 1_800_000_000);
+                    })
+                .toList());
+  }
+
+  /** Writes the log as a record that replicas 1 to 3 have certified. */
+  Path write(Path folder, List<byte[]> log) throws IOException {
+    return write(folder, manifest, log, 1, 2, 3);
+  }
+
+  Path write(Path folder, Manifest under, List<byte[]> log, int... signers) throws IOException {
+    for (String name : election.folder().fileNames()) {
+      put(folder.resolve(name), Files.readAllBytes(election.folder().file(name)));
+    }
+    put(folder.resolve("manifest"), under.encode());
+    put(folder.resolve("policy"), under.policy().encode());
+    MerkleTree tree = tree(log);
+    for (int level = Tile.ENTRIES; level < Tile.levels(log.size()); level++) {
+      for (long index = 0; index < Tile.count(level, log.size()); index++) {
+        Tile tile = Tile.at(level, index, log.size());
+        put(
+            folder.resolve(tile.path()),
+            tile.isEntries()
+                ? EntryBundle.encode(log.subList((int) tile.start(), (int) tile.end()))
+                : tree.tile(tile));
+      }
+    }
+    put(folder.resolve("checkpoint"), signHead(under, tree.head(log.size()), signers).note());
+    return folder;
+  }
+
+  static void put(Path file, byte[] bytes) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.write(file, bytes);
+  }
+
+  /** A copy with the lowest bit of one byte changed. A negative offset counts from the end. */
+  static byte[] flipped(byte[] bytes, int offset) {
+    byte[] changed = bytes.clone();
+    changed[Math.floorMod(offset, bytes.length)] ^= 1;
+    return changed;
+  }
+
+  static void flip(Path file, int offset) throws IOException {
+    Files.write(file, flipped(Files.readAllBytes(file), offset));
+  }
+}

@@ -1,0 +1,61 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quorate.audit.ElectionFiles;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.PublicRecord;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that say where a public record is, for the auditor's commands. */
+final class RecordOptions {
+  /** Event loops for reading replicas: TLS for the whole log must not hang on one core. */
+  private static final int NETWORK_THREADS = 4;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "DIR_OR_URL",
+      description = "The public record: a folder, or an http(s) address that serves its files.")
+  private String place;
+
+  @Option(
+      names = {"--election", "--id"},
+      paramLabel = "ID",
+      description = "The election id that the record must have, from a source that you trust.")
+  private @Nullable String id;
+
+  @Option(
+      names = "--replicas",
+      description = "Take only the manifest from DIR_OR_URL, and the rest from its replicas.")
+  private boolean replicas;
+
+  /** What a command does with the record. */
+  interface Use {
+    int with(PublicRecord record, Optional<String> id) throws Exception;
+  }
+
+  int use(Use use) throws Exception {
+    try (PublicRecord record = PublicRecord.at(place)) {
+      return replicas ? useReplicas(manifestOf(record), use) : use.with(record, id());
+    }
+  }
+
+  private Manifest manifestOf(PublicRecord record) throws IOException {
+    return ElectionFiles.manifest(record, id());
+  }
+
+  private Optional<String> id() {
+    return Optional.ofNullable(id);
+  }
+
+  private static int useReplicas(Manifest manifest, Use use) throws Exception {
+    try (Network network = HttpNetwork.client(NETWORK_THREADS);
+        PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
+      return use.with(record, Optional.of(manifest.idHex()));
+    }
+  }
+}
