@@ -1,0 +1,56 @@
+package org.quorate.voter;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Parameters;
+import org.quorate.voter.Counters.Event;
+
+/** One member's way through the booth: attempts within rounds, for as long as it takes. */
+final class BallotMaker {
+  private final Parts parts;
+  private final MemberKey key;
+  private final Suspicions suspicions;
+  private final SealerSearch search;
+
+  BallotMaker(Parts parts, MemberKey key) {
+    this.parts = parts;
+    this.key = key;
+    Parameters parameters = parts.manifest().parameters();
+    this.suspicions = new Suspicions(parameters.authorities(), parameters.threshold());
+    this.search = new SealerSearch(parts, key, suspicions);
+  }
+
+  /** Returns the first ballot that she finishes, so she never holds two. */
+  Prepared make(Future<boolean[]> answers, Observer observer) throws InterruptedException {
+    for (int round = 1; ; round++) {
+      for (var opened = search.open(); opened.isPresent(); opened = search.open()) {
+        Optional<byte[]> ballot = new Attempt(parts, suspicions, opened.get()).run(answers);
+        if (ballot.isPresent()) {
+          return new Prepared.Ballot(ballot.get());
+        }
+      }
+      parts.counters().count(Event.ROUNDS_FAILED);
+      long resume = System.nanoTime() + Timing.afterFailure(round, Duration.ZERO);
+      // Authorities refuse or vanish after the close, and only the board can prove that.
+      Optional<Verdict> verdict = parts.board().glance(key.member());
+      if (verdict.isPresent()) {
+        return new Prepared.Refused(verdict.get());
+      }
+      observer.delayed(search.takeDelay());
+      suspicions.newRound();
+      TimeUnit.NANOSECONDS.sleep(resume - System.nanoTime());
+    }
+  }
+
+  void abandon() throws InterruptedException {
+    Optional<SealerSearch.Opened> opened = search.open();
+    if (opened.isPresent()) {
+      new Attempt(parts, suspicions, opened.get())
+          .abandon(ThreadLocalRandom.current().nextBoolean());
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.quorate.voter;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.quorate.protocol.Manifest;
+import org.quorate.voter.Inquiry.Ruling;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+
+/** What a member asks of the board. Every call blocks her own thread. */
+record Board(Manifest manifest, Network network, ForkWatch forks, Counters counters) {
+
+  /** Checks a replica's table entries; gives the clear slots, or empty if a path is wrong. */
+  @FunctionalInterface
+  interface StandbyCheck {
+    Optional<List<Integer>> take(byte[] proofs) throws InterruptedException;
+  }
+
+  Board over(Network other) {
+    return new Board(manifest, other, forks, counters);
+  }
+
+  Verdict post(int member, byte[] ballot, int replica) throws InterruptedException {
+    Testimony testimony = new Testimony(manifest, forks, member);
+    return inquiry(member, replica, Request.post("/ballots", ballot))
+        .settle(reply -> testimony.onPost(ballot, reply));
+  }
+
+  /** Posts, and leaves the reply unread. */
+  void postUnheard(int member, byte[] ballot, int replica) throws InterruptedException {
+    inquiry(member, replica, Request.post("/ballots", ballot)).tryOnce(Ruling.Final::new);
+  }
+
+  Optional<Verdict> lookUp(int member, int replica) throws InterruptedException {
+    return inquiry(member, replica, Request.get("/members/" + member))
+        .settle(new Testimony(manifest, forks, member)::onLookUp);
+  }
+
+  /** A look-up that is empty too when the board does not answer soon. */
+  Optional<Verdict> glance(int member) throws InterruptedException {
+    return inquiry(member, anyReplica(), Request.get("/members/" + member))
+        .tryOnce(new Testimony(manifest, forks, member)::onLookUp)
+        .orElse(Optional.empty());
+  }
+
+  List<Integer> standby(int member, Set<Integer> authorities, StandbyCheck check)
+      throws InterruptedException {
+    String list = authorities.stream().map(String::valueOf).collect(Collectors.joining(","));
+    return inquiry(member, anyReplica(), Request.get("/standby/" + member + "/" + list))
+        .settle(
+            reply -> {
+              Optional<List<Integer>> clear =
+                  reply.status() == 200 ? check.take(reply.body()) : Optional.empty();
+              return clear.isPresent() ? new Ruling.Final<>(clear.get()) : new Ruling.Useless<>();
+            });
+  }
+
+  int anyReplica() {
+    return 1 + ThreadLocalRandom.current().nextInt(manifest.definition().replicas().size());
+  }
+
+  private Inquiry inquiry(int member, int replica, Request request) {
+    return new Inquiry(manifest.definition(), network, counters, member, replica, request);
+  }
+}

@@ -1,0 +1,47 @@
+package org.quorate.voter;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Totals over all of a client's voters, for reports. No decision reads them. */
+final class Counters {
+  enum Event {
+    OPENS,
+    BUSY_SEALERS,
+    RESTARTS,
+    ROUNDS_FAILED,
+    LIES_CAUGHT,
+    BALLOTS_MADE,
+    STANDBY_SLOTS,
+    CLEAR_SLOTS,
+    BOARD_REQUESTS,
+    BOARD_HEDGES,
+    BOARD_FAILURES
+  }
+
+  private final Map<Event, LongAdder> totals = new EnumMap<>(Event.class);
+
+  Counters() {
+    for (Event event : Event.values()) {
+      totals.put(event, new LongAdder());
+    }
+  }
+
+  void count(Event event) {
+    add(event, 1);
+  }
+
+  void add(Event event, int amount) {
+    Objects.requireNonNull(totals.get(event)).add(amount);
+  }
+
+  Map<String, Long> snapshot() {
+    Map<String, Long> named = new LinkedHashMap<>();
+    totals.forEach((event, total) -> named.put(event.name().toLowerCase(Locale.ROOT), total.sum()));
+    return named;
+  }
+}

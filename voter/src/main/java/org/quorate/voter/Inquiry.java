@@ -1,0 +1,160 @@
+package org.quorate.voter;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.quorate.protocol.Definition;
+import org.quorate.reader.Endpoints;
+import org.quorate.voter.Counters.Event;
+import org.quorate.voter.Mailbox.Letter;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/**
+ * One request, put to one replica after another until the replies settle it.
+ *
+ * <p>She goes on to the next replica at once after a refusal or one of the first f failures, after
+ * a pause on later failures, and after a short silence without giving up on the silent one. At most
+ * f + 1 requests are in flight: one of those is with an honest replica, so more would only add load
+ * to a board that is already stuck.
+ */
+final class Inquiry {
+
+  /** What one reply is worth. */
+  sealed interface Ruling<T> {
+    /** The inquiry is over. */
+    record Final<T>(T value) implements Ruling<T> {}
+
+    /** Counted towards f + 1 alike; this replica is not asked again. */
+    record Noted<T>() implements Ruling<T> {}
+
+    /** Busy, or not to be believed; this replica is asked again in its turn. */
+    record Useless<T>() implements Ruling<T> {}
+  }
+
+  /** Rules on replies. Throwing IllegalArgumentException is the same as ruling one useless. */
+  @FunctionalInterface
+  interface Judge<T> {
+    Ruling<T> rule(Response reply) throws InterruptedException;
+  }
+
+  /** Stands in for "until a reply comes"; every request has a shorter time-out. */
+  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final Definition definition;
+  private final Network network;
+  private final Counters counters;
+  private final int member;
+  private final Request request;
+  private final Deque<Integer> turns = new ArrayDeque<>();
+  private final int[] timesAsked;
+  private final Mailbox<Response> mail = new Mailbox<>();
+
+  Inquiry(
+      Definition definition,
+      Network network,
+      Counters counters,
+      int member,
+      int preferred,
+      Request request) {
+    this.definition = definition;
+    this.network = network;
+    this.counters = counters;
+    this.member = member;
+    this.request = request;
+    int replicas = definition.replicas().size();
+    timesAsked = new int[replicas + 1];
+    List<Integer> others = new ArrayList<>(replicas);
+    for (int r = 1; r <= replicas; r++) {
+      if (r != preferred) {
+        others.add(r);
+      }
+    }
+    Collections.shuffle(others, ThreadLocalRandom.current());
+    turns.add(preferred);
+    turns.addAll(others);
+  }
+
+  /** Never gives up. */
+  <T> T settle(Judge<T> judge) throws InterruptedException {
+    return run(judge, false).orElseThrow();
+  }
+
+  /** Asks each replica at most once, and stops when all that are left have been silent a while. */
+  <T> Optional<T> tryOnce(Judge<T> judge) throws InterruptedException {
+    return run(judge, true);
+  }
+
+  private <T> Optional<T> run(Judge<T> judge, boolean once) throws InterruptedException {
+    boolean post = request.method().equals("POST");
+    long silence = post ? Timing.NEXT_REPLICA_POST : Timing.NEXT_REPLICA_READ;
+    int failures = 0;
+    long nextAsk = System.nanoTime();
+    while (true) {
+      long now = System.nanoTime();
+      if (mayAsk() && now - nextAsk >= 0) {
+        ask(turns.remove(), post ? Timing.POST_REQUEST : Timing.READ_REQUEST);
+        nextAsk = now + Timing.about(silence);
+      } else if (turns.isEmpty() && mail.expected() == 0) {
+        if (once) {
+          return Optional.empty();
+        }
+        throw new IllegalStateException("the replicas' refusals disagree: more than f are faulty");
+      }
+      Letter<Response> letter = mail.next(mayAsk() ? nextAsk : now + (once ? silence : IDLE_NANOS));
+      if (letter == null) {
+        if (once && !mayAsk()) {
+          return Optional.empty();
+        }
+        continue;
+      }
+      Response reply = letter.value();
+      Ruling<T> ruling = reply == null ? new Ruling.Useless<>() : rule(judge, reply);
+      if (ruling instanceof Ruling.Final<T>(T value)) {
+        return Optional.of(value);
+      }
+      nextAsk = System.nanoTime();
+      if (ruling instanceof Ruling.Useless<T>) {
+        counters.count(Event.BOARD_FAILURES);
+        if (!once) {
+          turns.add(letter.from());
+          nextAsk += pauseAfter(++failures, reply == null ? Duration.ZERO : reply.retryAfter());
+        }
+      }
+    }
+  }
+
+  private long pauseAfter(int failures, Duration hint) {
+    int beyondFaults = failures - definition.faults();
+    return beyondFaults <= 0 ? 0 : Timing.afterFailure(beyondFaults, hint);
+  }
+
+  private boolean mayAsk() {
+    return !turns.isEmpty() && mail.expected() <= definition.faults();
+  }
+
+  private void ask(int replica, Duration timeout) {
+    counters.count(Event.BOARD_REQUESTS);
+    if (mail.expected() > 0) {
+      counters.count(Event.BOARD_HEDGES);
+    }
+    // Each new try at a replica goes to its next worker, in case hers is down.
+    long place = Integer.toUnsignedLong(member) + timesAsked[replica]++;
+    mail.expect(
+        replica, network.send(Endpoints.worker(definition, replica, place), request, timeout));
+  }
+
+  private static <T> Ruling<T> rule(Judge<T> judge, Response reply) throws InterruptedException {
+    try {
+      return judge.rule(reply);
+    } catch (IllegalArgumentException unproven) {
+      return new Ruling.Useless<>();
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package org.quorate.voter;
+
+import org.quorate.protocol.Manifest;
+import org.quorate.wire.Network;
+
+/** What all of a client's voters share. None of it says how any node has behaved. */
+record Parts(Manifest manifest, Curve curve, Booth booth, Board board, Counters counters) {
+
+  Parts over(Network other) {
+    return new Parts(manifest, curve, booth.over(other), board.over(other), counters);
+  }
+}

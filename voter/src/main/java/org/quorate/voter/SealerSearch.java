@@ -1,0 +1,134 @@
+package org.quorate.voter;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Voter.In;
+import org.quorate.protocol.VoterSession;
+import org.quorate.voter.Counters.Event;
+import org.quorate.voter.Mailbox.Letter;
+import org.quorate.voter.Observer.Delay;
+import org.quorate.wire.Response;
+
+/**
+ * Step 1 for one member: finds a sealer that opens a session.
+ *
+ * <p>She tries sealers in random order. A silent one is not dropped: she asks the next as well and
+ * takes whichever answers first, so being slow everywhere costs extra opens and never a restart.
+ */
+final class SealerSearch {
+
+  /** A session and its sealer's reply to the open request. */
+  record Opened(VoterSession session, Response reply) {}
+
+  /** A stale cached nonce costs one new signature, and a server's restart one more. */
+  private static final int NONCE_RETRIES = 2;
+
+  private final Parts parts;
+  private final MemberKey key;
+  private final Suspicions suspicions;
+  private final Map<Delay, Integer> heard = new EnumMap<>(Delay.class);
+  private int busyReplies;
+
+  SealerSearch(Parts parts, MemberKey key, Suspicions suspicions) {
+    this.parts = parts;
+    this.key = key;
+    this.suspicions = suspicions;
+  }
+
+  /** An open session, or empty when this round has no sealer left. */
+  Optional<Opened> open() throws InterruptedException {
+    Iterator<Integer> sealers = suspicions.sealers().iterator();
+    Mailbox<Opened> mail = new Mailbox<>();
+    long timeout = Timing.AUTHORITY_REQUEST * suspicions.patience();
+    long nextStart = System.nanoTime();
+    while (sealers.hasNext() || mail.expected() > 0) {
+      if (sealers.hasNext() && System.nanoTime() - nextStart >= 0) {
+        int sealer = sealers.next();
+        mail.expect(
+            sealer,
+            parts
+                .booth()
+                .nonce(sealer, key.member())
+                .thenCompose(nonce -> request(sealer, nonce, timeout, NONCE_RETRIES)));
+        nextStart = System.nanoTime() + Timing.NEXT_SEALER * suspicions.patience();
+      }
+      // With nobody left to ask, stallers may hold her only as long as an outage pause would.
+      long giveUp = System.nanoTime() + Timing.SLOWNESS_FACTOR * Timing.NEXT_SEALER;
+      Letter<Opened> letter = mail.next(sealers.hasNext() ? nextStart : later(nextStart, giveUp));
+      if (letter == null) {
+        if (!sealers.hasNext()) {
+          break;
+        }
+        continue;
+      }
+      Opened opened = letter.value();
+      if (opened != null && opened.reply().status() == 200) {
+        return Optional.of(opened);
+      }
+      suspicions.sealerFailed(letter.from());
+      nextStart = System.nanoTime() + (opened == null ? 0 : pauseAfter(opened.reply()));
+    }
+    TimeUnit.NANOSECONDS.sleep(nextStart - System.nanoTime());
+    return Optional.empty();
+  }
+
+  /** What enough sealers said in this round to include an honest one; starts the next tally. */
+  Delay takeDelay() {
+    int threshold = parts.manifest().parameters().threshold();
+    Delay delay =
+        heard.entrySet().stream()
+            .filter(said -> said.getValue() >= threshold)
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(Delay.TOO_FEW_AUTHORITIES);
+    heard.clear();
+    return delay;
+  }
+
+  private static long later(long a, long b) {
+    return a - b > 0 ? a : b;
+  }
+
+  private long pauseAfter(Response refusal) {
+    switch (refusal.status()) {
+      case 403 -> heard.merge(Delay.CODE_NOT_RECOGNISED, 1, Integer::sum);
+      case 410 -> heard.merge(Delay.AUTHORITIES_SAY_CLOSED, 1, Integer::sum);
+      case 425 -> heard.merge(Delay.AUTHORITIES_SAY_EARLY, 1, Integer::sum);
+      default -> {}
+    }
+    if (!Booth.isBusy(refusal)) {
+      return 0;
+    }
+    heard.merge(Delay.AUTHORITIES_BUSY, 1, Integer::sum);
+    parts.counters().count(Event.BUSY_SEALERS);
+    // The first t - 1 may be faulty, and their hints speak only for themselves.
+    boolean overload = ++busyReplies >= parts.manifest().parameters().threshold();
+    return Timing.afterBusy(busyReplies, overload ? refusal.retryAfter() : Duration.ZERO);
+  }
+
+  private CompletableFuture<Opened> request(int sealer, byte[] nonce, long timeout, int retries) {
+    parts.counters().count(Event.OPENS);
+    VoterSession session = parts.curve().begin(key, sealer);
+    Booth booth = parts.booth();
+    return parts
+        .curve()
+        .open
+        .submit(new In<>(session, nonce))
+        .thenCompose(signed -> booth.send(sealer, key.member(), "/open", signed.value(), timeout))
+        .thenCompose(
+            reply ->
+                reply.status() == 409 && retries > 0
+                    ? request(
+                        sealer,
+                        booth.replaceNonce(sealer, key.member(), reply),
+                        timeout,
+                        retries - 1)
+                    : CompletableFuture.completedFuture(new Opened(session, reply)));
+  }
+}

@@ -1,0 +1,99 @@
+package org.quorate.voter;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.Proven;
+import org.quorate.tlog.Receipt;
+import org.quorate.voter.Inquiry.Ruling;
+import org.quorate.wire.Response;
+
+/**
+ * Weighs the replicas' replies in one inquiry about one member. A certified entry is proof by
+ * itself. A replica's own word counts only once f + 1 have given it.
+ */
+final class Testimony {
+
+  /** Characters kept of a replica's explanation, which may be shown on a terminal. */
+  private static final int MAX_CAUSE = 200;
+
+  private final Manifest manifest;
+  private final ForkWatch forks;
+  private final int member;
+  private final int needed;
+  private int sayClosed;
+  private int sayInvalid;
+  private int sayNone;
+
+  Testimony(Manifest manifest, ForkWatch forks, int member) {
+    this.manifest = manifest;
+    this.forks = forks;
+    this.member = member;
+    this.needed = manifest.definition().faults() + 1;
+  }
+
+  /** Rules on a reply to {@code POST /ballots}. */
+  Ruling<Verdict> onPost(byte[] ballot, Response reply) {
+    return switch (reply.status()) {
+      case 200 -> {
+        long position = certified(new Proven(ballot, reply.body()));
+        yield new Ruling.Final<>(new Verdict.Receipt(position, ballot, reply.body()));
+      }
+      case 409 -> {
+        Verdict.AlreadyVoted logged = herBallot(reply);
+        yield new Ruling.Final<>(
+            Arrays.equals(logged.ballot(), ballot)
+                ? new Verdict.Receipt(logged.position(), ballot, logged.proof())
+                : logged);
+      }
+      case 410 -> once(closed(reply));
+      case 400, 413, 422 ->
+          once(
+              ++sayInvalid < needed
+                  ? Optional.empty()
+                  : Optional.of(new Verdict.Invalid(printable(reply.text()))));
+      default -> new Ruling.Useless<>();
+    };
+  }
+
+  /** Rules on a reply to {@code GET /members/i}. The final value is empty for "none yet". */
+  Ruling<Optional<Verdict>> onLookUp(Response reply) {
+    return switch (reply.status()) {
+      case 200 -> new Ruling.Final<>(Optional.of(herBallot(reply)));
+      case 410 -> once(closed(reply).map(Optional::of));
+      case 404 -> ++sayNone < needed ? new Ruling.Noted<>() : new Ruling.Final<>(Optional.empty());
+      default -> new Ruling.Useless<>();
+    };
+  }
+
+  private static <T> Ruling<T> once(Optional<T> settled) {
+    return settled.isPresent() ? new Ruling.Final<>(settled.get()) : new Ruling.Noted<>();
+  }
+
+  private Verdict.AlreadyVoted herBallot(Response reply) {
+    Proven proven = Proven.decode(reply.body());
+    if (Entry.kind(proven.entry()) != Entry.Kind.BALLOT || Entry.member(proven.entry()) != member) {
+      throw new IllegalArgumentException("the entry is not this member's ballot");
+    }
+    return new Verdict.AlreadyVoted(certified(proven), proven.entry(), proven.proof());
+  }
+
+  private Optional<Verdict> closed(Response reply) {
+    Proven proven = Proven.decode(reply.body());
+    var _ = Close.decode(manifest, proven.entry());
+    long position = certified(proven);
+    return ++sayClosed < needed ? Optional.empty() : Optional.of(new Verdict.Closed(position));
+  }
+
+  private long certified(Proven proven) {
+    Receipt receipt = proven.verify(manifest.policy());
+    forks.saw(receipt.head());
+    return receipt.index();
+  }
+
+  private static String printable(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_CAUSE)).replaceAll("\\p{C}", " ").strip();
+  }
+}

@@ -1,0 +1,72 @@
+package org.quorate.voter;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Every wait of the client, in nanoseconds. journal/retries-and-hedging.md gives the reasoning. */
+final class Timing {
+  private static final long MS = 1_000_000;
+
+  /** Silence after which she also opens at another sealer: three stalling ones cost under 1 s. */
+  static final long NEXT_SEALER = 300 * MS;
+
+  /** The least that she waits for the last masks once she has enough; above the healthy p99. */
+  static final long LAST_MASKS = 400 * MS;
+
+  /** The least that she waits for a commit or respond reply; giving up wastes the session. */
+  static final long SEALER_REPLY = 700 * MS;
+
+  /** An authority stalls only if it takes this many times as long as the others just took. */
+  static final int SLOWNESS_FACTOR = 4;
+
+  /** How long a request to an authority may take when she has nothing to compare it with. */
+  static final long AUTHORITY_REQUEST = 4_000 * MS;
+
+  /** Silence after which she also posts to another replica; longer than a change of leader. */
+  static final long NEXT_REPLICA_POST = 800 * MS;
+
+  /** The same for reads, which need no consensus and are cheap to repeat. */
+  static final long NEXT_REPLICA_READ = 300 * MS;
+
+  /** A replica holds a post for 10 s before it says 503. */
+  static final Duration POST_REQUEST = Duration.ofSeconds(12);
+
+  static final Duration READ_REQUEST = Duration.ofSeconds(3);
+
+  /** The longest pause during an outage, so that receipts flow within 3 s of its end. */
+  private static final long MAX_OUTAGE_PAUSE = 2_000 * MS;
+
+  /** The longest pause under overload, so that a large backlog does not become the load. */
+  private static final long MAX_BUSY_PAUSE = 6_000 * MS;
+
+  /** Hints are a server's word, and a liar's must not send her away for long. */
+  private static final long MAX_HINT = 2_000 * MS;
+
+  private Timing() {}
+
+  /** The pause after this many failures in a row, from 1: up to 100, 200, 400 ... 2,000 ms. */
+  static long afterFailure(int failures, Duration hint) {
+    long grown = Math.min(MAX_OUTAGE_PAUSE, (50 * MS) << Math.min(failures, 8));
+    return Math.max(jitter(grown), Math.min(MAX_OUTAGE_PAUSE, hinted(hint)));
+  }
+
+  /** The pause after this many sealers were busy, from 1: up to 30, 120, 480 ... 6,000 ms. */
+  static long afterBusy(int refusals, Duration hint) {
+    long grown = Math.min(MAX_BUSY_PAUSE, (30 * MS) << (2 * Math.min(refusals - 1, 6)));
+    return Math.max(jitter(grown), hinted(hint));
+  }
+
+  /** Somewhere within an eighth of the interval, so that a crowd does not hedge as one. */
+  static long about(long interval) {
+    return interval + ThreadLocalRandom.current().nextLong(-interval / 8, interval / 8 + 1);
+  }
+
+  private static long hinted(Duration hint) {
+    long capped = Math.min(MAX_HINT, hint.toNanos());
+    return capped + ThreadLocalRandom.current().nextLong(capped / 2 + 1);
+  }
+
+  private static long jitter(long most) {
+    return ThreadLocalRandom.current().nextLong(most / 2, most + 1);
+  }
+}
