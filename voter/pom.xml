@@ -20,4 +20,13 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <!-- The members' pages. The bundle there is committed, so this build needs no Node.js. -->
+      <resource>
+        <directory>../web/booth/static</directory>
+        <targetPath>org/quorate/voter/site</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

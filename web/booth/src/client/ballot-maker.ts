@@ -1,0 +1,191 @@
+// One member's way through the booth: attempts within rounds, for as long as it takes.
+import { at, type Bytes, Invalid } from "../protocol/bytes.ts";
+import type { MemberKey } from "../protocol/credential.ts";
+import { FalseMasks, Session } from "../protocol/session.ts";
+import type { Board, Verdict } from "./board.ts";
+import { Booth } from "./booth.ts";
+import { Mailbox } from "./mailbox.ts";
+import { isBusy, NO_REPLY, type Reply } from "./network.ts";
+import { Suspicions } from "./suspicions.ts";
+import * as Timing from "./timing.ts";
+
+/** Why a round failed. All but "few" were said by t authorities, so by an honest one. */
+export type Delay = "few" | "busy" | "early" | "closed" | "unknown-code";
+
+const SAID: Record<number, Delay> = {
+  403: "unknown-code",
+  410: "closed",
+  425: "early",
+  429: "busy",
+  503: "busy",
+};
+
+const NONCE_BYTES = 32;
+
+export class BallotMaker {
+  private readonly booth: Booth;
+  private readonly suspicions: Suspicions;
+  private heard: Delay[] = [];
+  private busyReplies = 0;
+  /** How long enough masks took to arrive: her measure of how slow everything is just now. */
+  private pace = 0;
+
+  constructor(
+    private readonly board: Board,
+    private readonly key: MemberKey,
+  ) {
+    this.booth = new Booth(board.manifest, board.network, key.member);
+    this.suspicions = new Suspicions(board.manifest);
+  }
+
+  /**
+   * The first ballot that she finishes, or the board's proof that none is needed. All that needs no
+   * answers is done before they come. `delayed` hears undefined when a session is ready.
+   */
+  async make(
+    answers: Promise<boolean[]>,
+    delayed: (delay: Delay | undefined) => void,
+    stop?: AbortSignal,
+  ): Promise<Bytes | Verdict> {
+    for (let round = 1; ; round++) {
+      for (let opened = await this.open(); opened; opened = await this.open()) {
+        stop?.throwIfAborted();
+        const ballot = await this.attempt(...opened, answers, () => delayed(undefined));
+        if (ballot) return ballot;
+      }
+      stop?.throwIfAborted();
+      const { threshold } = this.board.manifest;
+      const said = (delay: Delay) => this.heard.filter((d) => d === delay).length >= threshold;
+      delayed(this.heard.find(said) ?? "few");
+      const early = said("early");
+      this.heard = [];
+      // Authorities refuse or vanish after the close, and only the board can prove that.
+      const verdict = await this.board.lookUp(this.key.member);
+      if (verdict) return verdict;
+      this.suspicions.newRound();
+      await Timing.sleep(
+        early ? Timing.untilOpening(this.board.manifest.opens) : Timing.afterFailure(round),
+      );
+    }
+  }
+
+  /** Step 1. A silent sealer is not dropped: she asks the next too, and takes the first reply. */
+  private async open(): Promise<[Session, Bytes] | undefined> {
+    const sealers = this.suspicions.sealers();
+    const mail = new Mailbox<[Session, Reply]>();
+    const done = new AbortController();
+    let nextStart = 0;
+    while (sealers.length > 0 || mail.expected > 0) {
+      if (sealers.length > 0 && performance.now() >= nextStart) {
+        const sealer = at(sealers.splice(0, 1), 0);
+        mail.expect(sealer, this.requestOpen(sealer, done.signal));
+        nextStart = performance.now() + Timing.NEXT_SEALER * this.suspicions.patience;
+      }
+      const letter = await mail.next(
+        sealers.length > 0 ? nextStart : performance.now() + Timing.REQUEST,
+      );
+      if (letter === undefined) {
+        if (sealers.length === 0) break;
+        continue;
+      }
+      const [session, reply] = letter.value;
+      if (reply.status === 200) {
+        done.abort();
+        return [session, reply.body];
+      }
+      this.suspicions.failedAsSealer.add(letter.from);
+      this.heard.push(SAID[reply.status] ?? "few");
+      const pause = isBusy(reply) ? Timing.afterBusy(++this.busyReplies, reply.hint) : 0;
+      nextStart = performance.now() + pause;
+    }
+    done.abort();
+    return undefined;
+  }
+
+  private async requestOpen(sealer: number, signal: AbortSignal): Promise<[Session, Reply]> {
+    const session = new Session(this.board.manifest, this.key, sealer);
+    const timeout = Timing.REQUEST * this.suspicions.patience;
+    const nonce = await this.booth.send(sealer, "/nonce", timeout, undefined, signal);
+    if (nonce.status !== 200) return [session, nonce];
+    if (nonce.body.length !== NONCE_BYTES) return [session, NO_REPLY];
+    const request = session.openRequest(nonce.body);
+    return [session, await this.booth.send(sealer, "/open", timeout, request, signal)];
+  }
+
+  /** Steps 2 to 5. An attempt that fails has added to her suspicions, so a round always ends. */
+  private async attempt(
+    session: Session,
+    openReply: Bytes,
+    answers: Promise<boolean[]>,
+    ready: () => void,
+  ): Promise<Bytes | undefined> {
+    try {
+      session.takeOpenReply(openReply);
+      await this.collectMasks(session);
+      if (this.suspicions.usable().length === 0) return undefined;
+      const standby = this.suspicions.standby();
+      if (standby.length > 0) {
+        await this.board.standby(this.key.member, standby, (proofs) =>
+          session.takeStandby(standby, proofs),
+        );
+      }
+      ready();
+      await session.prepare(() => Timing.sleep(0));
+      const committed = await this.askSealer(session, "/commit", session.commit(await answers));
+      if (!committed) return undefined;
+      const sealed = await this.askSealer(session, "/respond", session.respond(committed));
+      return sealed && session.finish(sealed);
+    } catch (error) {
+      if (error instanceof FalseMasks) {
+        for (const j of error.authorities) this.suspicions.liedInMask.add(j);
+      } else if (error instanceof Invalid) {
+        this.suspicions.liedAsSealer.add(session.sealer);
+      } else {
+        throw error;
+      }
+      return undefined;
+    }
+  }
+
+  /** The clock on the last masks starts only when enough others have come. */
+  private async collectMasks(session: Session): Promise<void> {
+    const { authorities, threshold } = this.board.manifest;
+    const { patience, failedMask, liedInMask } = this.suspicions;
+    const timeout = Timing.REQUEST * patience;
+    const requests = this.suspicions.usable().map((j) => [j, session.maskRequest(j)] as const);
+    const start = performance.now();
+    const mail = new Mailbox<Reply>();
+    const done = new AbortController();
+    for (const [j, request] of requests) {
+      mail.expect(j, this.booth.sendUntilServed(j, "/mask", 2 * timeout, request, done.signal));
+    }
+    const masks = new Map<number, Bytes>();
+    let deadline = start + timeout;
+    while (mail.expected > 0) {
+      const letter = await mail.next(deadline);
+      if (letter === undefined) break;
+      if (letter.value.status !== 200) continue;
+      masks.set(letter.from, letter.value.body);
+      if (masks.size === authorities.length - threshold + 1) {
+        this.pace = performance.now() - start;
+        const more = Math.max(Timing.LAST_MASKS * patience, Timing.SLOWNESS_FACTOR * this.pace);
+        deadline = performance.now() + more;
+      }
+    }
+    done.abort();
+    for (const [j] of requests) {
+      const mask = masks.get(j);
+      if (mask === undefined) failedMask.add(j);
+      else if (!session.takeMask(j, mask)) liedInMask.add(j);
+    }
+  }
+
+  private async askSealer(session: Session, path: string, request: Bytes) {
+    const least = Timing.SEALER_REPLY + 2 * Timing.SLOWNESS_FACTOR * this.pace;
+    const timeout = least * this.suspicions.patience;
+    const reply = await this.booth.sendUntilServed(session.sealer, path, timeout, request);
+    if (reply.status === 200) return reply.body;
+    this.suspicions.failedAsSealer.add(session.sealer);
+    return undefined;
+  }
+}

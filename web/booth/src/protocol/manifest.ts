@@ -1,0 +1,89 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { at, type Bytes, check, concat, header, Reader, Tag, times } from "./bytes.ts";
+import { checkSignature } from "./group.ts";
+
+export interface Authority {
+  readonly name: string;
+  readonly signingKey: Bytes;
+  /** X_j. */
+  readonly standbyKey: Bytes;
+  /** D_j. */
+  readonly sessionKey: Bytes;
+  readonly servers: string[];
+  readonly counter: string;
+}
+
+export interface Replica {
+  readonly name: string;
+  readonly logKey: Bytes;
+  readonly cosignerKey: Bytes;
+  readonly workers: string[];
+}
+
+/** Authorities are numbered from 1, so authority j is at index j - 1. Times are Unix milliseconds. */
+export type Manifest = Readonly<ReturnType<typeof readManifest>>;
+
+const SIGNATURE_BYTES = 64;
+
+/** Refuses a manifest with any other id before reading it, and then checks every signature. */
+export function readManifest(entry: Bytes, idHex: string) {
+  const id: Bytes = sha256(entry);
+  check(bytesToHex(id) === idHex, "the manifest is of another election");
+  return Reader.whole(Tag.manifest, entry, (input) => {
+    const definitionBytes = input.raw(input.u32());
+    const definition = Reader.whole(Tag.definition, definitionBytes, readDefinition);
+    const { authorities, replicas, questions, answersPerLane } = definition;
+    input.bytes32(); // The roll's root.
+    const tableRoots = authorities.map(input.bytes32);
+    const draft = concat(header(Tag.draft), entry.slice(2, -SIGNATURE_BYTES * authorities.length));
+    for (const { signingKey } of authorities) {
+      checkSignature(signingKey, "manifest", draft, input.raw(SIGNATURE_BYTES));
+    }
+    const faults = Math.floor((replicas.length - 1) / 3);
+    return {
+      ...definition,
+      id,
+      idHex,
+      definitionHash: sha256(definitionBytes) as Bytes,
+      tableRoots,
+      lanes: Math.ceil(questions.length / answersPerLane),
+      origin: `quorate/${idHex}`,
+      faults,
+      quorum: Math.floor((replicas.length + faults) / 2) + 1,
+    };
+  });
+}
+
+export const authorityOf = (manifest: Manifest, j: number) => at(manifest.authorities, j - 1);
+
+function readDefinition(input: Reader) {
+  const title = input.text();
+  const questions = times(input.u16(), input.text);
+  const [threshold, answersPerLane, members] = [input.u8(), input.u8(), input.u32()];
+  const [opens, closes, zone] = [input.u64(), input.u64(), input.text()];
+  input.raw(8 + 32); // The grace period and the salt.
+  input.raw(32 * input.u8()); // The officer's key, if there is one.
+  const authorities = times(input.u8(), () => readAuthority(input));
+  const replicas = times(input.u8(), () => readReplica(input));
+  const election = { title, questions, members, opens, closes, zone };
+  return { ...election, threshold, answersPerLane, authorities, replicas };
+}
+
+function readAuthority(input: Reader): Authority {
+  const name = input.text();
+  const [signingKey, standbyKey, sessionKey] = [input.bytes32(), input.bytes32(), input.bytes32()];
+  input.bytes32(); // The TLS pin, which a browser cannot enforce.
+  const servers = times(input.u8(), input.text);
+  return { name, signingKey, standbyKey, sessionKey, servers, counter: input.text() };
+}
+
+function readReplica(input: Reader): Replica {
+  const name = input.text();
+  input.bytes32(); // The consensus key.
+  const [logKey, cosignerKey] = [input.bytes32(), input.bytes32()];
+  input.bytes32(); // The TLS pin.
+  const workers = times(input.u8(), () => at([input.text(), input.text()], 0));
+  input.text(); // The sequencer's address.
+  return { name, logKey, cosignerKey, workers };
+}

@@ -1,0 +1,324 @@
+// One attempt to make a ballot: steps 1 to 5 of casting, with no I/O. The names are those of
+// docs/specification.md. A step that throws Invalid has caught the sealer in a lie.
+import { randomBytes } from "@noble/curves/utils.js";
+import {
+  at,
+  type Bytes,
+  check,
+  concat,
+  equal,
+  header,
+  Invalid,
+  Reader,
+  Tag,
+  times,
+  u8,
+  u32,
+} from "./bytes.ts";
+import type { MemberKey } from "./credential.ts";
+import { Generators } from "./generators.ts";
+import {
+  checkSignature,
+  decodePoint,
+  encodeScalars,
+  expand,
+  hash,
+  Point,
+  publicSum,
+  randomScalar,
+  type Scalar,
+  secretSum,
+  sign,
+  terms,
+} from "./group.ts";
+import { authorityOf, type Manifest } from "./manifest.ts";
+import { combine, dot, pack, plus, share, weights } from "./sharing.ts";
+import {
+  encodeSlots,
+  freshSlot,
+  readScalar,
+  readScalars,
+  residueHolds,
+  type Slot,
+  standbySlots,
+} from "./slots.ts";
+
+/** The sealer revealed the session's true key, and it shows that these authorities lied. */
+export class FalseMasks extends Error {
+  constructor(readonly authorities: number[]) {
+    super("a mask does not match its commitment");
+  }
+}
+
+const Step = { open: 1, mask: 2, commit: 3, respond: 4 } as const;
+
+interface Opened {
+  /** E. */
+  readonly id: Bytes;
+  /** Member, sealer and E, encoded. */
+  readonly name: Bytes;
+  /** B_q. */
+  readonly blinders: Point[];
+}
+
+/** Her random choices, and all of her first move that does not depend on her answers. */
+interface Prepared extends Opened {
+  readonly a: Scalar[];
+  readonly blinds: Record<"tau" | "xi" | "eta" | "zeta" | "c", Scalar>;
+  readonly salt: Bytes;
+  /** Each question's part of X~, if she says no and if she says yes. */
+  readonly xParts: [Point, Point][];
+  readonly y: Point;
+  readonly z: Point;
+}
+
+interface Committed extends Prepared {
+  readonly slots: Slot[];
+  readonly bits: Scalar[];
+  /** y~. */
+  readonly shares: Scalar[];
+}
+
+interface Responded extends Committed {
+  /** T, X, Y and Z, encoded. */
+  readonly first: Bytes;
+  readonly points: Record<"T" | "X" | "Y" | "Z" | "N", Point>;
+  readonly digest: Bytes;
+  readonly e: Scalar;
+  readonly w: Scalar[];
+}
+
+/** A state that can be taken once, so that she never answers two challenges to one commit. */
+class Once<T> {
+  value: T | undefined;
+
+  peek(): T {
+    if (this.value === undefined) throw new Error("the session is not at this step");
+    return this.value;
+  }
+
+  take(): T {
+    const value = this.peek();
+    this.value = undefined;
+    return value;
+  }
+}
+
+export class Session {
+  private readonly bases: Generators;
+  private readonly slots = new Map<number, Slot>();
+  private readonly opened = new Once<Opened>();
+  private readonly prepared = new Once<Prepared>();
+  private readonly committed = new Once<Committed>();
+  private readonly responded = new Once<Responded>();
+
+  constructor(
+    private readonly manifest: Manifest,
+    private readonly key: MemberKey,
+    readonly sealer: number,
+  ) {
+    this.bases = new Generators(manifest);
+  }
+
+  openRequest(nonce: Bytes): Bytes {
+    return this.request(Step.open, this.sealer, nonce);
+  }
+
+  takeOpenReply(reply: Bytes): void {
+    this.opened.value = Reader.whole(Tag.openReply, reply, (input) => {
+      const id = input.bytes32();
+      check(!decodePoint(id).is0(), "the session id is the identity");
+      const blinders = this.manifest.questions.map(() => decodePoint(input.bytes32()));
+      return { id, name: concat(u32(this.key.member), u8(this.sealer), id), blinders };
+    });
+  }
+
+  maskRequest(authority: number): Bytes {
+    return this.request(Step.mask, authority, this.opened.peek().id, u8(this.sealer));
+  }
+
+  /** Fills a fresh slot. False if the reply is a lie, and the session goes on. */
+  takeMask(authority: number, reply: Bytes): boolean {
+    try {
+      const { name } = this.opened.peek();
+      this.slots.set(authority, freshSlot(this.manifest, this.bases, name, authority, reply));
+      return true;
+    } catch (error) {
+      if (error instanceof Invalid) return false;
+      throw error;
+    }
+  }
+
+  /** Throws Invalid if the replica's proofs are wrong, and the session goes on. */
+  takeStandby(authorities: number[], proofs: Bytes): void {
+    for (const slot of standbySlots(this.manifest, this.bases, this.key, authorities, proofs)) {
+      this.slots.set(slot.authority, slot);
+    }
+  }
+
+  /** The arithmetic that needs no answers. It calls `pause` often, to let the page respond. */
+  async prepare(pause: () => Promise<void>): Promise<void> {
+    const opened = this.opened.take();
+    const { bases } = this;
+    const a = opened.blinders.map(randomScalar);
+    const r = randomScalar;
+    const blinds = { tau: r(), xi: r(), eta: r(), zeta: r(), c: r() };
+    const xParts: [Point, Point][] = [];
+    let y = secretSum([blinds.eta, bases.h]);
+    for (const [q, blinder] of opened.blinders.entries()) {
+      const ifNo = secretSum([at(a, q), at(bases.u, q)]);
+      const ifYes = at(bases.k, q).subtract(ifNo).subtract(blinder.double());
+      xParts.push([ifNo, ifYes]);
+      // a K - a^2 U - 2 a B is a times (K - a U - 2 B).
+      y = y.add(secretSum([at(a, q), ifYes]));
+      await pause();
+    }
+    const z = secretSum(...bases.com(pack(this.manifest, a), blinds.zeta));
+    this.prepared.value = { ...opened, a, blinds, salt: randomBytes(32), xParts, y, z };
+  }
+
+  commit(answers: boolean[]): Bytes {
+    const { manifest, bases } = this;
+    const state = this.prepared.take();
+    const { blinds, name, salt } = state;
+    const slots = manifest.authorities.flatMap((_, i) => this.slots.get(i + 1) ?? []);
+    const fresh = slots.filter((slot) => slot.kind === "fresh");
+    this.slots.clear();
+    if (
+      slots.length !== manifest.authorities.length ||
+      slots.length - fresh.length >= manifest.threshold ||
+      answers.length !== manifest.questions.length
+    ) {
+      throw new Error("the slots or the answers are incomplete");
+    }
+
+    const bits = answers.map(BigInt);
+    const coefficients = times((manifest.threshold - 1) * manifest.lanes, randomScalar);
+    const masks = slots.flatMap((slot) => slot.mask);
+    const shares = plus(share(manifest, pack(manifest, bits), coefficients), masks);
+    const t = secretSum(...bases.bind(shares, blinds.tau));
+    const x = state.xParts.reduce(
+      (sum, parts, q) => sum.add(at(parts, Number(answers[q]))),
+      secretSum([blinds.xi, bases.h]),
+    );
+    const points = [...fresh.map((slot) => slot.residue), t, x, state.y, state.z];
+    this.committed.value = { ...state, slots, bits, shares };
+    return this.request(
+      Step.commit,
+      this.sealer,
+      state.id,
+      encodeSlots(slots, false),
+      ...points.map((point) => point.toBytes()),
+      hash("voter-challenge", manifest.id, name, encodeScalars(blinds.c), salt).slice(0, 32),
+    );
+  }
+
+  respond(commitReply: Bytes): Bytes {
+    const { manifest } = this;
+    const state = this.committed.take();
+    const { slots, blinds, bits } = state;
+    const sealed = Reader.whole(Tag.commitReply, commitReply, (input) => {
+      const mismatch = input.u8();
+      check(mismatch <= 1, "not a commit reply");
+      if (mismatch === 1) throw this.judge(state, readScalar(input));
+      return input.raw(5 * 32);
+    });
+    const point = (i: number) => decodePoint(sealed.slice(32 * i, 32 * i + 32));
+    const points = { T: point(0), X: point(1), Y: point(2), Z: point(3), N: point(4) };
+    const first = sealed.slice(0, 4 * 32);
+
+    const digest = hash("challenge", manifest.id, state.name, encodeSlots(slots, false), first);
+    const drawn = expand(digest, 1 + slots.length - manifest.threshold);
+    const [e, w] = [at(drawn, 0), weights(manifest, drawn.slice(1))];
+    const f = plus(
+      bits.map((bit) => bit * e),
+      state.a,
+    );
+    const z1 = blinds.xi * e + blinds.eta;
+    const z2 =
+      blinds.zeta -
+      e *
+        dot(
+          w,
+          slots.map((slot) => slot.rho),
+        );
+    this.responded.value = { ...state, first, points, digest, e, w };
+    const body = encodeScalars(...f, z1, z2, blinds.c);
+    return this.request(Step.respond, this.sealer, state.id, body, state.salt);
+  }
+
+  /** Builds the ballot from her own copies, verifies it and the proof of her masks, and signs. */
+  finish(sealReply: Bytes): Bytes {
+    const { manifest, bases } = this;
+    const state = this.responded.take();
+    const { slots, e, w } = state;
+    const { T, X, Y, Z, N } = state.points;
+    const reply = Reader.whole(Tag.sealReply, sealReply, (input) => ({
+      f: readScalars(input, manifest.questions.length),
+      z1: readScalar(input),
+      z2: readScalar(input),
+      u: readScalar(input),
+      tau: readScalar(input),
+      delta: readScalars(input, (manifest.threshold - 1) * manifest.lanes),
+      seal: input.raw(64),
+    }));
+    const { f, z1, z2, seal } = reply;
+    const y = plus(
+      state.shares,
+      share(
+        manifest,
+        times(manifest.lanes, () => 0n),
+        reply.delta,
+      ),
+    );
+    const tau = state.blinds.tau + reply.tau;
+    const responses = encodeScalars(...f, z1, z2);
+
+    const sealerKey = authorityOf(manifest, this.sealer).signingKey;
+    checkSignature(sealerKey, "seal", concat(manifest.id, state.digest, responses), seal);
+    check(publicSum(...bases.bind(y, tau)).equals(T), "the shares are not those committed to");
+    const squares = f.map((fq) => fq * (e - fq));
+    const bitSum = publicSum(...terms(f, bases.k), ...terms(squares, bases.u), [z1, bases.h]);
+    check(bitSum.equals(publicSum([e, X]).add(Y)), "the bit equation fails");
+    const committed = publicSum(
+      ...terms(
+        w,
+        slots.map((slot) => slot.commitment),
+      ),
+    );
+    const D = publicSum(...bases.com(combine(manifest, w, y), 0n)).subtract(committed);
+    const packed = publicSum(...bases.com(pack(manifest, f), z2));
+    check(packed.equals(publicSum([e, D]).add(Z)), "the sharing equation fails");
+    const residues = publicSum(
+      ...terms(
+        w,
+        slots.map((slot) => slot.residue),
+      ),
+    );
+    const expected = secretSum([state.blinds.c, residues]).add(N);
+    check(secretSum([reply.u, bases.h]).equals(expected), "the proof of her masks fails");
+
+    const shares = encodeScalars(...y, tau);
+    const fields = [state.name, encodeSlots(slots, true), state.first, shares, responses, seal];
+    return this.signed("ballot", concat(header(Tag.ballot), ...fields));
+  }
+
+  /** An authority is blamed only if k is the session's and its residue is wrong. */
+  private judge({ id, name, slots }: Committed, k: Scalar): Error {
+    check(equal(secretSum([k, Point.BASE]).toBytes(), id), "the revealed key is not the session's");
+    const liars = slots.filter(
+      (slot) => slot.kind === "fresh" && !residueHolds(this.manifest, this.bases, name, k, slot),
+    );
+    check(liars.length > 0, "the sealer reported a mismatch where there is none");
+    return new FalseMasks(liars.map((slot) => slot.authority));
+  }
+
+  private request(step: number, recipient: number, session: Bytes, ...body: Bytes[]): Bytes {
+    const heading = [header(Tag.request), u8(step), u8(recipient), u32(this.key.member), session];
+    return this.signed("request", concat(...heading, ...body));
+  }
+
+  private signed(label: string, message: Bytes): Bytes {
+    return concat(message, sign(this.key, label, concat(this.manifest.id, message)));
+  }
+}

@@ -1,0 +1,41 @@
+export type Child = Node | string | false | undefined;
+
+/** Makes an element. Strings become text nodes, so no text is ever parsed as markup. */
+export function h<K extends keyof HTMLElementTagNameMap>(
+  tag: K,
+  attributes: Record<string, string | false> = {},
+  ...children: Child[]
+): HTMLElementTagNameMap[K] {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== false) element.setAttribute(name, value);
+  }
+  element.append(...present(children));
+  return element;
+}
+
+export function present(children: Child[]): (Node | string)[] {
+  return children.filter((child) => child !== false && child !== undefined);
+}
+
+export function button(label: string, onClick: () => void, quiet = false): HTMLButtonElement {
+  const element = h("button", { type: "button", class: quiet ? "button quiet" : "button" }, label);
+  element.addEventListener("click", onClick);
+  return element;
+}
+
+export function form(onSubmit: () => void, ...children: Child[]): HTMLFormElement {
+  const element = h("form", { novalidate: "", autocomplete: "off" }, ...children);
+  element.addEventListener("submit", (event) => {
+    event.preventDefault();
+    onSubmit();
+  });
+  return element;
+}
+
+export const actions = (...children: Child[]) => h("div", { class: "actions" }, ...children);
+export const hint = (text: string) => h("p", { class: "hint" }, text);
+
+export function notice(tone: "good" | "warn" | "bad", text: string): HTMLElement {
+  return h("p", { class: `notice ${tone}` }, text);
+}
