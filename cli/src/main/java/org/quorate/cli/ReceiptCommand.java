@@ -1,6 +1,84 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.PublicRecord;
+import org.quorate.tlog.Receipt;
+import org.quorate.voter.terminal.ReceiptCheck;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-@Command(name = "receipt")
-final class ReceiptCommand {}
+@Command(
+    name = "receipt",
+    description = "Check a member's receipt.",
+    subcommands = ReceiptCommand.Check.class)
+final class ReceiptCommand {
+
+  @Command(
+      name = "check",
+      description =
+          "Check that a receipt's ballot is on the board, and whether it is in the count.",
+      footer = {
+        "%nExamples:",
+        "  quorate receipt check my.tlog-proof --election https://vote.example.org \\",
+        "      --id 3f9a...",
+        "  quorate receipt check my.tlog-proof --election mirror --id 3f9a... --record"
+      })
+  static final class Check implements Callable<Integer> {
+    @Spec CommandSpec spec;
+    @Mixin PinnedElection election;
+
+    @Parameters(paramLabel = "FILE", description = "The receipt.")
+    Path file;
+
+    @Option(
+        names = "--record",
+        description = "Read the log from the copy of the record at --election, not from replicas.")
+    boolean fromCopy;
+
+    @Override
+    public Integer call() throws IOException {
+      byte[] receipt;
+      try (InputStream in = Files.newInputStream(file)) {
+        receipt = in.readNBytes(Receipt.MAX_BYTES + 1);
+      }
+      Manifest manifest = election.manifest();
+      try (Network network = HttpNetwork.client(1);
+          PublicRecord record =
+              fromCopy
+                  ? PublicRecord.at(election.source)
+                  : PublicRecord.replicas(manifest.definition(), network)) {
+        print(ReceiptCheck.of(receipt, manifest, record));
+        return 0;
+      } catch (ReceiptCheck.Forked forked) {
+        Path evidence = file.resolveSibling(forked.evidence().fileName());
+        Files.write(evidence, forked.evidence().encode());
+        throw new IllegalStateException(
+            "the board shows two histories. Give the organiser this proof: " + evidence, forked);
+      }
+    }
+
+    private void print(ReceiptCheck check) {
+      PrintWriter out = spec.commandLine().getOut();
+      out.printf(
+          "On the board: yes, at position %d of %d, for roll index %d.%n",
+          check.position(), check.boardSize(), check.member());
+      out.println(
+          check.inCount()
+              ? "In the count: yes, it comes before the close. `quorate audit` checks the totals."
+              : "In the count: not yet, since voting has not closed. Check again afterwards.");
+      out.flush();
+    }
+  }
+}

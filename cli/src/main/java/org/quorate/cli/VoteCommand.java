@@ -1,6 +1,126 @@
 package org.quorate.cli;
 
-import picocli.CommandLine.Command;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-@Command(name = "vote")
-final class VoteCommand {}
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Manifest;
+import org.quorate.voter.Verdict;
+import org.quorate.voter.VotingClient;
+import org.quorate.voter.terminal.Dialogue;
+import org.quorate.voter.terminal.TerminalVote;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "vote",
+    description = {
+      "Cast a member's ballot, and save the receipt.",
+      "Asks for the code and the answers unless they are given. If it is interrupted, run it again:"
+          + " it posts the same ballot, and never makes a second.",
+      "Exits with 0 for a receipt, 3 if the code has voted already and 4 if voting has closed."
+    },
+    footer = {
+      "%nExamples:",
+      "  quorate vote --election https://vote.example.org --id 3f9a...",
+      "  quorate vote --election election --id 3f9a... --code-file code.txt \\",
+      "      --answers yes,no,yes --receipt my.tlog-proof"
+    })
+final class VoteCommand implements Callable<Integer> {
+  private static final int ALREADY_VOTED = 3;
+  private static final int CLOSED = 4;
+
+  /** Far longer than a code, however it is spaced. */
+  private static final int MAX_CODE_BYTES = 1024;
+
+  @Spec CommandSpec spec;
+  @Mixin PinnedElection election;
+
+  @Option(names = "--code-file", paramLabel = "FILE", description = "A file that holds the code.")
+  @Nullable Path codeFile;
+
+  @Option(
+      names = "--answers",
+      paramLabel = "LIST",
+      description = "As in yes,no,yes or 101. Beware: your shell's history keeps them.")
+  @Nullable String answers;
+
+  @Option(
+      names = "--receipt",
+      paramLabel = "FILE",
+      description = "Also save the receipt in this new file.")
+  @Nullable Path receipt;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      defaultValue = "${sys:user.home}/.local/state/quorate",
+      description = "Keeps the ballot and the receipt. Default: ~/.local/state/quorate.")
+  Path data;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Manifest manifest = election.manifest();
+    boolean[] given =
+        answers == null ? null : Dialogue.parseAnswers(answers, manifest.parameters().questions());
+    String code = codeFile == null ? null : readCode(codeFile);
+    try (Network network = HttpNetwork.client(1);
+        VotingClient client = new VotingClient(manifest, network, 1)) {
+      Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
+      return report(new TerminalVote(manifest, client, dialogue).run(code, given, data));
+    }
+  }
+
+  private int report(TerminalVote.Ending ending) throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    int status =
+        switch (ending.verdict()) {
+          case Verdict.Receipt cast -> {
+            out.println("Your ballot is cast, at position " + cast.position() + " on the board.");
+            yield 0;
+          }
+          case Verdict.AlreadyVoted earlier -> {
+            out.println(
+                "This code has voted already, at position "
+                    + earlier.position()
+                    + ". That ballot stands. If it is not yours, tell the organiser.");
+            yield ALREADY_VOTED;
+          }
+          case Verdict.Closed _ -> {
+            out.println("Voting has closed, and the board holds no ballot for this code.");
+            yield CLOSED;
+          }
+          case Verdict.Invalid invalid ->
+              throw new IllegalStateException(
+                  "the board refused the ballot ("
+                      + invalid.cause()
+                      + "). Your code is unused: run this command again");
+        };
+    Path saved = ending.receipt();
+    if (saved != null) {
+      out.println("Receipt: " + saved);
+      out.flush();
+      if (receipt != null && !(Files.exists(receipt) && Files.mismatch(saved, receipt) < 0)) {
+        Files.copy(saved, receipt);
+      }
+    }
+    out.flush();
+    return status;
+  }
+
+  private static String readCode(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return new String(in.readNBytes(MAX_CODE_BYTES), UTF_8);
+    }
+  }
+}

@@ -70,7 +70,7 @@ final class Curve implements AutoCloseable {
     entrance = new Semaphore(threads * ADMITTED_PER_THREAD, true);
     // The entrance bounds the queue: a voter has at most one step in it per sealer.
     batcher = new Batcher<>("voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work);
-    derive = new Operation<>(codes -> MemberKey.derive(manifest.definition(), codes));
+    derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
     open = new Operation<>(voter::open);
     requestMasks = new Operation<>(voter::requestMasks);
     takeMasks = new Operation<>(voter::takeMasks);

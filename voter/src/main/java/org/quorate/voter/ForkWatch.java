@@ -16,7 +16,8 @@ import org.quorate.wire.Network;
 
 /**
  * Compares the certified heads that receipts carry, off the voters' path. Heads of one size are
- * compared at once. Heads of different sizes need the board's tiles, so under load they are sampled.
+ * compared at once. Heads of different sizes need the board's tiles, so under load they are
+ * sampled.
  */
 final class ForkWatch implements AutoCloseable {
 

@@ -1,6 +1,8 @@
 package org.quorate.voter;
 
-/** Tells an interactive client why a member is kept waiting. Called on her thread; keep it quick. */
+/**
+ * Tells an interactive client why a member is kept waiting. Called on her thread; keep it quick.
+ */
 @FunctionalInterface
 public interface Observer {
 

@@ -1,0 +1,27 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import org.quorate.protocol.Manifest;
+import org.quorate.voter.terminal.PinnedManifest;
+import picocli.CommandLine.Option;
+
+/** The options by which a member names her election. */
+final class PinnedElection {
+  @Option(
+      names = "--election",
+      required = true,
+      paramLabel = "DIR_OR_URL",
+      description = "Where the manifest is: the voting page's address, or a folder.")
+  String source;
+
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "HEX",
+      description = "The election id, from the election's public notice. No other is accepted.")
+  String id;
+
+  Manifest manifest() throws IOException {
+    return PinnedManifest.load(source, id);
+  }
+}

@@ -1,0 +1,74 @@
+package org.quorate.voter.site;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.protocol.Manifest;
+import org.quorate.voter.FakeCluster;
+import org.quorate.voter.TestElection;
+
+class SiteTest {
+  private final Manifest manifest = TestElection.SHARED.manifest;
+
+  @Test
+  void everyPagePinsTheIdAndMayReachOnlyTheNodes(@TempDir Path folder) throws IOException {
+    Site site = Site.direct(manifest, Site.englishTexts());
+    site.writeTo(folder);
+    for (String page : new String[] {"index.html", "receipt.html", "status.html"}) {
+      String html = Files.readString(folder.resolve(page));
+      assertTrue(html.contains("data-election=\"" + manifest.idHex() + "\""));
+      assertTrue(html.matches("(?s).*connect-src 'self'( https://[ar][1-7]:1){14};.*"), html);
+      assertFalse(html.contains("{{"));
+    }
+    assertArrayEquals(manifest.encode(), Files.readAllBytes(folder.resolve("manifest")));
+    assertThrows(IOException.class, () -> site.writeTo(folder));
+  }
+
+  @Test
+  void aTranslationMustBeWhole() throws IOException {
+    String english = new String(Site.englishTexts(), UTF_8);
+    assertRefused(english.replace("\"review.cast\"", "\"other\""), "review.cast");
+    assertRefused(english.replace("{position}", "{place}"), "check.board");
+    assertRefused(english.replace("\"en\"", "\"en_GB\""), "lang");
+    assertRefused(english + " ".repeat(Site.MAX_TEXTS_BYTES), "bytes");
+  }
+
+  @Test
+  void theDemoRelaysToTheElectionsNodesAndNowhereElse() throws Exception {
+    FakeCluster cluster = new FakeCluster(TestElection.SHARED);
+    try (DemoSite site = DemoSite.start(manifest, cluster, 0);
+        HttpClient http = HttpClient.newHttpClient()) {
+      assertEquals(200, status(http, site, ""));
+      assertEquals(404, status(http, site, "page.html"));
+      assertEquals(404, status(http, site, "relay/r1:2/checkpoint"));
+      assertTrue(cluster.calls.isEmpty());
+      assertEquals(200, status(http, site, "relay/r1:1/checkpoint"));
+      cluster.conduct = (_, _) -> FakeCluster.dead();
+      assertEquals(502, status(http, site, "relay/a1:1/nonce"));
+    }
+  }
+
+  private static int status(HttpClient http, DemoSite site, String path) throws Exception {
+    var request = HttpRequest.newBuilder(site.address().resolve("/" + path)).build();
+    return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
+  private void assertRefused(String texts, String named) {
+    var refusal =
+        assertThrows(
+            IllegalArgumentException.class, () -> Site.direct(manifest, texts.getBytes(UTF_8)));
+    assertTrue(refusal.getMessage().contains(named), refusal.getMessage());
+  }
+}
