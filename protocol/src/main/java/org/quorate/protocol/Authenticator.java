@@ -28,7 +28,10 @@ public final class Authenticator {
                 new Claimed(
                     request,
                     Signed.claim(
-                        manifest, Label.REQUEST, VerifyingKey.of(key.getFirst()), request.encode())))
+                        manifest,
+                        Label.REQUEST,
+                        VerifyingKey.of(key.getFirst()),
+                        request.encode())))
         .together(
             all -> Batch.boxed(Schnorr.verifyAll(all.stream().map(Claimed::claim).toList())),
             (claimed, signed) -> {

@@ -18,7 +18,7 @@ public record AuthorityKeys(byte[] signing, byte[] standby, byte[] session) {
 
   static void requireKey(byte[] key, String name) {
     try {
-      var unused = VerifyingKey.decode(key);
+      var _ = VerifyingKey.decode(key);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(name + " is not a valid public key", e);
     }

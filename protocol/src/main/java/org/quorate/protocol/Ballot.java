@@ -40,14 +40,15 @@ public record Ballot(
                   in.scalar(),
                   Responses.read(parameters, in),
                   in.signature());
-          var unused = in.signature();
+          var _ = in.signature();
           return ballot;
         });
   }
 
   /** Returns the log entry: the ballot and the member's signature on it. */
   public byte[] sign(Manifest manifest, MemberKey key) {
-    return Signed.all(manifest, Label.BALLOT, List.of(new Signed.Draft(key, unsigned()))).getFirst();
+    return Signed.all(manifest, Label.BALLOT, List.of(new Signed.Draft(key, unsigned())))
+        .getFirst();
   }
 
   public Ballot withSlots(List<Slot> other) {

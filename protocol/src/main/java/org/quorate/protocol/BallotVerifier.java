@@ -115,7 +115,9 @@ public final class BallotVerifier {
         decoded.memberKey, decoded.proof, signatures.stream().map(Result::value).toList());
   }
 
-  /** Names the first failed check of a ballot known to be bad. What anyone can spoil comes first. */
+  /**
+   * Names the first failed check of a ballot known to be bad. What anyone can spoil comes first.
+   */
   private static String diagnose(Prepared ballot) {
     List<Schnorr.Equation> signatures = ballot.signatures;
     if (fails(signatures.get(0)::addTo)) {

@@ -17,8 +17,8 @@ import org.quorate.group.Sums;
  * Independent items that pass through the same stages together. The code of a stage speaks of one
  * item, while its curve arithmetic is done once for all of them, which fills the vector lanes.
  *
- * <p>A stage refuses an item by throwing {@link IllegalArgumentException}. That item keeps its place
- * and its cause, and takes no part in later stages.
+ * <p>A stage refuses an item by throwing {@link IllegalArgumentException}. That item keeps its
+ * place and its cause, and takes no part in later stages.
  */
 final class Batch<T> {
   private final List<Result<T>> items;

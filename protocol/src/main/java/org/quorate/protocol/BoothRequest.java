@@ -5,8 +5,7 @@ package org.quorate.protocol;
  * and session, so it is of no use anywhere else. Decoding does not authenticate it.
  *
  * @param session the session id E; for {@link Step#OPEN}, the sealer's nonce
- * @param body empty for open, the sealer's number for a mask, and otherwise a commit
- *     or a response
+ * @param body empty for open, the sealer's number for a mask, and otherwise a commit or a response
  */
 public record BoothRequest(
     Step step, int recipient, int member, byte[] session, byte[] body, byte[] signature) {

@@ -35,7 +35,8 @@ public record Definition(
    * An authority.
    *
    * @param pin the SHA-256 of its TLS key
-   * @param servers host:port of each mask and seal server; member i uses number i modulo their count
+   * @param servers host:port of each mask and seal server; member i uses number i modulo their
+   *     count
    * @param counter host:port of the process that follows the log and opens the sums
    */
   public record Authority(
@@ -78,7 +79,7 @@ public record Definition(
     opens = opens.truncatedTo(ChronoUnit.MILLIS);
     closes = closes.truncatedTo(ChronoUnit.MILLIS);
     grace = grace.truncatedTo(ChronoUnit.MILLIS);
-    var unused =
+    var _ =
         new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, members);
     Sizes.require(salt, Sizes.HASH, "the salt");
     DefinitionRules.checkTexts(title, questions);

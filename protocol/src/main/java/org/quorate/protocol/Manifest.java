@@ -37,7 +37,10 @@ public final class Manifest {
 
     /** Returns authority j's signature. */
     public byte[] sign(int authority, AuthoritySecrets secrets) {
-      return secrets.requireOf(definition, authority).signing().sign(Label.MANIFEST.text(), encode());
+      return secrets
+          .requireOf(definition, authority)
+          .signing()
+          .sign(Label.MANIFEST.text(), encode());
     }
 
     /**

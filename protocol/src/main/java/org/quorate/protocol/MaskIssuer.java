@@ -55,7 +55,8 @@ public final class MaskIssuer {
 
   private List<Point> sharedSecrets(List<Asked> all) {
     Point[] shared =
-        Point.multiplyAll(secrets.session(), all.stream().map(Asked::session).toArray(Point[]::new));
+        Point.multiplyAll(
+            secrets.session(), all.stream().map(Asked::session).toArray(Point[]::new));
     Point.encodeAll(shared);
     return List.of(shared);
   }
@@ -72,7 +73,9 @@ public final class MaskIssuer {
   private List<byte[]> sign(List<Committed> all) {
     List<byte[]> statements =
         all.stream()
-            .map(c -> Slot.statement(manifest, c.drawn.name, authority, c.drawn.serial, c.commitment))
+            .map(
+                c ->
+                    Slot.statement(manifest, c.drawn.name, authority, c.drawn.serial, c.commitment))
             .toList();
     return List.of(secrets.signing().signAll(Label.SLOT.text(), statements));
   }

@@ -26,7 +26,7 @@ final class Prover {
 
   private record Sealed(VoterSession session, Responded state, Scalar u, Proof proof) {}
 
-  private record Checkable(Sealed sealed, Schnorr.Equation seal) {}
+  private record Checkable(Sealed finished, Schnorr.Equation seal) {}
 
   private final Manifest manifest;
   private final Parameters parameters;
@@ -66,18 +66,20 @@ final class Prover {
     return Batch.of(replies)
         .each(this::assemble)
         .pooled(
-            sealed -> List.of(sealed.state.challenge().sealClaim(manifest, sealed.proof.ballot())),
+            finished ->
+                List.of(finished.state.challenge().sealClaim(manifest, finished.proof.ballot())),
             Signed::prepare,
-            (sealed, seal) -> new Checkable(sealed, seal.getFirst().value()))
+            (finished, seal) -> new Checkable(finished, seal.getFirst().value()))
         .check(
             (checkable, sum) -> {
               // She checked the slots' signatures as they came.
               checkable.seal.addTo(sum);
-              checkable.sealed.proof.addAll(sum);
-              addMaskProof(checkable.sealed, sum);
+              checkable.finished.proof.addAll(sum);
+              addMaskProof(checkable.finished, sum);
             },
             _ -> Refusal.INVALID.because("the sealed ballot or the proof of her masks is wrong"))
-        .each(c -> new Signed.Draft(c.sealed.session.key(), c.sealed.proof.ballot().unsigned()));
+        .each(
+            c -> new Signed.Draft(c.finished.session.key(), c.finished.proof.ballot().unsigned()));
   }
 
   private Committing share(In<boolean[]> in) {
@@ -194,13 +196,15 @@ final class Prover {
     return new Sealed(in.session(), state, reply.u(), proof);
   }
 
-  /** u H = N + c sum w_j R_j: it shows her, and nobody else, that her masks were those committed. */
-  private void addMaskProof(Sealed sealed, MultiScalar sum) {
-    Committed commit = sealed.state.commit();
+  /**
+   * u H = N + c sum w_j R_j: it shows her, and nobody else, that her masks were those committed.
+   */
+  private void addMaskProof(Sealed finished, MultiScalar sum) {
+    Committed commit = finished.state.commit();
     Scalar r = Scalar.random128();
     Scalar rc = r.multiply(commit.choices().c());
-    sum.add(r.multiply(sealed.u).negate(), bases.h).add(r, sealed.state.points().getLast());
-    List<Scalar> weights = sealed.state.challenge().weights();
+    sum.add(r.multiply(finished.u).negate(), bases.h).add(r, finished.state.points().getLast());
+    List<Scalar> weights = finished.state.challenge().weights();
     for (int j = 0; j < weights.size(); j++) {
       sum.add(rc.multiply(weights.get(j)), commit.slots().get(j).residue());
     }

@@ -9,8 +9,8 @@ import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
 
 /**
- * What anyone can add up: each authority's sum of C_j and of y_j. Sums over disjoint sets of ballots
- * merge, in any order. The caller adds each ballot once. Not thread-safe.
+ * What anyone can add up: each authority's sum of C_j and of y_j. Sums over disjoint sets of
+ * ballots merge, in any order. The caller adds each ballot once. Not thread-safe.
  */
 public final class PublicSums {
   private final Parameters parameters;

@@ -22,7 +22,7 @@ public final class Roll {
    * @throws IllegalArgumentException naming the first member whose key is not
    */
   public static void check(byte[] keys, int firstMember) {
-    var unused = decode(keys, firstMember);
+    var _ = decode(keys, firstMember);
   }
 
   static Point[] decode(byte[] keys, int firstMember) {

@@ -53,7 +53,8 @@ public final class Sealer {
   }
 
   /** Draws from the given generator, which must be secure and thread-safe for a real election. */
-  public Sealer(Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
+  public Sealer(
+      Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
     this.manifest = manifest;
     this.bases = manifest.generators();
     this.authority = authority;
@@ -79,7 +80,9 @@ public final class Sealer {
         .results();
   }
 
-  /** Step 4. It ends the session, and releases nothing unless c opens and the bit equation holds. */
+  /**
+   * Step 4. It ends the session, and releases nothing unless c opens and the bit equation holds.
+   */
   public List<Result<SealReply>> respond(List<Call> calls) {
     return Batch.of(calls)
         .each(this::answer)
@@ -193,7 +196,8 @@ public final class Sealer {
   private static SealReply sealed(Answered answered, byte[] seal) {
     Blinding blinding = answered.blinding;
     Scalar u = answered.c.multiplyAdd(answered.state.s(), blinding.nu());
-    return new SealReply(answered.responses, u, blinding.tau(), List.copyOf(blinding.delta()), seal);
+    return new SealReply(
+        answered.responses, u, blinding.tau(), List.copyOf(blinding.delta()), seal);
   }
 
   private BoothRequest own(Call call, Step step) {

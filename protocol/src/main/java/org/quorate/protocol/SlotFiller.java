@@ -101,7 +101,7 @@ final class SlotFiller {
   /** The entries that she asked for, each proven to be at exactly (j, i). */
   private List<Listed> proven(In<byte[]> in) {
     VoterSession session = in.session();
-    var unused = session.peek(Gathering.class);
+    var _ = session.peek(Gathering.class);
     StandbyProofs proofs = StandbyProofs.decode(in.value());
     proofs.verify(manifest, session.member());
     List<Listed> listed = new ArrayList<>();
@@ -120,7 +120,8 @@ final class SlotFiller {
     return Batch.of(all)
         .combine(
             (l, sums) ->
-                sums.get().add(l.session.key().signing().scalar(), manifest.standbyKey(l.authority)),
+                sums.get()
+                    .add(l.session.key().signing().scalar(), manifest.standbyKey(l.authority)),
             (l, shared) ->
                 new Derived(
                     l,

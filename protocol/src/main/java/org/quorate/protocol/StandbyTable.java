@@ -12,8 +12,8 @@ import org.quorate.group.VerifyingKey;
 
 /**
  * An authority's standby table: for each member, the commitment to a mask that she can derive
- * herself while that authority is away. Calls take any stretch of the roll; about a thousand members
- * a call fills the vector lanes and stays in cache.
+ * herself while that authority is away. Calls take any stretch of the roll; about a thousand
+ * members a call fills the vector lanes and stays in cache.
  */
 public final class StandbyTable {
   /** The last definition's X_j, since a table is built in thousands of calls. */

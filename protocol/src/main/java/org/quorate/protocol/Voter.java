@@ -52,11 +52,15 @@ public final class Voter {
             .each(
                 in -> {
                   VoterSession session = in.session;
-                  var unused = session.take(Begun.class);
+                  var _ = session.take(Begun.class);
                   Sizes.require(in.value, BoothRequest.NONCE_BYTES, "the sealer's nonce");
                   session.advance(new AskedToOpen());
                   return BoothRequest.draft(
-                      session.key(), BoothRequest.Step.OPEN, session.sealer(), in.value, new byte[0]);
+                      session.key(),
+                      BoothRequest.Step.OPEN,
+                      session.sealer(),
+                      in.value,
+                      new byte[0]);
                 });
     return blamingSealer(nonces, sign(drafts, Label.REQUEST));
   }
@@ -68,7 +72,7 @@ public final class Voter {
         Batch.of(openReplies)
             .each(
                 in -> {
-                  var unused = in.session.take(AskedToOpen.class);
+                  var _ = in.session.take(AskedToOpen.class);
                   return new Opened(in.session, OpenReply.decode(manifest.parameters(), in.value));
                 })
             .decode(Voter::points, this::maskRequests)
@@ -88,8 +92,8 @@ public final class Voter {
 
   /**
    * Fills the slots named in {@link VoterSession#wantStandby} from a replica's {@link
-   * StandbyProofs}. The value lists the authorities whose tables are provably wrong, and whose slots
-   * are therefore clear. Bad proofs blame the replica, and the session goes on.
+   * StandbyProofs}. The value lists the authorities whose tables are provably wrong, and whose
+   * slots are therefore clear. Bad proofs blame the replica, and the session goes on.
    */
   public List<Step<List<Integer>>> takeStandby(List<In<byte[]>> proofs) {
     return steps(
@@ -139,7 +143,8 @@ public final class Voter {
     session.advance(new Gathering(name, points.subList(0, points.size() - 1)));
     byte[] body = {(byte) session.sealer()};
     return IntStream.rangeClosed(1, manifest.parameters().authorities())
-        .mapToObj(j -> BoothRequest.draft(session.key(), BoothRequest.Step.MASK, j, name.id(), body))
+        .mapToObj(
+            j -> BoothRequest.draft(session.key(), BoothRequest.Step.MASK, j, name.id(), body))
         .toList();
   }
 

@@ -154,7 +154,7 @@ public final class VoterSession {
 
   /** Takes the slots out for the commit, if they are complete and enough are fresh. */
   synchronized List<Filled> takeSlots() {
-    var unused = peek(Gathering.class);
+    var _ = peek(Gathering.class);
     if (slots.size() < parameters.authorities()) {
       throw Refusal.WRONG_STEP.because("there is no slot yet for authorities " + missing());
     }

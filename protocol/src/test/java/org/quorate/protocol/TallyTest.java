@@ -75,7 +75,8 @@ class TallyTest {
     assertEquals(List.of(4, 5, 6, 7), tally.used());
     assertEquals(List.of(1, 2, 3), tally.excluded().stream().map(e -> e.authority()).toList());
     assertEquals(
-        List.of(SIZE, SIZE + 1, SIZE + 2), tally.excluded().stream().map(e -> e.position()).toList());
+        List.of(SIZE, SIZE + 1, SIZE + 2),
+        tally.excluded().stream().map(e -> e.position()).toList());
   }
 
   @Test
@@ -101,7 +102,8 @@ class TallyTest {
 
   @Test
   void sumsSurviveSplittingSavingAndMerging() {
-    PublicSums merged = PublicSums.decode(STANDARD, sums(STANDARD, VERIFIED.subList(5, 12)).encode());
+    PublicSums merged =
+        PublicSums.decode(STANDARD, sums(STANDARD, VERIFIED.subList(5, 12)).encode());
     merged.merge(sums(STANDARD, VERIFIED.subList(0, 5)));
     assertArrayEquals(SUMS.encode(), merged.encode());
 

@@ -15,8 +15,8 @@ import org.quorate.protocol.Sealer;
 import org.quorate.protocol.SealerSession;
 
 /**
- * An honest authority without a network, from request bytes to reply bytes. Any refusal is an {@link
- * IllegalArgumentException}.
+ * An honest authority without a network, from request bytes to reply bytes. Any refusal is an
+ * {@link IllegalArgumentException}.
  */
 public final class LocalAuthority {
   private final Manifest manifest;

@@ -99,12 +99,14 @@ public final class LocalBooth {
     var _ = voters.step(voter::takeMasks, masks(present, maskRequests, meter));
     if (!outage.absent.isEmpty()) {
       voters.sessions.forEach(session -> session.wantStandby(outage.absent));
-      List<byte[]> proofs = keys.stream().map(k -> outage.proofs.apply(k.member()).encode()).toList();
+      List<byte[]> proofs =
+          keys.stream().map(k -> outage.proofs.apply(k.member()).encode()).toList();
       var _ = voters.step(voter::takeStandby, proofs);
     }
     List<byte[]> commits = voters.step(voter::commit, answers);
     List<byte[]> responses =
-        voters.step(voter::respond, meter.run(Party.SEALER, () -> sealer.commit(sessions, commits)));
+        voters.step(
+            voter::respond, meter.run(Party.SEALER, () -> sealer.commit(sessions, commits)));
     return voters.step(
         voter::finish, meter.run(Party.SEALER, () -> sealer.respond(sessions, responses)));
   }

@@ -234,7 +234,8 @@ public final class Rehearsal implements PublicFiles {
     for (AuthoritySecrets own : secrets) {
       String name = "Authority " + (authorities.size() + 1);
       authorities.add(
-          new Definition.Authority(name, own.publicKeys(), bytes(random), List.of(nowhere), nowhere));
+          new Definition.Authority(
+              name, own.publicKeys(), bytes(random), List.of(nowhere), nowhere));
     }
     List<Definition.Replica> replicas = new ArrayList<>();
     for (int r = 1; r <= REPLICAS; r++) {

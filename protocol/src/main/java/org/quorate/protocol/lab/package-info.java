@@ -3,4 +3,3 @@
  * running the arguments for secrecy and receipt-freeness. It uses only the protocol's public API.
  */
 package org.quorate.protocol.lab;
-
