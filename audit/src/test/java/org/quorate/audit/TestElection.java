@@ -163,23 +163,29 @@ final class TestElection {
   }
 
   Path write(Path folder, Manifest under, List<byte[]> log, int... signers) throws IOException {
+    for (long index = 0; index < Tile.count(Tile.ENTRIES, log.size()); index++) {
+      Tile tile = Tile.at(Tile.ENTRIES, index, log.size());
+      put(
+          folder.resolve(tile.path()),
+          EntryBundle.encode(log.subList((int) tile.start(), (int) tile.end())));
+    }
+    return writeAllButBundles(folder, under, tree(log), signers);
+  }
+
+  Path writeAllButBundles(Path folder, Manifest under, MerkleTree tree, int... signers)
+      throws IOException {
     for (String name : election.folder().fileNames()) {
       put(folder.resolve(name), Files.readAllBytes(election.folder().file(name)));
     }
     put(folder.resolve("manifest"), under.encode());
     put(folder.resolve("policy"), under.policy().encode());
-    MerkleTree tree = tree(log);
-    for (int level = Tile.ENTRIES; level < Tile.levels(log.size()); level++) {
-      for (long index = 0; index < Tile.count(level, log.size()); index++) {
-        Tile tile = Tile.at(level, index, log.size());
-        put(
-            folder.resolve(tile.path()),
-            tile.isEntries()
-                ? EntryBundle.encode(log.subList((int) tile.start(), (int) tile.end()))
-                : tree.tile(tile));
+    for (int level = 0; level < Tile.levels(tree.size()); level++) {
+      for (long index = 0; index < Tile.count(level, tree.size()); index++) {
+        Tile tile = Tile.at(level, index, tree.size());
+        put(folder.resolve(tile.path()), tree.tile(tile));
       }
     }
-    put(folder.resolve("checkpoint"), signHead(under, tree.head(log.size()), signers).note());
+    put(folder.resolve("checkpoint"), signHead(under, tree.head(tree.size()), signers).note());
     return folder;
   }
 

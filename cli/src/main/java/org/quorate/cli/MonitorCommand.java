@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.ElectionFiles;
 import org.quorate.audit.Monitor;
@@ -67,8 +68,9 @@ final class MonitorCommand implements Callable<Integer> {
     try (PublicRecord record = PublicRecord.at(place)) {
       manifest = ElectionFiles.manifest(record, Optional.ofNullable(id));
     }
+    Consumer<String> log = System.out::println;
     try (Network network = HttpNetwork.client(1);
-        Monitor monitor = new Monitor(manifest, network, out, System.out::println)) {
+        Monitor monitor = new Monitor(manifest, network, out, log)) {
       for (Path head : heads) {
         monitor.offer(head);
       }
