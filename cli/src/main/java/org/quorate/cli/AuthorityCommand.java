@@ -1,6 +1,135 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.AuthorityNode;
+import org.quorate.authority.Erasure;
+import org.quorate.authority.Part;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "authority")
-final class AuthorityCommand {}
+@Command(
+    name = "authority",
+    description = "Runs an authority, and erases its secrets afterwards.",
+    subcommands = {AuthorityCommand.Run.class, AuthorityCommand.Erase.class})
+final class AuthorityCommand {
+  static final class OnePart {
+    @Option(
+        names = "--server",
+        paramLabel = "N",
+        description = "Run only this authority's Nth mask and seal server, from 1.")
+    @Nullable Integer server;
+
+    @Option(names = "--counter", description = "Run only the counter.")
+    boolean counter;
+
+    @Option(
+        names = "--shard",
+        paramLabel = "HOST:PORT",
+        description = "Run only a shard for the counter, listening here.")
+    @Nullable String shard;
+
+    Part part() {
+      if (counter) {
+        return new Part.Counter();
+      }
+      if (server != null) {
+        return new Part.Server(server - 1);
+      }
+      return shard != null ? new Part.Shard(shard) : new Part.All();
+    }
+  }
+
+  @Command(
+      name = "run",
+      description =
+          "Hands out masks, seals ballots, counts the log and opens its sums after close.",
+      footer = {
+        "%nIt runs until it is stopped, and can be restarted at any time.",
+        "%nExamples:",
+        "  quorate authority run --election election --keys authority.key --data data",
+        "  quorate authority run ... --server 2",
+        "  quorate authority run ... --shard 10.0.0.8:7100",
+        "  quorate authority run ... --counter --shards 10.0.0.8:7100,10.0.0.9:7100"
+      })
+  static final class Run implements Callable<Integer> {
+    @Mixin NodeOptions node;
+
+    @ArgGroup @Nullable OnePart only;
+
+    @Option(
+        names = "--shards",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "The shards that the counter may hand work to.")
+    @Nullable List<String> shards;
+
+    @Override
+    public Integer call() throws Exception {
+      AuthorityKeyring keys = AuthorityKeyring.read(node.keys);
+      var config =
+          new AuthorityNode.Config(
+              ElectionFolder.open(node.election),
+              keys,
+              node.data,
+              Clock.systemUTC(),
+              only == null ? new Part.All() : only.part(),
+              node.threads,
+              shards == null ? List.of() : shards,
+              node.publicCertificate());
+      return node.serve(keys.tls(), network -> AuthorityNode.start(config, network));
+    }
+  }
+
+  @Command(
+      name = "erase",
+      description = "Erases the mask seed and Diffie-Hellman keys, once the result stands.",
+      footer = {
+        "%nStop the authority first. This cannot be undone. Do it on each of the authority's",
+        "machines, and destroy the backups of the key file too.",
+        "%nExample:",
+        "  quorate authority erase --election election --keys authority.key --data data"
+      })
+  static final class Erase implements Callable<Integer> {
+    @Option(
+        names = "--election",
+        required = true,
+        paramLabel = "DIR",
+        description = "The election folder, with its signed manifest.")
+    Path election;
+
+    @Option(
+        names = "--keys",
+        required = true,
+        paramLabel = "FILE",
+        description = "This authority's key file.")
+    Path keys;
+
+    @Option(
+        names = "--data",
+        required = true,
+        paramLabel = "DIR",
+        description = "The counter's data folder.")
+    Path data;
+
+    @Option(
+        names = "--force",
+        description = "Erase although this data folder does not show a final result.")
+    boolean force;
+
+    @Override
+    public Integer call() throws IOException {
+      Erasure.erase(ElectionFolder.open(election), keys, data, force);
+      System.out.println("Erased the secrets in " + keys + ". Now destroy its backups.");
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package org.quorate.authority;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.group.Group;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.reader.HeadTracker;
+import org.quorate.reader.PublicRecord;
+import org.quorate.wire.DataFolder;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Fatal;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.ListenOptions.PublicCertificate;
+import org.quorate.wire.Metrics;
+import org.quorate.wire.Network;
+import org.quorate.wire.Routes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running authority, or one {@link Part} of it. */
+public final class AuthorityNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AuthorityNode.class);
+
+  /** How often a server expires sessions and asks the board whether it has closed. */
+  private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
+
+  /** While voters queue for longer than this, a counter in their process keeps to one core. */
+  private static final Duration VOTERS_FIRST = Duration.ofMillis(10);
+
+  /** Otherwise it takes one more core for each this many entries that it is behind. */
+  private static final int BACKLOG_PER_CORE = 4096;
+
+  /**
+   * What to run.
+   *
+   * @param clock decides opening, closing, and whether the sums may be opened
+   * @param threads cores for curve arithmetic
+   * @param shards the {@code host:port} of each shard that the counter may use
+   */
+  public record Config(
+      ElectionFolder election,
+      AuthorityKeyring keys,
+      Path data,
+      Clock clock,
+      Part part,
+      int threads,
+      List<String> shards,
+      @Nullable PublicCertificate certificate) {
+    public Config {
+      if (threads < 1) {
+        throw new IllegalArgumentException("an authority needs at least one thread");
+      }
+      shards = List.copyOf(shards);
+    }
+
+    /** All parts, by the system clock, on all cores. */
+    public static Config of(ElectionFolder election, AuthorityKeyring keys, Path data) {
+      int cores = Runtime.getRuntime().availableProcessors();
+      return new Config(
+          election, keys, data, Clock.systemUTC(), new Part.All(), cores, List.of(), null);
+    }
+
+    public Config withClock(Clock other) {
+      return new Config(election, keys, data, other, part, threads, shards, certificate);
+    }
+
+    public Config withPart(Part other) {
+      return new Config(election, keys, data, clock, other, threads, shards, certificate);
+    }
+
+    public Config withThreads(int other) {
+      return new Config(election, keys, data, clock, part, other, shards, certificate);
+    }
+
+    public Config withShards(List<String> other) {
+      return new Config(election, keys, data, clock, part, threads, other, certificate);
+    }
+
+    /** Shows browsers this certificate; both files are PEM. */
+    public Config withPublicCertificate(Path chain, Path key) {
+      var other = new PublicCertificate(chain, key);
+      return new Config(election, keys, data, clock, part, threads, shards, other);
+    }
+  }
+
+  private final Config config;
+  private final Network network;
+  private final Authority self;
+  private final Hours hours;
+  private final long startedAt = System.nanoTime();
+
+  /** What to close, last opened first. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private volatile boolean closed;
+
+  private AuthorityNode(Config config, Network network) {
+    this.config = config;
+    this.network = network;
+    this.self = Authority.of(config.election(), config.keys());
+    this.hours = new Hours(self.definition(), config.clock());
+  }
+
+  /**
+   * Returns once the node is warm and listening. The network must present this authority's TLS key,
+   * and is the caller's to close afterwards.
+   */
+  public static AuthorityNode start(Config config, Network network) throws IOException {
+    return start(config, network, Fatal::stop);
+  }
+
+  static AuthorityNode start(Config config, Network network, Consumer<Throwable> onFatal)
+      throws IOException {
+    if (config.keys().secrets().isErased()) {
+      throw new IllegalArgumentException(
+          "these keys were erased after the result, so they can no longer run an authority."
+              + " Use quorate audit to check the result.");
+    }
+    AuthorityNode node = new AuthorityNode(config, network);
+    try {
+      node.open(onFatal);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** This authority's number in the definition, from 1. */
+  public int number() {
+    return self.number();
+  }
+
+  /** Stops listening, erases all sessions, checkpoints the sums and frees the data folder. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("while shutting down: {}", e.toString());
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T own(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private void open(Consumer<Throwable> onFatal) throws IOException {
+    Set<String> addresses = addresses();
+    if (!config.shards().isEmpty() && !addresses.contains(self.listing().counter())) {
+      throw new IllegalArgumentException("only the process that runs the counter takes shards");
+    }
+    Archive archive = new Archive(self, own(DataFolder.open(config.data())), onFatal);
+    Group.warmUp();
+    for (String address : addresses) {
+      if (config.part() instanceof Part.Shard) {
+        serveShard(address);
+      } else {
+        serve(address, archive);
+      }
+    }
+    LOG.info("authority {} is serving at {} ({})", self.number(), addresses, Group.backend());
+  }
+
+  private Set<String> addresses() {
+    List<String> servers = self.listing().servers();
+    return switch (config.part()) {
+      case Part.All() -> {
+        Set<String> all = new LinkedHashSet<>(servers);
+        all.add(self.listing().counter());
+        yield all;
+      }
+      case Part.Server(int index) -> {
+        if (index < 0 || index >= servers.size()) {
+          throw new IllegalArgumentException(
+              "the definition lists servers 1 to " + servers.size() + " for this authority");
+        }
+        yield Set.of(servers.get(index));
+      }
+      case Part.Counter() -> Set.of(self.listing().counter());
+      case Part.Shard(String address) -> Set.of(address);
+    };
+  }
+
+  /** Runs what the definition puts at one address: a server, the counter, or both. */
+  private void serve(String address, Archive archive) {
+    Routes routes = new Routes();
+    Metrics metrics = new Metrics();
+    int server = self.listing().servers().indexOf(address);
+    Booth booth = server < 0 ? null : startBooth(server, routes, metrics);
+    BooleanSupplier healthy = () -> true;
+    if (address.equals(self.listing().counter())) {
+      Counter counter = own(newCounter(archive, backlog -> allowance(booth, backlog)));
+      counter.addTo(routes, metrics);
+      counter.start();
+      // Voters need no counter, so one that is merely behind does not make their server unhealthy.
+      healthy = booth == null ? () -> counter.status().ready() : () -> !counter.halted();
+    }
+    ListenOptions options =
+        new ListenOptions(
+            address,
+            self.keys().tls(),
+            BoothRequest.maxBytes(self.parameters()),
+            null,
+            config.certificate());
+    own(network.listen(options, routes.observed(metrics, healthy)));
+  }
+
+  private Booth startBooth(int server, Routes routes, Metrics metrics) {
+    Booth booth =
+        own(
+            new Booth(
+                self,
+                server,
+                hours,
+                config.threads(),
+                SessionTable.capacityForHeap(),
+                () -> System.nanoTime() - startedAt,
+                metrics));
+    booth.addTo(routes);
+    doChores(booth, new CloseWatch(self, network, hours));
+    return booth;
+  }
+
+  private void doChores(Booth booth, CloseWatch watch) {
+    if (!closed) {
+      booth.expire();
+      watch.poll();
+      network.after(CHORES_EVERY, () -> doChores(booth, watch));
+    }
+  }
+
+  /** How many ranges the counter may work on at once, given the voters who share its process. */
+  private int allowance(@Nullable Booth booth, long backlog) {
+    if (booth == null || hours.phase() != Hours.Phase.OPEN) {
+      return Integer.MAX_VALUE;
+    }
+    return booth.delay().compareTo(VOTERS_FIRST) > 0 ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
+  }
+
+  private Counter newCounter(Archive archive, LongToIntFunction allowance) {
+    HeadTracker heads = newTracker();
+    List<Endpoint> shards =
+        config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
+    LocalCounting local = own(new LocalCounting(self, config.threads()));
+    Witnesses witnesses = new Witnesses(self, network, heads);
+    return new Counter(
+        self,
+        heads,
+        new Dispatcher(self, network, local, shards, allowance),
+        archive,
+        witnesses,
+        new Opener(self, config.clock(), network, heads, witnesses, archive));
+  }
+
+  private void serveShard(String address) {
+    Shard shard = new Shard(self, newTracker(), own(new LocalCounting(self, config.threads())));
+    ListenOptions options =
+        ListenOptions.peers(
+            address, self.keys().tls(), Shard.MAX_REQUEST_BYTES, Set.of(self.keys().tls().pin()));
+    Routes routes = new Routes().post(Shard.PATH, shard).observed(new Metrics(), () -> true);
+    own(network.listen(options, routes));
+  }
+
+  private HeadTracker newTracker() {
+    return new HeadTracker(
+        own(PublicRecord.replicas(self.definition(), network)),
+        self.manifest(),
+        evidence -> LOG.warn("replicas {} signed conflicting heads", evidence.doubleSigners()));
+  }
+}

@@ -1,0 +1,256 @@
+package org.quorate.authority;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.quorate.reader.AuthorityStatus;
+import org.quorate.reader.CertifiedLog;
+import org.quorate.reader.HeadTracker;
+import org.quorate.reader.Outcome;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.wire.Futures;
+import org.quorate.wire.Metrics;
+import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the certified log on one thread: counts it, checkpoints the sums, lets the {@link Opener}
+ * open them, and publishes the result. A crash at any point costs a replay from the last
+ * checkpoint.
+ */
+final class Counter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Counter.class);
+
+  /** The pause between looks at the board. It sets the size of a batch while voting is live. */
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** The same, between the close and the result. */
+  private static final Duration EAGER_POLL = Duration.ofMillis(100);
+
+  /** The most counting that a crash can cost. */
+  private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(5);
+
+  private static final Duration COMPARE_EVERY = Duration.ofSeconds(10);
+  private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(30);
+
+  /** How long a shutdown waits for a last checkpoint before it interrupts the thread. */
+  private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(1);
+
+  private final Authority self;
+  private final HeadTracker heads;
+  private final Dispatcher dispatcher;
+  private final Archive archive;
+  private final Witnesses witnesses;
+  private final Opener opener;
+  private final Thread thread = Thread.ofPlatform().daemon().name("counter").unstarted(this::run);
+  private final CountDownLatch stopping = new CountDownLatch(1);
+
+  // The counter's thread alone uses these.
+  private Ledger ledger;
+  private Optional<Archive.Checkpoint> unchecked;
+  private long savedSize;
+  private boolean caughtUp;
+  private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
+  private final Interval comparisons = new Interval(COMPARE_EVERY);
+  private final Interval complaints = new Interval(COMPLAIN_EVERY);
+
+  private volatile AuthorityStatus status;
+  private volatile Outcome outcome;
+  private volatile boolean halted;
+  private volatile byte @Nullable [] evidence;
+
+  Counter(
+      Authority self,
+      HeadTracker heads,
+      Dispatcher dispatcher,
+      Archive archive,
+      Witnesses witnesses,
+      Opener opener) {
+    this.self = self;
+    this.heads = heads;
+    this.dispatcher = dispatcher;
+    this.archive = archive;
+    this.witnesses = witnesses;
+    this.opener = opener;
+    ledger = Ledger.empty(self);
+    unchecked = archive.loadCheckpoint();
+    evidence = archive.loadEvidence().orElse(null);
+    status = new AuthorityStatus(self.number(), false, 0, 0, false, false);
+    outcome = ledger.count().outcome();
+  }
+
+  void addTo(Routes routes, Metrics metrics) {
+    routes.get("/status", _ -> Response.json(status).now());
+    routes.get("/result", _ -> Response.json(outcome).now());
+    routes.get("/checkpoint", _ -> latestHead().now());
+    routes.get("/evidence", _ -> savedEvidence().now());
+    metrics.gauge("quorate.counter.entries", "Log entries verified", () -> status.size());
+    metrics.gauge("quorate.counter.ballots", "Ballots verified", () -> status.ballots());
+    metrics.gauge(
+        "quorate.counter.lag",
+        "Certified entries not verified yet",
+        () -> heads.latest().map(CertifiedLog::size).orElse(0L) - status.size());
+    metrics.gauge(
+        "quorate.counter.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
+    metrics.gauge(
+        "quorate.counter.halted", "1 after a fork or an invalid log", () -> halted ? 1 : 0);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  AuthorityStatus status() {
+    return status;
+  }
+
+  boolean halted() {
+    return halted;
+  }
+
+  @Override
+  public void close() {
+    stopping.countDown();
+    try {
+      if (thread.isAlive() && !thread.join(SHUTDOWN_PATIENCE)) {
+        thread.interrupt();
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Response latestHead() {
+    return heads
+        .latest()
+        .map(log -> Response.ok(log.head().note()))
+        .orElseGet(() -> Response.busy(POLL, "no certified head seen yet"));
+  }
+
+  private Response savedEvidence() {
+    byte[] file = evidence;
+    return file == null ? Response.text(404, "no fork seen") : Response.ok(file);
+  }
+
+  private void run() {
+    try {
+      do {
+        try {
+          follow();
+        } catch (IOException e) {
+          if (complaints.isDue() && stopping.getCount() > 0) {
+            LOG.warn("cannot follow the board just now, and will keep trying: {}", e.getMessage());
+          }
+        }
+        haltOnFork();
+      } while (!stopping.await(pause().toMillis(), TimeUnit.MILLISECONDS));
+      saveCheckpoint();
+    } catch (InterruptedException | IOException e) {
+      LOG.debug("stopped without a last checkpoint: {}", e.toString());
+    } catch (RuntimeException e) {
+      if (stopping.getCount() > 0) {
+        halted = true;
+        publishStatus();
+        LOG.error("the counter has stopped and will not open: {}", e.getMessage(), traceOf(e));
+      }
+    }
+  }
+
+  private static @Nullable Throwable traceOf(RuntimeException e) {
+    return e instanceof Halt ? null : e;
+  }
+
+  private Duration pause() {
+    return outcome.state() == Outcome.State.WAITING ? EAGER_POLL : POLL;
+  }
+
+  private void follow() throws IOException, InterruptedException {
+    haltOnFork();
+    restore();
+    CertifiedLog log = heads.refresh();
+    haltOnFork();
+    dispatcher.count(log, ledger.size(), this::append);
+    caughtUp = true;
+    publishStatus();
+    if (comparisons.isDue()) {
+      Futures.then(witnesses.ask(), (_, _) -> {});
+    }
+    opener.advance(ledger.count());
+    publishStatus();
+    if (checkpoints.isDue() || outcome.state() == Outcome.State.FINAL) {
+      saveCheckpoint();
+    }
+    witnesses.settle();
+  }
+
+  /** Takes up the checkpoint from disk, once the board shows that it is of this log. */
+  private void restore() throws IOException {
+    if (unchecked.isEmpty()) {
+      return;
+    }
+    Archive.Checkpoint checkpoint = unchecked.get();
+    // The board's head goes first: a fork from the saved one then shows without the saved one's
+    // tiles.
+    heads.refresh();
+    heads.offer(checkpoint.head());
+    haltOnFork();
+    CertifiedLog log = heads.latest().orElseThrow();
+    long size = checkpoint.ledger().size();
+    if (log.root(size).equals(checkpoint.root())) {
+      ledger = checkpoint.ledger();
+      savedSize = size;
+      outcome = ledger.count().outcome();
+      LOG.info("resuming from the checkpoint at {} entries", size);
+    } else {
+      LOG.warn("the checkpoint is not of this log; counting from the start");
+    }
+    unchecked = Optional.empty();
+  }
+
+  private void append(Count.Segment segment) throws IOException {
+    ledger.append(segment);
+    outcome = ledger.count().outcome();
+    publishStatus();
+    if (checkpoints.isDue()) {
+      saveCheckpoint();
+    }
+  }
+
+  private void saveCheckpoint() throws IOException {
+    if (ledger.size() > savedSize) {
+      CertifiedLog log = heads.latest().orElseThrow();
+      archive.saveCheckpoint(new Archive.Checkpoint(ledger, log.root(ledger.size()), log.head()));
+      savedSize = ledger.size();
+    }
+  }
+
+  private void haltOnFork() {
+    Optional<ForkEvidence> fork = opener.fork();
+    if (fork.isPresent() && evidence == null) {
+      byte[] file = fork.get().withContext(self.election().manifestBytes()).encode();
+      archive.saveEvidence(file);
+      evidence = file;
+    }
+    if (evidence != null) {
+      throw new Halt("the board has forked. See: quorate evidence check " + archive.evidenceFile());
+    }
+  }
+
+  private void publishStatus() {
+    Count count = ledger.count();
+    status =
+        new AuthorityStatus(
+            self.number(),
+            caughtUp && !halted,
+            count.to(),
+            count.ballots(),
+            count.closing().isPresent(),
+            opener.logged());
+  }
+}

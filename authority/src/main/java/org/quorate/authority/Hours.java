@@ -1,0 +1,49 @@
+package org.quorate.authority;
+
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import org.quorate.protocol.Definition;
+
+/** When the booth serves, by this authority's own clock. Thread-safe. */
+final class Hours {
+  /**
+   * Where the election stands. In {@code GRACE}, started sessions may finish but none may start.
+   */
+  enum Phase {
+    EARLY,
+    OPEN,
+    GRACE,
+    CLOSED
+  }
+
+  private final Definition definition;
+  private final Clock clock;
+  private volatile Instant closes;
+
+  Hours(Definition definition, Clock clock) {
+    this.definition = definition;
+    this.clock = clock;
+    this.closes = definition.closes();
+  }
+
+  Phase phase() {
+    Instant now = clock.instant();
+    if (now.isBefore(closes)) {
+      return now.isBefore(definition.opens()) ? Phase.EARLY : Phase.OPEN;
+    }
+    return now.isBefore(closes.plus(definition.grace())) ? Phase.GRACE : Phase.CLOSED;
+  }
+
+  Duration untilOpening() {
+    return Duration.between(clock.instant(), definition.opens());
+  }
+
+  /** The board has certified its close entry, so no new session could lead to a counted ballot. */
+  synchronized void boardClosed() {
+    Instant now = clock.instant();
+    if (now.isBefore(closes)) {
+      closes = now;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.quorate.authority;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.HeadTracker;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+
+/**
+ * Compares heads with the other authorities. Only what a board quorum signed is heeded, so a lying
+ * authority can neither fake a fork nor hold up an opening.
+ */
+final class Witnesses {
+  /** The longest that a dead or stalling authority delays an opening. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final Authority self;
+  private final Network network;
+  private final HeadTracker heads;
+  private final Policy policy;
+
+  /** Certified heads not yet proven consistent with ours. Kept even if their source dies. */
+  private final Map<TreeHead, SignedHead> unsettled = new ConcurrentHashMap<>();
+
+  private volatile @Nullable ForkEvidence fork;
+
+  Witnesses(Authority self, Network network, HeadTracker heads) {
+    this.self = self;
+    this.network = network;
+    this.heads = heads;
+    this.policy = self.manifest().policy();
+  }
+
+  /** Asks every other authority for its head and its evidence. The future never fails. */
+  CompletableFuture<Void> ask() {
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    for (int other = 1; other <= self.parameters().authorities(); other++) {
+      if (other != self.number()) {
+        answers.add(fetch(other, "/checkpoint", this::takeHead));
+        answers.add(fetch(other, "/evidence", this::takeEvidence));
+      }
+    }
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Offers the tracker every head heard so far; throws if one cannot be compared yet. */
+  void settle() throws IOException {
+    for (SignedHead head : List.copyOf(unsettled.values())) {
+      heads.offer(head);
+      unsettled.remove(head.head());
+    }
+  }
+
+  /** A fork that another authority found, verified here. */
+  Optional<ForkEvidence> fork() {
+    return Optional.ofNullable(fork);
+  }
+
+  private CompletableFuture<Void> fetch(int other, String path, Consumer<byte[]> take) {
+    return network
+        .send(Endpoints.counter(self.definition(), other), Request.get(path), TIMEOUT)
+        .thenAcceptAsync(
+            response -> {
+              if (response.status() == 200) {
+                take.accept(response.body());
+              }
+            },
+            Thread::startVirtualThread)
+        .exceptionally(_ -> null); // Silence and nonsense alike prove nothing.
+  }
+
+  private void takeHead(byte[] note) {
+    SignedHead head = policy.verify(note);
+    unsettled.put(head.head(), head);
+  }
+
+  private void takeEvidence(byte[] file) {
+    ForkEvidence evidence = ForkEvidence.verify(file, policy);
+    if (evidence.isFork()) {
+      fork = evidence;
+    }
+  }
+}
