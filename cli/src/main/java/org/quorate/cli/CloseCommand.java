@@ -1,6 +1,56 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.organiser.ClosingOrder;
+import org.quorate.organiser.Text;
+import org.quorate.protocol.Manifest;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "close")
-final class CloseCommand {}
+@Command(
+    name = "close",
+    description = "Officer: close the election now, with no grace. It cannot be reopened.",
+    footer = {
+      "%nOnly an election that names an officer can be closed before its closing time.",
+      "%nExample:",
+      "  quorate close --election election --keys officer.key"
+    })
+final class CloseCommand implements Callable<Integer> {
+  @Mixin private ElectionCommand.Folder folder;
+  @Mixin private Confirmation confirmation;
+
+  @Option(
+      names = "--keys",
+      required = true,
+      paramLabel = "FILE",
+      description = "The officer's key file.")
+  private Path keys;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      defaultValue = "60",
+      description = "How long to try for the board's receipt. Default: 60.")
+  private int seconds;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Manifest manifest = ElectionFolder.readManifest(folder.dir);
+    ClosingOrder order = new ClosingOrder(manifest, OfficerKeyring.read(keys));
+    confirmation.require("Close \"" + Text.plain(manifest.definition().title()) + "\" for good?");
+    try (Network network = HttpNetwork.client(1)) {
+      long position = order.post(network, Duration.ofSeconds(seconds));
+      System.out.println("Closed: the close entry is at log position " + position + ".");
+      System.out.println("The authorities now open their sums. Follow them with `quorate status`.");
+    }
+    return 0;
+  }
+}

@@ -1,6 +1,107 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.Card;
+import org.quorate.election.Keyring;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.organiser.Backup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "keys")
-final class KeysCommand {}
+@Command(
+    name = "keys",
+    description = "Make a party's keys, and prove that a backup of them works.",
+    footer = {
+      "%nExamples:",
+      "  quorate keys new authority --keys north.key --card north.card",
+      "  quorate keys check /media/usb/north.key --card north.card"
+    })
+final class KeysCommand {
+  enum Role {
+    AUTHORITY,
+    REPLICA,
+    OFFICER
+  }
+
+  @Command(
+      name = "new",
+      description = "Make a private key file, and the public card to send to the organiser.",
+      footer = {"%nExample:", "  quorate keys new replica --keys replica.key --card replica.card"})
+  void generate(
+      @Parameters(paramLabel = "ROLE", description = "authority, replica or officer.") Role role,
+      @Option(
+              names = "--keys",
+              required = true,
+              paramLabel = "FILE",
+              description = "The private key file to make.")
+          Path file,
+      @Option(
+              names = "--card",
+              required = true,
+              paramLabel = "FILE",
+              description = "The public card to make.")
+          Path card)
+      throws IOException {
+    if (file.toAbsolutePath().normalize().equals(card.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException("the key file and the card need different names.");
+    }
+    for (Path path : List.of(file, card)) {
+      if (Files.exists(path)) {
+        throw new FileAlreadyExistsException(path.toString());
+      }
+    }
+    Keyring keys =
+        switch (role) {
+          case AUTHORITY -> AuthorityKeyring.generate();
+          case REPLICA -> ReplicaKeyring.generate();
+          case OFFICER -> OfficerKeyring.generate();
+        };
+    keys.write(file);
+    keys.card().write(card);
+    System.out.printf(
+        "Fingerprint %s%nKeep %s secret. Back it up now, and test the copy with `quorate keys check`.%nSend %s to the organiser.%n",
+        keys.card().fingerprint(), file, card);
+  }
+
+  @Command(
+      name = "check",
+      description = "Prove that a key file, such as a backup, is whole and is the right one.",
+      footer = {
+        "%nWith --election, an authority's copy must also rebuild part of its signed table.",
+        "%nExamples:",
+        "  quorate keys check /media/usb/north.key --card north.card",
+        "  quorate keys check /media/usb/north.key --election election"
+      })
+  void check(
+      @Parameters(paramLabel = "FILE", description = "The key file to test.") Path file,
+      @Option(names = "--card", paramLabel = "FILE", description = "The card that it must match.")
+          Optional<Path> card,
+      @Option(
+              names = "--election",
+              paramLabel = "DIR",
+              description = "The election that must list it.")
+          Optional<Path> election)
+      throws IOException {
+    if (card.isEmpty() && election.isEmpty()) {
+      throw new IllegalArgumentException(
+          "say what the keys must match, with --card or --election.");
+    }
+    Keyring keys = Keyring.read(file);
+    if (card.isPresent()) {
+      Backup.checkAgainst(keys, Card.read(card.get()));
+    }
+    String owner =
+        election.isPresent() ? Backup.checkAgainst(keys, election.get()) : "the card's owner";
+    System.out.printf(
+        "%s works: it holds every secret of %s.%nFingerprint %s%n",
+        file, owner, keys.card().fingerprint());
+  }
+}

@@ -1,6 +1,42 @@
 package org.quorate.cli;
 
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.quorate.election.Progress;
+import org.quorate.organiser.ElectionResult;
+import org.quorate.organiser.ResultFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "result")
-final class ResultCommand {}
+@Command(
+    name = "result",
+    description =
+        "Audit a public record, and write its result as JSON, CSV and a printable report.",
+    footer = {
+      "%nWrites result.json, result.csv and result.html, and only for a valid, final result.",
+      "%nExamples:",
+      "  quorate result record --election ID --out result",
+      "  quorate result election --replicas --out result"
+    })
+final class ResultCommand implements Callable<Integer> {
+  @Mixin private RecordOptions source;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "The folder to write to.")
+  private Path out;
+
+  @Override
+  public Integer call() throws Exception {
+    return source.use(
+        (record, id) -> {
+          ElectionResult result = ElectionResult.audit(record, id, Progress.to(System.err));
+          System.out.println(ResultFiles.text(result));
+          ResultFiles.write(result, out).forEach(file -> System.out.println("Wrote " + file));
+          return 0;
+        });
+  }
+}

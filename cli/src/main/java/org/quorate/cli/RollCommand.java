@@ -1,6 +1,122 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import org.quorate.election.Progress;
+import org.quorate.organiser.MemberList;
+import org.quorate.organiser.Registrar;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "roll")
-final class RollCommand {}
+@Command(
+    name = "roll",
+    description = "Check the member list, publish the roll, and issue the members' codes.",
+    footer = {"%nExample:", "  quorate roll check members.csv"})
+final class RollCommand {
+  static final class ListOptions {
+    @Parameters(
+        paramLabel = "FILE",
+        description = "The member list: CSV with member_id, and optionally name and email.")
+    private Path file;
+
+    @Option(
+        names = "--encoding",
+        paramLabel = "NAME",
+        defaultValue = "UTF-8",
+        description = "The list's encoding, such as windows-1252. Default: UTF-8.")
+    private Charset encoding;
+
+    @Option(
+        names = "--id-column",
+        paramLabel = "HEADING",
+        defaultValue = MemberList.ID_HEADING,
+        description = "The heading of the ids. Default: member_id.")
+    private String idHeading;
+
+    MemberList list() {
+      return new MemberList(file, encoding, idHeading);
+    }
+  }
+
+  static final class RegistrarOptions {
+    @Mixin private ListOptions members;
+    @Mixin private ElectionCommand.Folder folder;
+
+    @Option(
+        names = "--secret",
+        required = true,
+        paramLabel = "FILE",
+        description = "The private file from which all codes follow.")
+    private Path secret;
+
+    Registrar registrar() {
+      return new Registrar(members.list(), folder.dir, secret, Progress.to(System.err));
+    }
+  }
+
+  @Command(
+      name = "check",
+      description = "Count the members, or say what is wrong and on which line. Changes nothing.",
+      footer = {
+        "%nExamples:",
+        "  quorate roll check members.csv",
+        "  quorate roll check old.csv --id-column 'Card no' --encoding windows-1252"
+      })
+  void check(@Mixin ListOptions members) throws IOException {
+    report(members.list().check(Progress.to(System.err)));
+  }
+
+  @Command(
+      name = "publish",
+      description =
+          "Registrar: make the secret, and the public roll in an order unrelated to the list.",
+      footer = {
+        "%nExample:",
+        "  quorate roll publish members.csv --election election --secret roll.secret"
+      })
+  void publish(@Mixin RegistrarOptions options) throws IOException {
+    report(options.registrar().publishRoll());
+    System.out.printf(
+        "Keep %s private until `quorate roll issue`.%nSend %s to every authority, for `quorate election table`.%n",
+        options.secret, options.folder.dir);
+  }
+
+  @Command(
+      name = "issue",
+      description =
+          "Registrar: once the manifest is signed, write the mail-merge file and erase the secret.",
+      footer = {
+        "%nExample:",
+        "  quorate roll issue members.csv --election election --secret roll.secret \\",
+        "    --site https://vote.example.org/ --out codes.csv"
+      })
+  void issue(
+      @Mixin RegistrarOptions options,
+      @Option(
+              names = "--site",
+              required = true,
+              paramLabel = "URL",
+              description = "The voting page's address.")
+          URI site,
+      @Option(
+              names = "--out",
+              required = true,
+              paramLabel = "FILE",
+              description = "The mail-merge CSV to make.")
+          Path out)
+      throws IOException {
+    report(options.registrar().issueCodes(site, out));
+    System.out.printf(
+        "%s is erased, so %s holds the only copy of the codes.%nDelete it once they are sent: whoever has a code can vote with it.%n",
+        options.secret, out);
+  }
+
+  private static void report(MemberList.Checked list) {
+    list.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    System.out.println(list.members() + " members");
+  }
+}

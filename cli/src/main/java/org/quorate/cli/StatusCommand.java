@@ -1,6 +1,46 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.organiser.ClusterStatus;
+import org.quorate.organiser.StatusProbe;
+import org.quorate.organiser.StatusTable;
+import org.quorate.protocol.Manifest;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Json;
+import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "status")
-final class StatusCommand {}
+@Command(
+    name = "status",
+    description = "Show the whole cluster: who is up, who lags, turnout, and who has opened.",
+    footer = {
+      "%nExits 1 if too few nodes are ready to take ballots or, after the close, to count.",
+      "It needs only the folder's manifest.",
+      "%nExamples:",
+      "  quorate status --election election",
+      "  quorate status --election election --json"
+    })
+final class StatusCommand implements Callable<Integer> {
+  @Mixin private ElectionCommand.Folder folder;
+
+  @Option(names = "--json", description = "Print one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(folder.dir);
+    try (Network network = HttpNetwork.client(1)) {
+      ClusterStatus status = new StatusProbe(manifest, network).ask(Instant.now());
+      System.out.println(
+          json
+              ? Json.MAPPER.writeValueAsString(status)
+              : StatusTable.of(manifest.definition(), status));
+      return status.problems().isEmpty() ? 0 : 1;
+    }
+  }
+}

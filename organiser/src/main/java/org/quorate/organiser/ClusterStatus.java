@@ -1,0 +1,67 @@
+package org.quorate.organiser;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes say of themselves at one moment. It proves nothing; the audit does that.
+ *
+ * @param size the log's size
+ * @param leader the replica that leads, or 0 if that is not known
+ * @param opened the authorities that have an opening on the board, right or wrong
+ * @param problems why the election cannot go on now; empty if it can
+ */
+public record ClusterStatus(
+    int version,
+    String election,
+    Phase phase,
+    int members,
+    long ballots,
+    long size,
+    int leader,
+    List<Integer> opened,
+    List<Node> authorities,
+    List<Node> replicas,
+    List<String> problems) {
+  static final int VERSION = 1;
+
+  /** By the local clock, until the board has a close entry. */
+  public enum Phase {
+    NOT_OPEN,
+    OPEN,
+    CLOSING,
+    CLOSED;
+
+    @JsonValue
+    String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** A process that is starting answers, but is still warming up or catching up. */
+  public enum State {
+    UP,
+    STARTING,
+    DOWN;
+
+    @JsonValue
+    String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** One organisation's authority or replica. */
+  public record Node(int number, String name, List<Part> parts) {}
+
+  /**
+   * One process of a node.
+   *
+   * @param role "worker", "server", "counter" or "server+counter"
+   * @param behind the log entries that it lacks, if it follows the log and answered
+   * @param cause why it counts as down
+   */
+  public record Part(
+      String role, String address, State state, @Nullable Long behind, @Nullable String cause) {}
+}

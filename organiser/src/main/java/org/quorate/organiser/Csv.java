@@ -1,0 +1,37 @@
+package org.quorate.organiser;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.Arrays;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+
+/** Writes CSV that a spreadsheet opens with the right letters, and in which it runs no cell. */
+final class Csv {
+  /** Every cell is quoted, since some spreadsheets also split at semicolons and tabs. */
+  private static final CSVFormat FORMAT =
+      CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
+
+  private final CSVPrinter printer;
+
+  Csv(OutputStream out, String... headings) throws IOException {
+    Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
+    text.write('\uFEFF');
+    printer = new CSVPrinter(text, FORMAT);
+    row((Object[]) headings);
+  }
+
+  void row(Object... cells) throws IOException {
+    printer.printRecord(Arrays.stream(cells).map(cell -> Text.cell(cell.toString())).toList());
+  }
+
+  void flush() throws IOException {
+    printer.flush();
+  }
+}

@@ -1,0 +1,262 @@
+package org.quorate.organiser;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.Card;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.WorkerAddresses;
+import org.quorate.group.Entropy;
+import org.quorate.protocol.Definition;
+import tools.jackson.core.JacksonException;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Turns the organiser's TOML file, and the cards that it names, into a definition. */
+public final class ElectionFile {
+  private static final int VERSION = 1;
+
+  /** A definition must fit in a log entry of 64 KiB; the rest is room for comments. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private static final int DEFAULT_GRACE_SECONDS = 300;
+
+  private static final Set<String> SETTINGS =
+      Set.of(
+          "version",
+          "title",
+          "questions",
+          "members",
+          "time_zone",
+          "opens",
+          "closes",
+          "grace_seconds",
+          "threshold",
+          "answers_per_lane",
+          "allow_fewer_replicas",
+          "officer_card",
+          "authority",
+          "replica");
+  private static final Set<String> AUTHORITY =
+      Set.of("name", "card", "address", "servers", "counter");
+  private static final Set<String> REPLICA =
+      Set.of("name", "card", "address", "peer_address", "workers", "sequencer");
+  private static final Set<String> WORKER = Set.of("address", "peer_address");
+
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[XXX][XX]")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private final Path file;
+  private final Section top;
+
+  private ElectionFile(Path file, Section top) {
+    this.file = file;
+    this.top = top;
+  }
+
+  /** Each call draws a new salt, so no two definitions are the same. */
+  public static Definition read(Path file) throws IOException {
+    if (Files.size(file) > MAX_BYTES) {
+      throw new IllegalArgumentException(file + " is over 1 MiB, so it is not an election file.");
+    }
+    try {
+      String text = Files.readString(file).replaceFirst("^\uFEFF", "");
+      return new ElectionFile(file, new Section("", new TomlMapper().readTree(text), SETTINGS))
+          .definition();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + " is not UTF-8 text. Save it as UTF-8.", e);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException(
+          file + line + ": this is not TOML: " + Text.plain(e.getOriginalMessage()), e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** With this many replicas, no group too small to read a ballot can fork the board. */
+  static int replicasNeeded(int threshold) {
+    return 3 * (threshold - 1) + 1;
+  }
+
+  @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
+  private Definition definition() throws IOException {
+    if (top.number("version") != VERSION) {
+      throw top.wrong("version", "must be " + VERSION + " for this release of Quorate.");
+    }
+    List<Definition.Authority> authorities = new ArrayList<>();
+    for (Section section : top.sections("authority", AUTHORITY)) {
+      Card card = card(section, "card", "authority");
+      authorities.add(card.asAuthority(section.text("name"), authorityAddresses(section)));
+    }
+    List<Definition.Replica> replicas = new ArrayList<>();
+    for (Section section : top.sections("replica", REPLICA)) {
+      Card card = card(section, "card", "replica");
+      replicas.add(card.asReplica(section.text("name"), replicaAddresses(section)));
+    }
+    List<String> questions = top.texts("questions");
+    int members = top.number("members");
+    if (members < 1) {
+      throw top.wrong("members", "must be the number that `quorate roll check` prints.");
+    }
+    ZoneId zone = zone();
+    Definition definition =
+        new Definition(
+            top.text("title"),
+            questions,
+            top.number("threshold", authorities.size() / 2 + 1),
+            top.number("answers_per_lane", Definition.widestPacking(members, questions.size())),
+            members,
+            time("opens", zone),
+            time("closes", zone),
+            zone,
+            Duration.ofSeconds(top.number("grace_seconds", DEFAULT_GRACE_SECONDS)),
+            Entropy.bytes(32),
+            top.has("officer_card") ? card(top, "officer_card", "officer").asOfficerKey() : null,
+            authorities,
+            replicas);
+    requireEnoughReplicas(definition);
+    requireOwnAddresses(definition);
+    return definition;
+  }
+
+  private void requireEnoughReplicas(Definition definition) {
+    int needed = replicasNeeded(definition.threshold());
+    if (!top.flag("allow_fewer_replicas") && definition.replicas().size() < needed) {
+      throw new IllegalArgumentException(
+          "a threshold of %d needs %d replicas, and there are %d. With fewer, a group too small to read ballots could fork the board and then read one. Add replicas, or accept that with allow_fewer_replicas = true."
+              .formatted(definition.threshold(), needed, definition.replicas().size()));
+    }
+  }
+
+  /** A copied address would be signed into the manifest, where nothing can correct it. */
+  private static void requireOwnAddresses(Definition definition) {
+    List<String> listeners = new ArrayList<>();
+    for (Definition.Authority authority : definition.authorities()) {
+      listeners.addAll(authority.servers());
+      if (!authority.servers().contains(authority.counter())) {
+        listeners.add(authority.counter());
+      }
+    }
+    for (Definition.Replica replica : definition.replicas()) {
+      replica.workers().stream()
+          .flatMap(worker -> Stream.of(worker.address(), worker.peerAddress()))
+          .forEach(listeners::add);
+      if (replica.workers().stream().noneMatch(w -> w.peerAddress().equals(replica.sequencer()))) {
+        listeners.add(replica.sequencer());
+      }
+    }
+    Set<String> seen = new HashSet<>();
+    for (String address : listeners) {
+      if (!seen.add(address.toLowerCase(Locale.ROOT))) {
+        throw new IllegalArgumentException(
+            "the address " + address + " is given twice. Each needs its own host or port.");
+      }
+    }
+  }
+
+  private Card card(Section section, String name, String role) throws IOException {
+    Path path = file.resolveSibling(section.text(name));
+    Card card = Card.read(path);
+    if (!card.role().equals(role)) {
+      throw section.wrong(
+          name,
+          "must have the role %s, but %s has the role %s.".formatted(role, path, card.role()));
+    }
+    return card;
+  }
+
+  private static AuthorityAddresses authorityAddresses(Section section) {
+    if (!section.has("servers") && !section.has("counter")) {
+      return AuthorityAddresses.single(section.text("address"));
+    }
+    if (section.has("address")) {
+      throw section.wrong("address", "cannot go with servers and counter. Give one or the other.");
+    }
+    return new AuthorityAddresses(section.texts("servers"), section.text("counter"));
+  }
+
+  private static ReplicaAddresses replicaAddresses(Section section) {
+    if (!section.has("workers") && !section.has("sequencer")) {
+      return ReplicaAddresses.single(section.text("address"), section.text("peer_address"));
+    }
+    if (section.has("address") || section.has("peer_address")) {
+      throw section.wrong(
+          "address", "cannot go with workers and sequencer. Give one or the other.");
+    }
+    return new ReplicaAddresses(
+        section.sections("workers", WORKER).stream()
+            .map(worker -> new WorkerAddresses(worker.text("address"), worker.text("peer_address")))
+            .toList(),
+        section.text("sequencer"));
+  }
+
+  private ZoneId zone() {
+    String name = top.text("time_zone");
+    if (!ZoneId.getAvailableZoneIds().contains(name)) {
+      throw top.wrong(
+          "time_zone",
+          "\"" + Text.plain(name) + "\" is not a known zone. Write it like Europe/London, or UTC.");
+    }
+    return ZoneId.of(name);
+  }
+
+  /** A wall-clock time in the zone. It needs an offset only where the clocks repeat it. */
+  private Instant time(String name, ZoneId zone) {
+    String text = top.text(name);
+    TemporalAccessor parsed;
+    try {
+      parsed = TIME.parse(text.replaceFirst(" ", "T"));
+    } catch (DateTimeException e) {
+      throw top.wrong(
+          name,
+          "\"%s\" is not a date and time. Write year-month-day and a 24-hour time, like \"2030-03-31 18:00\"."
+              .formatted(Text.plain(text)));
+    }
+    LocalDateTime local = LocalDateTime.from(parsed);
+    List<ZoneOffset> valid = zone.getRules().getValidOffsets(local);
+    ZoneOffset given = parsed.query(TemporalQueries.offset());
+    if (valid.isEmpty()) {
+      throw top.wrong(
+          name,
+          "%s does not exist in %s, whose clocks skip it. Choose another time."
+              .formatted(text, zone));
+    }
+    if (given == null && valid.size() > 1) {
+      throw top.wrong(
+          name,
+          "%s occurs twice in %s, whose clocks go back. Add %s for the first or %s for the second."
+              .formatted(text, zone, valid.get(0), valid.get(1)));
+    }
+    if (given != null && !valid.contains(given)) {
+      throw top.wrong(
+          name,
+          "%s has the offset %s, but %s is at %s then. Write the local time with no offset."
+              .formatted(text, given, zone, valid.getFirst()));
+    }
+    return local.toInstant(given == null ? valid.getFirst() : given);
+  }
+}

@@ -1,0 +1,117 @@
+package org.quorate.organiser;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.quorate.audit.Audit;
+import org.quorate.audit.AuditReport;
+import org.quorate.election.Progress;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.Outcome;
+import org.quorate.reader.PublicRecord;
+
+/**
+ * A final result, with the names and texts that make it readable.
+ *
+ * @param closes the scheduled closing time; an officer may have closed sooner
+ * @param closeSize the log's size just after the close entry, at which its root is {@code
+ *     closeRoot}
+ */
+public record ElectionResult(
+    int version,
+    String election,
+    String title,
+    String timeZone,
+    Instant opens,
+    Instant closes,
+    int members,
+    long ballots,
+    List<Question> questions,
+    int threshold,
+    List<Authority> authorities,
+    long closeSize,
+    String closeRoot) {
+  private static final int VERSION = 1;
+
+  /** Every ballot answers every question, so yes and no add up to the ballots. */
+  public record Question(int number, String text, long yes, long no) {}
+
+  /**
+   * An authority's part in the count.
+   *
+   * @param used whether the result was computed from its opening
+   * @param excluded whether it signed a wrong opening
+   * @param evidence the log positions of those wrong openings
+   */
+  public record Authority(
+      int number, String name, boolean used, boolean excluded, List<Long> evidence) {}
+
+  /** Audits the whole record. It throws unless the record is valid and its result is final. */
+  public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
+      throws IOException {
+    Audit audit = new Audit(record).progress(progress);
+    id.ifPresent(audit::election);
+    AuditReport report = audit.run();
+    if (!report.ok()) {
+      throw new IllegalArgumentException("the record fails its audit: " + report.problem());
+    }
+    return of(Objects.requireNonNull(report.manifest()), report.outcome());
+  }
+
+  static ElectionResult of(Manifest manifest, Outcome outcome) {
+    Definition d = manifest.definition();
+    List<Long> yes = outcome.yes();
+    if (yes == null) {
+      throw new IllegalStateException("the record has no result yet: " + awaited(d, outcome));
+    }
+    return new ElectionResult(
+        VERSION,
+        manifest.idHex(),
+        d.title(),
+        d.zone().getId(),
+        d.opens(),
+        d.closes(),
+        d.members(),
+        outcome.ballots(),
+        IntStream.range(0, yes.size())
+            .mapToObj(
+                q ->
+                    new Question(
+                        q + 1, d.questions().get(q), yes.get(q), outcome.ballots() - yes.get(q)))
+            .toList(),
+        d.threshold(),
+        IntStream.rangeClosed(1, d.authorities().size())
+            .mapToObj(j -> authority(d, outcome, j))
+            .toList(),
+        Objects.requireNonNull(outcome.closeSize()),
+        Objects.requireNonNull(outcome.closeRoot()));
+  }
+
+  private static Authority authority(Definition d, Outcome outcome, int j) {
+    List<Long> evidence =
+        outcome.excluded().stream()
+            .filter(exclusion -> exclusion.authority() == j)
+            .flatMap(exclusion -> exclusion.positions().stream())
+            .toList();
+    return new Authority(
+        j, d.authority(j).name(), outcome.used().contains(j), !evidence.isEmpty(), evidence);
+  }
+
+  private static String awaited(Definition d, Outcome outcome) {
+    if (outcome.state() == Outcome.State.OPEN) {
+      return "it ends before the close. Try again after the close, with an up-to-date record.";
+    }
+    String names =
+        outcome.waitingFor().stream()
+            .map(j -> "authority " + j + " (" + Text.plain(d.authority(j).name()) + ")")
+            .collect(joining(", "));
+    return "it needs %d right openings, and is waiting for %s."
+        .formatted(d.threshold(), names.isEmpty() ? "the excluded authorities" : names);
+  }
+}

@@ -1,0 +1,62 @@
+package org.quorate.organiser;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.election.PendingFile;
+import org.quorate.organiser.ElectionResult.Question;
+import org.quorate.wire.Json;
+
+/** A result for programs, for spreadsheets, for print and for a terminal. */
+public final class ResultFiles {
+  private ResultFiles() {}
+
+  public static List<Path> write(ElectionResult result, Path dir) throws IOException {
+    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result) + "\n";
+    return List.of(
+        write(dir.resolve("result.json"), json.getBytes(UTF_8)),
+        write(dir.resolve("result.csv"), csv(result)),
+        write(dir.resolve("result.html"), ResultPage.html(result).getBytes(UTF_8)));
+  }
+
+  public static String text(ElectionResult result) {
+    List<String> lines = new ArrayList<>();
+    lines.add(result.title());
+    lines.add("Election id " + result.election());
+    lines.add("Turnout " + Text.turnout(result.ballots(), result.members()));
+    lines.add("%10s %10s".formatted("yes", "no"));
+    for (Question q : result.questions()) {
+      lines.add(
+          "%10s %10s  %d. %s"
+              .formatted(Text.count(q.yes()), Text.count(q.no()), q.number(), q.text()));
+    }
+    result.authorities().stream()
+        .filter(ElectionResult.Authority::excluded)
+        .forEach(
+            a ->
+                lines.add(
+                    "Excluded for a wrong opening: authority %d (%s)"
+                        .formatted(a.number(), a.name())));
+    return lines.stream().map(Text::plain).collect(joining("\n"));
+  }
+
+  private static byte[] csv(ElectionResult result) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Csv csv = new Csv(bytes, "number", "question", "yes", "no", "ballots", "members");
+    for (Question q : result.questions()) {
+      csv.row(q.number(), q.text(), q.yes(), q.no(), result.ballots(), result.members());
+    }
+    csv.flush();
+    return bytes.toByteArray();
+  }
+
+  private static Path write(Path file, byte[] content) throws IOException {
+    PendingFile.replace(file, content);
+    return file;
+  }
+}

@@ -1,0 +1,78 @@
+package org.quorate.organiser;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** One table of the election file. Its complaints name the setting and what it should be. */
+final class Section {
+  private final String where;
+  private final JsonNode table;
+
+  /** Refuses any setting that is not known, since it may be a misspelt one that matters. */
+  Section(String where, JsonNode table, Set<String> known) {
+    this.where = where;
+    this.table = table;
+    for (String name : table.propertyNames()) {
+      if (!known.contains(name)) {
+        throw wrong(
+            Text.plain(name),
+            "is not a setting here. These are: " + String.join(", ", new TreeSet<>(known)));
+      }
+    }
+  }
+
+  boolean has(String name) {
+    return table.has(name);
+  }
+
+  String text(String name) {
+    return get(name, Section::isText, "text in quotes").asString().strip();
+  }
+
+  List<String> texts(String name) {
+    JsonNode list = get(name, listOf(Section::isText), "a list of texts, as in [\"one\", \"two\"]");
+    return list.valueStream().map(text -> text.asString().strip()).toList();
+  }
+
+  int number(String name) {
+    return get(name, JsonNode::isInt, "a whole number without quotes").asInt();
+  }
+
+  int number(String name, int otherwise) {
+    return has(name) ? number(name) : otherwise;
+  }
+
+  boolean flag(String name) {
+    return has(name) && get(name, JsonNode::isBoolean, "true or false").asBoolean();
+  }
+
+  List<Section> sections(String name, Set<String> known) {
+    JsonNode list = get(name, listOf(JsonNode::isObject), "tables, each under [[" + name + "]]");
+    return IntStream.range(0, list.size())
+        .mapToObj(i -> new Section(where + name + " " + (i + 1) + ": ", list.get(i), known))
+        .toList();
+  }
+
+  IllegalArgumentException wrong(String name, String complaint) {
+    return new IllegalArgumentException(where + name + " " + complaint);
+  }
+
+  private JsonNode get(String name, Predicate<JsonNode> valid, String form) {
+    if (!has(name) || !valid.test(table.get(name))) {
+      throw wrong(name, (has(name) ? "must be " : "is missing. Give it as ") + form + ".");
+    }
+    return table.get(name);
+  }
+
+  private static boolean isText(JsonNode node) {
+    return node.isString() && !node.asString().isBlank();
+  }
+
+  private static Predicate<JsonNode> listOf(Predicate<JsonNode> item) {
+    return node -> node.isArray() && !node.isEmpty() && node.valueStream().allMatch(item);
+  }
+}

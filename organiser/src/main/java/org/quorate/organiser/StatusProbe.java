@@ -1,0 +1,238 @@
+package org.quorate.organiser;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.ClusterStatus.Node;
+import org.quorate.organiser.ClusterStatus.Part;
+import org.quorate.organiser.ClusterStatus.Phase;
+import org.quorate.organiser.ClusterStatus.State;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.AuthorityStatus;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.ReplicaStatus;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Futures;
+import org.quorate.wire.Json;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/**
+ * Asks every process at once for its status. Figures for the whole board are those that f + 1
+ * replicas reach, so that f lying ones cannot raise them while others answer.
+ */
+public final class StatusProbe {
+  /** Room for a first TLS handshake across an ocean, from a JVM that has just started. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int MAX_CAUSE_CHARS = 120;
+
+  private record Reply<T>(Endpoint from, State state, @Nullable T status, @Nullable String cause) {
+    Part part(String role, long logSize, ToLongFunction<T> size) {
+      Long behind = status == null ? null : Math.max(0, logSize - size.applyAsLong(status));
+      return new Part(role, from.address(), state, behind, cause);
+    }
+  }
+
+  private final Manifest manifest;
+  private final Definition definition;
+  private final Network network;
+
+  public StatusProbe(Manifest manifest, Network network) {
+    this.manifest = manifest;
+    this.definition = manifest.definition();
+    this.network = network;
+  }
+
+  public ClusterStatus ask(Instant now) {
+    var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
+    var counters = numbers(definition.authorities()).mapToObj(this::askCounter).toList();
+    var servers = numbers(definition.authorities()).mapToObj(this::askServers).toList();
+
+    List<ReplicaStatus> board = workers.stream().flatMap(own -> furthest(own).stream()).toList();
+    long size = vouched(board, ReplicaStatus::size);
+    List<Node> replicas = new ArrayList<>();
+    for (int r = 1; r <= workers.size(); r++) {
+      List<Part> parts =
+          workers.get(r - 1).stream()
+              .map(w -> w.join().part("worker", size, ReplicaStatus::size))
+              .toList();
+      replicas.add(new Node(r, definition.replica(r).name(), parts));
+    }
+    List<Node> authorities = new ArrayList<>();
+    for (int j = 1; j <= counters.size(); j++) {
+      Definition.Authority authority = definition.authority(j);
+      String role =
+          authority.servers().contains(authority.counter()) ? "server+counter" : "counter";
+      List<Part> parts = new ArrayList<>();
+      parts.add(counters.get(j - 1).join().part(role, size, AuthorityStatus::size));
+      servers.get(j - 1).forEach(server -> parts.add(server.join()));
+      authorities.add(new Node(j, authority.name(), parts));
+    }
+    Phase phase = phase(now, vouched(board, status -> status.closed() ? 1 : 0) == 1);
+    List<Integer> opened =
+        numbers(authorities)
+            .filter(j -> vouched(board, status -> hasOpening(status, j) ? 1 : 0) == 1)
+            .boxed()
+            .toList();
+    return new ClusterStatus(
+        ClusterStatus.VERSION,
+        manifest.idHex(),
+        phase,
+        definition.members(),
+        vouched(board, ReplicaStatus::ballots),
+        size,
+        leader(board),
+        opened,
+        authorities,
+        replicas,
+        problems(phase, opened, authorities, replicas));
+  }
+
+  private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {
+    return Endpoints.workers(definition, replica).stream()
+        .map(worker -> askStatus(worker, ReplicaStatus.class, ReplicaStatus::ready))
+        .toList();
+  }
+
+  private CompletableFuture<Reply<AuthorityStatus>> askCounter(int authority) {
+    return askStatus(
+        Endpoints.counter(definition, authority), AuthorityStatus.class, AuthorityStatus::ready);
+  }
+
+  private List<CompletableFuture<Part>> askServers(int authority) {
+    return Endpoints.servers(definition, authority).stream()
+        .filter(server -> !server.address().equals(definition.authority(authority).counter()))
+        .map(
+            server ->
+                network
+                    .send(server, Request.get("/health"), TIMEOUT)
+                    .thenApply(reply -> reply.status() == 200 ? State.UP : State.STARTING)
+                    .thenApply(state -> new Part("server", server.address(), state, null, null))
+                    .exceptionally(
+                        e -> new Part("server", server.address(), State.DOWN, null, cause(e))))
+        .toList();
+  }
+
+  private <T> CompletableFuture<Reply<T>> askStatus(
+      Endpoint node, Class<T> type, Predicate<T> ready) {
+    return network
+        .send(node, Request.get("/status"), TIMEOUT)
+        .thenApply(response -> read(node, response, type, ready))
+        .exceptionally(e -> new Reply<>(node, State.DOWN, null, cause(e)));
+  }
+
+  private static <T> Reply<T> read(
+      Endpoint node, Response response, Class<T> type, Predicate<T> ready) {
+    if (response.status() == 503) {
+      return new Reply<>(node, State.STARTING, null, null);
+    }
+    if (response.status() != 200) {
+      return new Reply<>(node, State.DOWN, null, "HTTP " + response.status());
+    }
+    T status = Json.read(response.body(), type);
+    return new Reply<>(node, ready.test(status) ? State.UP : State.STARTING, status, null);
+  }
+
+  private static String cause(Throwable failure) {
+    String cause = String.valueOf(Futures.cause(failure).getMessage());
+    return cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
+  }
+
+  private static Optional<ReplicaStatus> furthest(
+      List<CompletableFuture<Reply<ReplicaStatus>>> workers) {
+    return workers.stream()
+        .map(worker -> worker.join().status())
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(ReplicaStatus::size));
+  }
+
+  /** The largest value that f + 1 replicas reach, or that all do if fewer answered. */
+  private long vouched(List<ReplicaStatus> board, ToLongFunction<ReplicaStatus> figure) {
+    long[] values = board.stream().mapToLong(figure).sorted().toArray();
+    return values.length == 0 ? 0 : values[Math.max(0, values.length - definition.faults() - 1)];
+  }
+
+  private static boolean hasOpening(ReplicaStatus status, int authority) {
+    return status.openings().contains(authority);
+  }
+
+  private static int leader(List<ReplicaStatus> board) {
+    return board.stream()
+        .filter(ReplicaStatus::ready)
+        .collect(Collectors.groupingBy(ReplicaStatus::leader, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(0);
+  }
+
+  private Phase phase(Instant now, boolean closed) {
+    if (closed) {
+      return Phase.CLOSED;
+    }
+    if (now.isBefore(definition.opens())) {
+      return Phase.NOT_OPEN;
+    }
+    return now.isBefore(definition.closes()) ? Phase.OPEN : Phase.CLOSING;
+  }
+
+  private List<String> problems(
+      Phase phase, List<Integer> opened, List<Node> authorities, List<Node> replicas) {
+    List<String> problems = new ArrayList<>();
+    // A replica can use any of its workers, but each server of an authority has its own members.
+    long replicasUp =
+        replicas.stream().filter(r -> r.parts().stream().anyMatch(StatusProbe::isUp)).count();
+    if (replicasUp < definition.quorum()) {
+      problems.add(
+          "The board needs %d replicas and has %d.".formatted(definition.quorum(), replicasUp));
+    }
+    int threshold = definition.threshold();
+    if (phase == Phase.NOT_OPEN || phase == Phase.OPEN) {
+      int needed = authorities.size() - threshold + 1;
+      long serving = authorities.stream().filter(a -> allUp(a, "server")).count();
+      if (serving < needed) {
+        problems.add(
+            "Casting needs %d authorities with all their servers up, and has %d."
+                .formatted(needed, serving));
+      }
+    } else {
+      long counting =
+          authorities.stream()
+              .filter(a -> opened.contains(a.number()) || allUp(a, "counter"))
+              .count();
+      if (counting < threshold) {
+        problems.add("The count needs %d authorities and has %d.".formatted(threshold, counting));
+      }
+    }
+    return problems;
+  }
+
+  private static boolean allUp(Node node, String role) {
+    return node.parts().stream()
+        .filter(part -> part.role().contains(role))
+        .allMatch(StatusProbe::isUp);
+  }
+
+  private static boolean isUp(Part part) {
+    return part.state() == State.UP;
+  }
+
+  private static IntStream numbers(List<?> nodes) {
+    return IntStream.rangeClosed(1, nodes.size());
+  }
+}

@@ -1,0 +1,77 @@
+package org.quorate.organiser;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.quorate.organiser.ClusterStatus.Node;
+import org.quorate.organiser.ClusterStatus.Part;
+import org.quorate.protocol.Definition;
+
+/** A cluster's status for a terminal, with a line for each process. */
+public final class StatusTable {
+  private StatusTable() {}
+
+  public static String of(Definition definition, ClusterStatus status) {
+    List<String> lines = new ArrayList<>();
+    lines.add(definition.title());
+    lines.add(phase(definition, status));
+    lines.add(
+        status.size() == 0
+            ? "Turnout unknown: no replica has answered with a log"
+            : "Turnout " + Text.turnout(status.ballots(), status.members()));
+    lines.add("");
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("node", "name", "part", "address", "state", "behind", "note"));
+    for (Node node : status.authorities()) {
+      addRows(rows, "authority", node, status.opened().contains(node.number()) ? "opened" : "");
+    }
+    for (Node node : status.replicas()) {
+      addRows(rows, "replica", node, node.number() == status.leader() ? "leader" : "");
+    }
+    lines.addAll(align(rows));
+    if (!status.problems().isEmpty()) {
+      lines.add("");
+      lines.addAll(status.problems());
+    }
+    return lines.stream().map(Text::plain).collect(joining("\n"));
+  }
+
+  private static String phase(Definition d, ClusterStatus status) {
+    return switch (status.phase()) {
+      case NOT_OPEN -> "Opens " + Text.time(d.opens(), d.zone());
+      case OPEN -> "Open until " + Text.time(d.closes(), d.zone());
+      case CLOSING ->
+          "Closing: the board closes from " + Text.time(d.closes().plus(d.grace()), d.zone());
+      case CLOSED ->
+          "Closed: %d of %d authorities have opened, and the result needs %d right openings"
+              .formatted(status.opened().size(), d.authorities().size(), d.threshold());
+    };
+  }
+
+  private static void addRows(List<List<String>> rows, String kind, Node node, String note) {
+    for (Part part : node.parts()) {
+      Long behind = part.behind();
+      rows.add(
+          List.of(
+              kind + " " + node.number(),
+              node.name(),
+              part.role(),
+              part.address(),
+              part.state().label(),
+              behind == null ? "-" : Text.count(behind),
+              (note + " " + Objects.requireNonNullElse(part.cause(), "")).strip()));
+    }
+  }
+
+  private static List<String> align(List<List<String>> rows) {
+    String format =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
+            .mapToObj(width -> "%-" + width + "s")
+            .collect(joining("  "));
+    return rows.stream().map(row -> format.formatted(row.toArray()).stripTrailing()).toList();
+  }
+}

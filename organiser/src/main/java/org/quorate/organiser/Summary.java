@@ -1,0 +1,95 @@
+package org.quorate.organiser;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.quorate.election.Card;
+import org.quorate.protocol.Definition;
+
+/** A definition in words, for everyone to read before anyone signs. */
+public final class Summary {
+  private final List<String> lines = new ArrayList<>();
+
+  private Summary() {}
+
+  public static String of(Definition definition, Instant now) {
+    Summary summary = new Summary();
+    summary.terms(definition);
+    summary.parties(definition);
+    summary.warnings(definition, now);
+    return summary.lines.stream().map(Text::plain).collect(joining("\n"));
+  }
+
+  /** What the parties compare, to know that they all hold one definition. */
+  public static String fingerprint(Definition definition) {
+    return HexFormat.of().formatHex(definition.hash());
+  }
+
+  private void terms(Definition d) {
+    byte[] officer = d.officerKey();
+    lines.add("Title     " + d.title());
+    lines.add("Opens     " + Text.time(d.opens(), d.zone()));
+    lines.add("Closes    " + Text.time(d.closes(), d.zone()));
+    lines.add("Grace     " + d.grace().toSeconds() + " s more for members who have started");
+    lines.add("Members   " + Text.count(d.members()));
+    lines.add(
+        officer == null
+            ? "Officer   none: only the clock closes this election"
+            : "Officer   may close it early; keys " + Card.officer(officer).fingerprint());
+    lines.add("");
+    lines.add("Questions");
+    for (int q = 1; q <= d.questions().size(); q++) {
+      lines.add("%4d. %s".formatted(q, d.questions().get(q - 1)));
+    }
+  }
+
+  private void parties(Definition d) {
+    int n = d.authorities().size();
+    lines.add("");
+    lines.add(
+        "Authorities: casting needs %d of %d, and any %d can count or, in collusion, read ballots"
+            .formatted(n - d.threshold() + 1, n, d.threshold()));
+    for (int j = 1; j <= n; j++) {
+      Definition.Authority a = d.authority(j);
+      party(j, a.name(), Card.of(a), Stream.concat(a.servers().stream(), Stream.of(a.counter())));
+    }
+    lines.add("");
+    lines.add(
+        "Replicas: a receipt needs %d of %d, and %d may fail or lie"
+            .formatted(d.quorum(), d.replicas().size(), d.faults()));
+    for (int r = 1; r <= d.replicas().size(); r++) {
+      Definition.Replica replica = d.replica(r);
+      Stream<String> workers =
+          replica.workers().stream().flatMap(w -> Stream.of(w.address(), w.peerAddress()));
+      party(
+          r,
+          replica.name(),
+          Card.of(replica),
+          Stream.concat(workers, Stream.of(replica.sequencer())));
+    }
+  }
+
+  private void party(int number, String name, Card card, Stream<String> addresses) {
+    lines.add("%4d. %s, at %s".formatted(number, name, addresses.distinct().collect(joining(" "))));
+    lines.add("      keys " + card.fingerprint());
+  }
+
+  private void warnings(Definition d, Instant now) {
+    lines.add("");
+    int needed = ElectionFile.replicasNeeded(d.threshold());
+    if (d.replicas().size() < needed) {
+      lines.add(
+          "Warning: with fewer than %d replicas, ballot secrecy also rests on the board not forking."
+              .formatted(needed));
+    }
+    if (d.closes().isBefore(now)) {
+      lines.add("Warning: the closing time has passed.");
+    } else if (d.opens().isBefore(now)) {
+      lines.add("Warning: the opening time has passed.");
+    }
+  }
+}

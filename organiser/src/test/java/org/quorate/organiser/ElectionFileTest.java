@@ -1,0 +1,122 @@
+package org.quorate.organiser;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Definition;
+
+class ElectionFileTest {
+  private static final String FILE =
+      """
+      version = 1
+      title = "Annual meeting"
+      questions = ["Merge?", "Pay \\u001b[8ma dividend?"]
+      members = 5000
+      time_zone = "Europe/London"
+      opens = "2030-03-30 09:00"
+      closes = 2030-04-01T18:00:00
+      allow_fewer_replicas = true
+
+      [[authority]]
+      name = "North"
+      card = "a1"
+      address = "north.example:443"
+
+      [[authority]]
+      name = "South"
+      card = "a2"
+      servers = ["s1.example:443", "s2.example:443"]
+      counter = "s1.example:443"
+
+      [[replica]]
+      name = "East"
+      card = "r1"
+      workers = [{ address = "east.example:443", peer_address = "east.example:7000" }]
+      sequencer = "east.example:7001"
+      """;
+
+  @TempDir static Path dir;
+
+  @BeforeAll
+  static void writeCards() throws IOException {
+    AuthorityKeyring.generate().card().write(dir.resolve("a1"));
+    AuthorityKeyring.generate().card().write(dir.resolve("a2"));
+    ReplicaKeyring.generate().card().write(dir.resolve("r1"));
+  }
+
+  private static Definition read(String text) throws IOException {
+    return ElectionFile.read(Files.writeString(dir.resolve("election.toml"), text));
+  }
+
+  @Test
+  void timesAreInTheNamedZoneOnBothSidesOfAClockChange() throws IOException {
+    Definition definition = read("\uFEFF" + FILE.replace("\n", "\r\n"));
+    assertEquals(Instant.parse("2030-03-30T09:00:00Z"), definition.opens());
+    assertEquals(Instant.parse("2030-04-01T17:00:00Z"), definition.closes());
+    assertEquals(Duration.ofMinutes(5), definition.grace());
+    assertEquals(2, definition.threshold());
+    assertNull(definition.officerKey());
+    assertEquals(List.of("s1.example:443", "s2.example:443"), definition.authority(2).servers());
+  }
+
+  @Test
+  void anOffsetSettlesAnHourThatOccursTwice() throws IOException {
+    Definition definition = read(FILE.replace("2030-04-01T18:00:00", "\"2030-10-27 01:30+01:00\""));
+    assertEquals(Instant.parse("2030-10-27T00:30:00Z"), definition.closes());
+  }
+
+  @Test
+  void theSummaryShowsBothZonesAndHidesNothing() throws IOException {
+    String summary = Summary.of(read(FILE), Instant.EPOCH);
+    assertTrue(
+        summary.contains("Mon 1 Apr 2030 18:00:00 Europe/London = Mon 1 Apr 2030 17:00:00 UTC"),
+        summary);
+    assertTrue(summary.contains("Pay <U+001B>[8ma dividend?"), summary);
+    assertTrue(summary.contains("Warning: with fewer than 4 replicas"), summary);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          allow_fewer_replicas = true | threshold = 2       | needs 4 replicas, and there are 1
+          allow_fewer_replicas        | alow_fewer_replicas | alow_fewer_replicas is not a setting
+          version = 1                 | version = 2         | version must be 1
+          members = 5000              | members = "5,000"   | members must be a whole number
+          members = 5000              | members = 5,000     | line 4
+          Europe/London               | BST                 | not a known zone
+          time_zone =                 | # time_zone =       | time_zone is missing
+          2030-03-30 09:00            | 03/04/2030 09:00    | year-month-day
+          2030-03-30 09:00            | 2030-02-30 09:00    | is not a date
+          2030-03-30 09:00            | 2030-03-31 01:30    | whose clocks skip it
+          2030-03-30 09:00            | 2029-10-28 01:30    | occurs twice
+          2030-03-30 09:00            | 2030-05-01 09:00    | must open before it closes
+          18:00:00                    | 18:00:00Z           | Europe/London is at +01:00 then
+          card = "a2"                 | card = "r1"         | authority 2: card must have the role authority
+          card = "a2"                 | card = "a1"         | appears twice
+          s2.example                  | north.example       | north.example:443 is given twice
+          north.example:443           | north.example       | not host:port
+          """)
+  void aMistakeIsNamed(String right, String wrong, String expected) {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> read(FILE.replace(right, wrong)))
+            .getMessage();
+    assertTrue(message.contains(expected), message);
+  }
+}

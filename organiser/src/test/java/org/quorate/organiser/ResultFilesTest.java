@@ -1,0 +1,87 @@
+package org.quorate.organiser;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.LocalElection;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.Outcome;
+import org.quorate.wire.Json;
+
+class ResultFilesTest {
+  private static final String ROOT = "ab".repeat(32);
+  private static final String HOSTILE = "=<script>$1 {{title}}</script>";
+
+  @TempDir static Path dir;
+  private static Manifest manifest;
+
+  @BeforeAll
+  static void create() throws IOException {
+    manifest =
+        LocalElection.offline(3, 4)
+            .members(10)
+            .title("A & B")
+            .questions(List.of("Merge?", HOSTILE))
+            .create(dir)
+            .folder()
+            .manifest();
+  }
+
+  @Test
+  void allThreeFilesHoldTheCountsAndKeepTextAsText() throws IOException {
+    Outcome outcome =
+        new Outcome(
+            Outcome.State.FINAL,
+            8,
+            List.of(6L, 4L),
+            List.of(1, 3),
+            List.of(new Outcome.Exclusion(2, List.of(11L))),
+            List.of(),
+            10L,
+            ROOT);
+    ElectionResult result = ElectionResult.of(manifest, outcome);
+
+    ResultFiles.write(result, dir);
+
+    assertEquals(
+        result, Json.read(Files.readAllBytes(dir.resolve("result.json")), ElectionResult.class));
+    assertEquals(
+        List.of(
+            "\"1\",\"Merge?\",\"6\",\"2\",\"8\",\"10\"",
+            "\"2\",\"'" + HOSTILE + "\",\"4\",\"4\",\"8\",\"10\""),
+        Files.readAllLines(dir.resolve("result.csv")).subList(1, 3));
+    String page = Files.readString(dir.resolve("result.html"));
+    for (String part :
+        List.of(
+            "A &amp; B",
+            "=&lt;script&gt;$1 {{title}}&lt;/script&gt;",
+            "8 of 10 members (80.0%)",
+            "Yes 6 (75.0%)",
+            "No 2 (25.0%)",
+            "wrong opening, at log position 11",
+            manifest.idHex())) {
+      assertTrue(page.contains(part), part);
+    }
+    assertFalse(page.matches("(?s).*(<script|src=|href=|url\\().*"));
+  }
+
+  @Test
+  void thereIsNoReportWithoutAResult() {
+    Outcome waiting =
+        new Outcome(Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT);
+    String message =
+        assertThrows(IllegalStateException.class, () -> ElectionResult.of(manifest, waiting))
+            .getMessage();
+    assertTrue(message.contains("waiting for authority 2 (Authority 2), authority 3"), message);
+    assertThrows(IllegalStateException.class, () -> ElectionResult.of(manifest, Outcome.open(8)));
+  }
+}
