@@ -1,0 +1,427 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.group.Scalar;
+import org.quorate.protocol.Opening;
+import org.quorate.reader.AuthorityStatus;
+import org.quorate.reader.Outcome;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.wire.Handler;
+import org.quorate.wire.Json;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** Whole authority nodes against a board that certifies whatever the test likes. */
+class CounterTest {
+  private static final int BALLOTS = 2100;
+  private static Fixture fixture;
+  private static List<byte[]> ballots;
+
+  @TempDir Path folder;
+  private final MemoryNetwork network = new MemoryNetwork();
+  private final TestClock clock = new TestClock(Fixture.OPENS);
+  private final Map<Integer, AuthorityNode> nodes = new HashMap<>();
+  private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+  private MockBoard board;
+
+  @BeforeAll
+  static void castBallots(@TempDir Path shared) throws IOException {
+    fixture = new Fixture(shared, BALLOTS);
+    ballots = fixture.ballots(0, BALLOTS);
+  }
+
+  @BeforeEach
+  void startBoard() {
+    useBoard(boardWith(0));
+  }
+
+  @AfterEach
+  void stopAll() {
+    nodes.values().forEach(AuthorityNode::close);
+    network.close();
+  }
+
+  @Test
+  void theResultWaitsForFourRightOpeningsNamesTheWrongOneAndThenAppears() throws IOException {
+    board.append(ballots.subList(0, 20));
+    start(1);
+    awaitSize(1, 21);
+    assertEquals(Outcome.open(20), result(1));
+
+    board.append(fixture.officersClose());
+    Opening wrong =
+        new Opening(6, 22, board.head().root().bytes(), List.of(Scalar.ONE), Scalar.ONE);
+    board.append(wrong.sign(fixture.manifest, fixture.authority(6).secrets()));
+    start(2);
+    start(3);
+    awaitSize(1, 26);
+    assertEquals(Outcome.State.WAITING, result(1).state());
+    assertNull(result(1).yes());
+    assertEquals(List.of(4, 5, 7), result(1).waitingFor());
+    assertEquals(List.of(new Outcome.Exclusion(6, List.of(22L))), result(1).excluded());
+
+    start(7);
+    eventually("a final result", () -> result(1).state() == Outcome.State.FINAL);
+    assertEquals(Fixture.yesOfFirst(20), result(1).yes());
+    assertEquals(List.of(1, 2, 3, 7), result(1).used().stream().sorted().toList());
+  }
+
+  @Test
+  void aCertifiedCloseOpensNothingUntilItsOwnClockAgrees() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.scheduledClose());
+    clock.now = Fixture.CLOSES.minusMillis(1);
+    start(1);
+    awaitSize(1, 7);
+    awaitMoreRounds();
+    assertEquals(List.of(), board.postedOpenings);
+    assertFalse(Files.exists(file(1, "opening")));
+
+    clock.now = Fixture.CLOSES;
+    eventually("the opening", () -> status(1).opened());
+  }
+
+  @Test
+  void neitherItsClockNorAnyRequestOpensWithoutACloseEntry() throws IOException {
+    board.append(ballots.subList(0, 5));
+    clock.now = Fixture.CLOSES.plusSeconds(86_400);
+    start(1);
+    awaitSize(1, 6);
+    for (String path : List.of("/close", "/open", "/openings", "/count", "/result")) {
+      Response reply = counter(1).handle(Request.post(path, fixture.officersClose())).join();
+      assertEquals(4, reply.status() / 100, path);
+    }
+    awaitMoreRounds();
+    assertEquals(List.of(), board.postedOpenings);
+    assertEquals(Outcome.open(5), result(1));
+  }
+
+  @Test
+  void aHeadWithoutAQuorumIsNotCounted() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose()).signers = 2;
+    start(1);
+    eventually("several rounds", () -> board.headsServed.get() > 12);
+    assertEquals(new AuthorityStatus(1, false, 0, 0, false, false), status(1));
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forged order", "invalid ballot", "member twice", "ballot after close"})
+  void aCertifiedLogThatBreaksARuleIsNeverOpened(String defect) throws IOException {
+    board.append(ballots.subList(0, 5));
+    byte[] close = fixture.officersClose();
+    switch (defect) {
+      case "forged order" -> board.append(spoiled(close));
+      case "invalid ballot" -> board.append(spoiled(ballots.get(5))).append(close);
+      case "member twice" -> board.append(fixture.ballots(2, 3)).append(close);
+      default -> board.append(close).append(ballots.get(5));
+    }
+    start(1);
+    awaitHalt(1);
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 9})
+  void aPeersConflictingHeadStopsTheOpeningForGoodAndLeavesEvidence(int otherBallots)
+      throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    MockBoard other =
+        boardWith(0).append(ballots.subList(1, 1 + otherBallots)).append(fixture.officersClose());
+    network.handlers.put(counterAddress(2), checkpointOnly(other));
+    // The replicas show one head, but one of them holds the tiles of the other history.
+    network.handlers.put(
+        workerAddress(4), r -> (r.path().startsWith("/tile") ? other : board).handle(r));
+    start(1);
+    awaitHalt(1);
+    byte[] evidence = Files.readAllBytes(file(1, "fork-evidence"));
+    assertTrue(ForkEvidence.verify(evidence, fixture.manifest.policy()).isFork());
+    assertArrayEquals(evidence, get(1, "/evidence").body());
+
+    network.handlers.remove(counterAddress(2));
+    useBoard(board);
+    stop(1);
+    start(1);
+    awaitHalt(1);
+    start(3); // It sees one history, but authority 1 hands it the evidence.
+    awaitHalt(3);
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @Test
+  void aCertifiedHeadThatNoReplicaExplainsHoldsTheOpeningBack() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    network.handlers.put(counterAddress(2), checkpointOnly(boardWith(9)));
+    start(1);
+    awaitSize(1, 7);
+    network.handlers.remove(counterAddress(2));
+    awaitMoreRounds();
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @Test
+  void lyingAndStallingPeersCannotHoldTheOpeningBack() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    MockBoard minority = boardWith(9);
+    minority.signers = 1;
+    network.handlers.put(counterAddress(2), checkpointOnly(minority));
+    network.handlers.put(counterAddress(3), _ -> new CompletableFuture<>());
+    network.handlers.put(counterAddress(4), _ -> Response.text(200, "nonsense").now());
+    start(1);
+    eventually("the opening", () -> status(1).opened());
+  }
+
+  @Test
+  void havingOpenedOneHeadItOpensNoOther() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    start(1);
+    eventually("the opening", () -> status(1).opened());
+    stop(1);
+    byte[] first = board.postedOpenings.getFirst();
+
+    Files.delete(file(1, "sums"));
+    useBoard(boardWith(4).append(fixture.officersClose()));
+    start(1);
+    awaitHalt(1);
+    stop(1);
+
+    Files.delete(file(1, "opening")); // Wiped: only the log remembers.
+    board.append(first);
+    start(1);
+    awaitHalt(1);
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @Test
+  void itPostsTheSameBytesUntilTheyAreLoggedAndNeverAfter() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose()).logsOpenings = false;
+    network.handlers.remove(workerAddress(2));
+    start(1);
+    eventually("two posts", () -> board.postedOpenings.size() >= 2);
+    assertFalse(status(1).opened());
+    stop(1);
+    board.logsOpenings = true;
+    start(1);
+    eventually("the opening", () -> status(1).opened());
+    stop(1);
+    assertEquals(8, board.size());
+
+    int posts = board.postedOpenings.size();
+    Files.delete(file(1, "sums"));
+    Files.delete(file(1, "opening"));
+    start(1);
+    eventually("finding its opening", () -> status(1).opened());
+    assertEquals(posts, board.postedOpenings.size());
+  }
+
+  @Test
+  void aFailedWriteStopsTheNodeBeforeTheOpeningLeaves() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    Files.createDirectories(Path.of(file(1, "opening") + ".next"));
+    start(1);
+    awaitHalt(1);
+    assertEquals(1, fatal.size());
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stale", "missing", "empty", "torn", "corrupt", "foreign"})
+  void anyCheckpointLeadsToTheSameOpening(String state) throws IOException {
+    board.append(ballots.subList(0, 300));
+    int writer = state.equals("foreign") ? 2 : 1;
+    start(writer);
+    awaitSize(writer, 301);
+    stop(writer);
+    byte[] saved = Files.readAllBytes(file(writer, "sums"));
+    Path file = file(1, "sums");
+    Files.createDirectories(file.getParent());
+    switch (state) {
+      case "missing" -> Files.delete(file);
+      case "empty" -> Files.write(file, new byte[0]);
+      case "torn" -> Files.write(file, Arrays.copyOf(saved, saved.length / 2));
+      case "corrupt" -> Files.write(file, spoiled(saved));
+      default -> Files.write(file, saved);
+    }
+    board.append(ballots.subList(300, 320)).append(fixture.officersClose());
+    board.lowestEntryServed.set(Long.MAX_VALUE);
+    start(1);
+    awaitSize(1, 322);
+    assertEquals(state.equals("stale") ? 256 : 0, board.lowestEntryServed.get());
+    assertOpensRightly(320);
+  }
+
+  @Test
+  void aCheckpointFromAnotherHistoryIsEvidenceOfAFork() throws IOException {
+    board.append(ballots.subList(0, 5));
+    start(1);
+    awaitSize(1, 6);
+    stop(1);
+    useBoard(boardWith(0).append(ballots.subList(1, 9)).append(fixture.officersClose()));
+    start(1);
+    awaitHalt(1);
+    assertTrue(Files.exists(file(1, "fork-evidence")));
+    assertEquals(0, status(1).ballots());
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @Test
+  void shardsGiveTheSameOpeningAndADeadOnesRangesAreRedone() throws IOException {
+    board.append(ballots).append(fixture.officersClose());
+    var config = fixture.config(1, folder.resolve("shard"), clock);
+    nodes.put(-1, AuthorityNode.start(config.withPart(new Part.Shard("live:1")), network));
+    AtomicInteger counted = new AtomicInteger();
+    Handler shard = network.handlers.get("live:1");
+    network.handlers.put(
+        "live:1",
+        r ->
+            shard
+                .handle(r)
+                .whenComplete((reply, _) -> counted.addAndGet(reply.status() == 200 ? 1 : 0)));
+    config = fixture.config(1, data(1), clock).withShards(List.of("live:1", "dead:1"));
+    nodes.put(1, AuthorityNode.start(config, network));
+    assertOpensRightly(BALLOTS);
+    assertTrue(counted.get() >= 2);
+  }
+
+  @Test
+  void secretsAreErasedOnlyOnceTheResultStandsAndTheNodeHasStopped() throws IOException {
+    Path keys = Files.copy(fixture.election.authorityKeyFile(1), folder.resolve("copy.key"));
+    var election = fixture.election.folder();
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    start(1);
+    eventually("the opening", () -> status(1).opened());
+    assertThrows(IOException.class, () -> Erasure.erase(election, keys, data(1), true));
+    stop(1);
+    assertThrows(IllegalStateException.class, () -> Erasure.erase(election, keys, data(1), false));
+    assertFalse(AuthorityKeyring.read(keys).secrets().isErased());
+
+    for (int authority = 1; authority <= 4; authority++) {
+      start(authority);
+    }
+    eventually("a final result", () -> result(1).state() == Outcome.State.FINAL);
+    stop(1);
+    Erasure.erase(election, keys, data(1), false);
+    AuthorityKeyring erased = AuthorityKeyring.read(keys);
+    assertTrue(erased.secrets().isErased());
+    assertFalse(Files.exists(file(1, "sums")));
+    var config = AuthorityNode.Config.of(election, erased, data(1));
+    assertThrows(IllegalArgumentException.class, () -> AuthorityNode.start(config, network));
+  }
+
+  /** A right opening is unique, so whichever way the sums were reached, they were identical. */
+  private void assertOpensRightly(int count) throws IOException {
+    eventually("the opening", () -> status(1).opened());
+    start(5); // It replays from nothing, and judges the opening by its own public sums.
+    awaitSize(5, count + 3);
+    assertEquals(count, result(5).ballots());
+    assertEquals(List.of(), result(5).excluded());
+    assertFalse(result(5).waitingFor().contains(1));
+  }
+
+  private MockBoard boardWith(int count) {
+    return new MockBoard(fixture.election).append(ballots.subList(0, count));
+  }
+
+  private void useBoard(MockBoard next) {
+    board = next;
+    for (int replica = 1; replica <= 4; replica++) {
+      network.handlers.put(workerAddress(replica), next);
+    }
+  }
+
+  private static Handler checkpointOnly(MockBoard source) {
+    return request ->
+        request.path().equals("/checkpoint")
+            ? source.handle(request)
+            : Response.text(404, "").now();
+  }
+
+  private static byte[] spoiled(byte[] bytes) {
+    byte[] copy = bytes.clone();
+    copy[copy.length - 20] ^= 1;
+    return copy;
+  }
+
+  private void start(int authority) throws IOException {
+    var config = fixture.config(authority, data(authority), clock);
+    nodes.put(authority, AuthorityNode.start(config, network, fatal::add));
+  }
+
+  private void stop(int authority) {
+    nodes.remove(authority).close();
+  }
+
+  private Path data(int authority) {
+    return folder.resolve("authority-" + authority);
+  }
+
+  private Path file(int authority, String kind) {
+    return data(authority).resolve(kind + "-" + fixture.manifest.idHex().substring(0, 16));
+  }
+
+  private static String workerAddress(int replica) {
+    return fixture.definition.replica(replica).workers().getFirst().address();
+  }
+
+  private static String counterAddress(int authority) {
+    return fixture.definition.authority(authority).counter();
+  }
+
+  private Handler counter(int authority) {
+    return network.handlers.get(counterAddress(authority));
+  }
+
+  private Response get(int authority, String path) {
+    return counter(authority).handle(Request.get(path)).join();
+  }
+
+  private AuthorityStatus status(int authority) {
+    return Json.read(get(authority, "/status").body(), AuthorityStatus.class);
+  }
+
+  private Outcome result(int authority) {
+    return Json.read(get(authority, "/result").body(), Outcome.class);
+  }
+
+  private void awaitSize(int authority, int size) {
+    eventually("counting to " + size, () -> status(authority).size() >= size);
+  }
+
+  private boolean halted(int authority) {
+    return get(authority, "/health").status() == 503;
+  }
+
+  private void awaitHalt(int authority) {
+    eventually("a halt", () -> halted(authority));
+  }
+
+  /** Lets the counter go round often enough to have opened, had it meant to. */
+  private void awaitMoreRounds() {
+    int served = board.headsServed.get();
+    eventually("more rounds", () -> board.headsServed.get() > served + 12);
+  }
+}

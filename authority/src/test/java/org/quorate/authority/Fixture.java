@@ -1,0 +1,132 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.LocalElection;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.group.Group;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.lab.LocalBooth;
+
+/** An election of 7 authorities and 4 replicas. Authority 7 has two servers and its own counter. */
+final class Fixture {
+  static final Instant OPENS = Instant.parse("2030-05-01T08:00:00Z");
+  static final Instant CLOSES = Instant.parse("2030-05-01T20:00:00Z");
+  static final Duration GRACE = Duration.ofMinutes(5);
+  static final int QUESTIONS = 3;
+
+  final LocalElection election;
+  final Manifest manifest;
+  final Definition definition;
+
+  Fixture(Path folder, int members) throws IOException {
+    Group.warmUp();
+    List<String> free = freeAddresses(17);
+    List<AuthorityAddresses> authorities = new ArrayList<>();
+    free.subList(0, 6).forEach(address -> authorities.add(AuthorityAddresses.single(address)));
+    authorities.add(new AuthorityAddresses(free.subList(6, 8), free.get(8)));
+    List<ReplicaAddresses> replicas =
+        IntStream.range(0, 4)
+            .mapToObj(r -> ReplicaAddresses.single(free.get(9 + r), free.get(13 + r)))
+            .toList();
+    election =
+        LocalElection.builder(authorities, replicas)
+            .members(members)
+            .questions(QUESTIONS)
+            .opens(OPENS)
+            .closes(CLOSES)
+            .grace(GRACE)
+            .create(folder);
+    manifest = election.folder().manifest();
+    definition = manifest.definition();
+  }
+
+  static List<String> freeAddresses(int count) throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    List<String> addresses = sockets.stream().map(s -> "127.0.0.1:" + s.getLocalPort()).toList();
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    return addresses;
+  }
+
+  Authority authority(int number) {
+    return Authority.of(election.folder(), election.authorityKeys(number));
+  }
+
+  AuthorityNode.Config config(int authority, Path data, TestClock clock) {
+    return AuthorityNode.Config.of(election.folder(), election.authorityKeys(authority), data)
+        .withClock(clock)
+        .withThreads(2);
+  }
+
+  MemberKey key(int member) {
+    return MemberKey.derive(definition, List.of(election.credentials().credential(member)))
+        .getFirst();
+  }
+
+  /** Member i answers with the low bits of i. */
+  static boolean[] answers(int member) {
+    return new boolean[] {(member & 1) != 0, (member & 2) != 0, (member & 4) != 0};
+  }
+
+  static List<Long> yesOfFirst(int members) {
+    return IntStream.range(0, QUESTIONS)
+        .mapToObj(q -> IntStream.range(0, members).filter(i -> answers(i)[q]).count())
+        .toList();
+  }
+
+  List<byte[]> ballots(int from, int to) {
+    var secrets = IntStream.rangeClosed(1, 7).mapToObj(j -> authority(j).secrets()).toList();
+    LocalBooth booth = new LocalBooth(manifest, election.folder(), secrets);
+    return Stream.iterate(from, at -> at < to, at -> at + 64).toList().parallelStream()
+        .map(at -> IntStream.range(at, Math.min(to, at + 64)).boxed().toList())
+        .flatMap(
+            members ->
+                booth
+                    .cast(
+                        members.stream().map(this::key).toList(),
+                        members.stream().map(Fixture::answers).toList())
+                    .stream())
+        .toList();
+  }
+
+  byte[] scheduledClose() {
+    return Close.scheduled().encode(manifest);
+  }
+
+  byte[] officersClose() {
+    return Close.ordered(manifest, election.officerKeys().signing()).encode(manifest);
+  }
+
+  /** Waits for what must happen in the end. The limit only ends a test that has hung. */
+  static void eventually(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertTrue(System.nanoTime() < deadline, "never happened: " + what);
+      try {
+        Thread.sleep(10);
+      } catch (InterruptedException e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+}

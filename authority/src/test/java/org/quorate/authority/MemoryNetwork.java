@@ -1,0 +1,60 @@
+package org.quorate.authority;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.quorate.wire.Cancel;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Handler;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Listener;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** A network without sockets, on which a test can put any handler at any address. */
+final class MemoryNetwork implements Network {
+  final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final ScheduledThreadPoolExecutor timers =
+      new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
+
+  @Override
+  public Listener listen(ListenOptions options, Handler handler) {
+    handlers.put(options.address(), handler);
+    return new Listener() {
+      @Override
+      public int port() {
+        return 0;
+      }
+
+      @Override
+      public void close() {
+        handlers.remove(options.address());
+      }
+    };
+  }
+
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    Handler handler = handlers.get(to.address());
+    return handler == null
+        ? CompletableFuture.failedFuture(new IOException("nothing listens at " + to))
+        : handler.handle(request).copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public Cancel after(Duration delay, Runnable task) {
+    var timer = timers.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void close() {
+    timers.shutdownNow();
+  }
+}

@@ -1,0 +1,149 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.Outcome;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Json;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** Authorities on real TLS sockets, one of them split into two servers, a counter and a shard. */
+class SocketsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path folder;
+  private final TestClock clock = new TestClock(Fixture.OPENS);
+  private final Deque<AutoCloseable> running = new ArrayDeque<>();
+  private Fixture fixture;
+  private Network client;
+
+  @BeforeEach
+  void setUp() throws IOException {
+    fixture = new Fixture(folder.resolve("election"), 20);
+    client = keep(HttpNetwork.client(1));
+  }
+
+  @AfterEach
+  void stopAll() throws Exception {
+    while (!running.isEmpty()) {
+      running.pop().close();
+    }
+  }
+
+  @Test
+  void membersCastAndTheOfficersCloseLeadsToTheResult() throws IOException {
+    MockBoard board = new MockBoard(fixture.election);
+    for (int replica = 1; replica <= 4; replica++) {
+      String address = Endpoints.worker(fixture.definition, replica, 0).address();
+      var tls = fixture.election.replicaKeys(replica).tls();
+      keep(client.listen(ListenOptions.open(address, tls, 4096), board));
+    }
+    for (int authority = 1; authority <= 6; authority++) {
+      start(config(authority, "all"));
+    }
+    String shard = Fixture.freeAddresses(1).getFirst();
+    start(config(7, "first").withPart(new Part.Server(0)));
+    start(config(7, "second").withPart(new Part.Server(1)));
+    start(config(7, "shard").withPart(new Part.Shard(shard)));
+    start(config(7, "counter").withPart(new Part.Counter()).withShards(List.of(shard)));
+
+    for (int member = 0; member < 14; member++) {
+      int sealer = 1 + member % 7;
+      Attempt voter = attempt(member, sealer);
+      board.append(voter.finishFrom(voter.ask("/open", openRequest(voter, member, sealer))));
+    }
+    board.append(fixture.officersClose());
+
+    Endpoint counter = Endpoints.counter(fixture.definition, 7);
+    eventually("all seven openings", () -> board.size() == 1 + 14 + 1 + 7);
+    eventually("the result", () -> result(counter).state() == Outcome.State.FINAL);
+    assertEquals(Fixture.yesOfFirst(14), result(counter).yes());
+    assertEquals(200, send(counter, Request.get("/health")).status());
+    assertTrue(send(counter, Request.get("/metrics")).text().contains("counter_ballots 14"));
+
+    Endpoint server = Endpoints.server(fixture.definition, 7, 15);
+    eventually(
+        "the server learning of the close",
+        () ->
+            send(server, Request.post("/open", openRequest(attempt(15, 7), 15, 7))).status()
+                == 410);
+  }
+
+  @Test
+  void aShardAnswersOnlyItsOwnAuthority() throws IOException {
+    String address = Fixture.freeAddresses(1).getFirst();
+    Network own = start(config(1, "shard").withPart(new Part.Shard(address)));
+    Endpoint shard = new Endpoint(address, fixture.election.authorityKeys(1).tls().pin());
+    Request nonsense = Request.post(Shard.PATH, new byte[] {'{', '}'});
+    assertEquals(400, own.send(shard, nonsense, TIMEOUT).join().status());
+    Network other = keep(HttpNetwork.node(fixture.election.authorityKeys(2).tls(), 1));
+    for (Network stranger : List.of(client, other)) {
+      assertThrows(CompletionException.class, () -> stranger.send(shard, nonsense, TIMEOUT).join());
+    }
+  }
+
+  @Test
+  void aSecondProcessOnTheDataFolderAndAnOversizedRequestAreRefused() throws IOException {
+    start(config(1, "data"));
+    assertThrows(IOException.class, () -> start(config(1, "data")));
+    Endpoint server = Endpoints.server(fixture.definition, 1, 0);
+    assertEquals(413, send(server, Request.post("/mask", new byte[20_000])).status());
+    assertEquals(200, send(server, Request.get("/nonce")).status());
+  }
+
+  private Attempt attempt(int member, int sealer) {
+    return new Attempt(
+        fixture,
+        member,
+        sealer,
+        (to, path, body) ->
+            send(Endpoints.server(fixture.definition, to, member), Request.post(path, body)));
+  }
+
+  private byte[] openRequest(Attempt voter, int member, int sealer) {
+    Endpoint server = Endpoints.server(fixture.definition, sealer, member);
+    return voter.openRequest(send(server, Request.get("/nonce")).body());
+  }
+
+  private Outcome result(Endpoint counter) {
+    return Json.read(send(counter, Request.get("/result")).body(), Outcome.class);
+  }
+
+  private Response send(Endpoint to, Request request) {
+    return client.send(to, request, TIMEOUT).join();
+  }
+
+  private AuthorityNode.Config config(int authority, String name) {
+    return fixture.config(authority, folder.resolve(name + "-" + authority), clock);
+  }
+
+  private Network start(AuthorityNode.Config config) throws IOException {
+    Network network = keep(HttpNetwork.node(config.keys().tls(), 1));
+    keep(AuthorityNode.start(config, network));
+    return network;
+  }
+
+  private <T extends AutoCloseable> T keep(T resource) {
+    running.push(resource);
+    return resource;
+  }
+}
