@@ -1,0 +1,129 @@
+package org.quorate.drill;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quorate.drill.cluster.Cluster;
+import org.quorate.drill.cluster.FaultPlayer;
+import org.quorate.drill.cluster.NodeProcess.Crash;
+import org.quorate.drill.cluster.UsageMeter;
+import org.quorate.drill.judge.Judge;
+import org.quorate.drill.judge.OutputFolder;
+import org.quorate.drill.judge.Stage;
+import org.quorate.drill.load.LoadGenerator;
+import org.quorate.drill.load.LoadSummary;
+import org.quorate.drill.report.Report;
+import org.quorate.drill.report.Usage;
+import org.quorate.drill.workload.Fault;
+import org.quorate.drill.workload.Workload;
+import org.quorate.election.Progress;
+
+/** A whole drill on this machine: set-up, nodes, load, faults, close, audit and report. */
+public final class LocalDrill {
+  /** Time for the threads that play the load and the faults to start. */
+  private static final long LEAD_MS = 300;
+
+  private LocalDrill() {}
+
+  /**
+   * Runs the workload and fills {@code out}. The nodes' keys and data are in {@code out/cluster}
+   * meanwhile, and stay there if a promise is broken.
+   */
+  public static Report run(
+      Workload workload,
+      List<String> questions,
+      Path out,
+      boolean connectionPerVoter,
+      PrintStream progress)
+      throws IOException, InterruptedException {
+    Path work = out.resolve("cluster");
+    try (OutputFolder _ = OutputFolder.claim(out)) {
+      progress.printf("Setting up an election for %d members%n", workload.members());
+      Report report;
+      try (LocalRig rig =
+          LocalRig.start(workload, questions, work, out.resolve("logs"), Progress.NONE)) {
+        progress.printf(
+            "Starting %d authorities and %d replicas%n", Workload.AUTHORITIES, workload.replicas());
+        report = play(workload, rig, out, connectionPerVoter, progress::println);
+      }
+      if (report.ok()) {
+        Folders.delete(work);
+      }
+      return report;
+    }
+  }
+
+  /** Plays the workload on a rig that has been started and has not been voted on. */
+  static Report play(
+      Workload workload, LocalRig rig, Path out, boolean connectionPerVoter, Consumer<String> lines)
+      throws IOException, InterruptedException {
+    try (LoadGenerator generator =
+        new LoadGenerator(
+            workload,
+            rig.manifest(),
+            rig.election().credentials()::credential,
+            new LoadGenerator.Options(1, 1, connectionPerVoter))) {
+      generator.warmUp();
+      rig.awaitReady();
+      generator.connect();
+      UsageMeter meter = new UsageMeter();
+      meter.add(rig.cluster().samples());
+      meter.loadBegins();
+      Instant start = Instant.now().plusMillis(LEAD_MS);
+      LoadClock clock = new LoadClock(start);
+      Narrator say = new Narrator(clock, lines);
+      lines.accept("Voting starts at " + start);
+      try (FaultPlayer faults =
+              new FaultPlayer(workload.faults(), rig.cluster(), clock, rig.probe()::leader, say);
+          Background<LoadSummary.WithHistory> load =
+              new Background<>("load", () -> generator.run(clock, say))) {
+        var officerKey = rig.election().officerKeys().signing();
+        return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
+            .run(new ThisMachine(rig.cluster(), load, faults, meter), out);
+      }
+    }
+  }
+
+  private record ThisMachine(
+      Cluster cluster,
+      Background<LoadSummary.WithHistory> load,
+      FaultPlayer faults,
+      UsageMeter meter)
+      implements Stage {
+
+    @Override
+    public void awaitVoters() throws IOException, InterruptedException {
+      load.join();
+    }
+
+    @Override
+    public List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException {
+      return List.of(load.join());
+    }
+
+    @Override
+    public List<Fault> awaitFaults() throws IOException, InterruptedException {
+      faults.await();
+      return faults.happened();
+    }
+
+    @Override
+    public List<Usage> usage() {
+      meter.add(cluster.samples());
+      return meter.usage();
+    }
+
+    @Override
+    public List<String> crashes() {
+      return cluster.crashes().stream().map(Crash::description).toList();
+    }
+
+    @Override
+    public void release() throws IOException {
+      cluster.close();
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.quorate.drill.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.quorate.drill.cluster.NodeProcess.Crash;
+import org.quorate.drill.workload.Target;
+
+/** The nodes that run on this machine. None outlives this process, however it ends. */
+public final class Cluster implements AutoCloseable {
+  private final List<NodeProcess> nodes;
+
+  private Cluster(List<NodeProcess> nodes) {
+    this.nodes = nodes;
+  }
+
+  /**
+   * Starts the processes and returns at once.
+   *
+   * @param election a folder made by {@link Layout#createElection}
+   * @param data holds a data folder for each node
+   * @param logs holds a log for each node
+   */
+  public static Cluster start(List<NodeSpec> specs, Path election, Path data, Path logs)
+      throws IOException {
+    Files.createDirectories(data);
+    Files.createDirectories(logs);
+    Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()));
+    Cluster cluster =
+        new Cluster(
+            specs.stream()
+                .map(
+                    spec ->
+                        new NodeProcess(
+                            spec,
+                            jvm,
+                            election,
+                            data.resolve(spec.name()),
+                            logs.resolve(spec.name() + ".log")))
+                .toList());
+    try {
+      for (NodeProcess node : cluster.nodes) {
+        node.settle();
+      }
+      return cluster;
+    } catch (IOException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** The target's processes on this machine; for the leader, those of every replica. */
+  public List<NodeProcess> of(Target target) {
+    return nodes.stream()
+        .filter(
+            node ->
+                target.equals(Target.LEADER)
+                    ? !node.spec().owner().isAuthority()
+                    : node.spec().owner().equals(target))
+        .toList();
+  }
+
+  /** A sample of every process that has run, dead or alive. */
+  public List<Sample> samples() {
+    return nodes.stream().flatMap(node -> node.samples().stream()).toList();
+  }
+
+  public List<Crash> crashes() {
+    return nodes.stream().flatMap(node -> node.crashes().stream()).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (NodeProcess node : nodes) {
+      node.retire();
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package org.quorate.drill.judge;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.quorate.audit.Mirror;
+import org.quorate.drill.Background;
+import org.quorate.drill.LoadClock;
+import org.quorate.drill.check.Checker;
+import org.quorate.drill.check.Observations;
+import org.quorate.drill.check.RecordFacts;
+import org.quorate.drill.history.Attempt;
+import org.quorate.drill.history.HistoryFile;
+import org.quorate.drill.history.SeenHead;
+import org.quorate.drill.load.LoadSummary;
+import org.quorate.drill.report.Report;
+import org.quorate.drill.report.Reports;
+import org.quorate.drill.report.Usage;
+import org.quorate.drill.workload.Fault;
+import org.quorate.drill.workload.Workload;
+import org.quorate.election.Progress;
+import org.quorate.group.SigningKey;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.Outcome;
+import org.quorate.reader.PublicRecord;
+import org.quorate.wire.Network;
+
+/** Watches a drill, closes its election, takes and audits the record, and writes the report. */
+public record Judge(
+    Workload workload,
+    Manifest manifest,
+    SigningKey officerKey,
+    Network network,
+    LoadClock clock,
+    Consumer<String> say) {
+
+  /** The count is given up once no node's state has changed for this long. */
+  private static final int PATIENCE_MS = 60_000;
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Returns when the drill is over and its files are in {@code out}. */
+  public Report run(Stage stage, Path out) throws IOException, InterruptedException {
+    Officer officer = new Officer(manifest, officerKey, network, clock);
+    Watcher watcher =
+        new Watcher(
+            manifest,
+            network,
+            out.resolve("evidence"),
+            () -> officer.orderedMs() <= clock.millis(),
+            say);
+    List<Fault> faults;
+    Map<Integer, List<Long>> published;
+    try (watcher;
+        Background<Boolean> _ = new Background<>("officer", () -> close(stage, officer))) {
+      stage.awaitVoters();
+      faults = stage.awaitFaults();
+      Double closeAtS = workload.closeAtS();
+      clock.sleepUntil(closeAtS == null ? 0 : closeAtS);
+      published = awaitCount(officer, Checker.dueToOpen(faults));
+    }
+    List<Usage> usage = new ArrayList<>(stage.usage());
+    List<LoadSummary> loads = new ArrayList<>();
+    List<Attempt> history = new ArrayList<>();
+    Set<SeenHead> heads = new HashSet<>(watcher.heads());
+    for (LoadSummary.WithHistory load : stage.histories()) {
+      loads.add(load.summary());
+      history.addAll(load.history());
+      heads.addAll(load.summary().heads());
+      usage.add(load.summary().usage());
+    }
+    history.sort(Comparator.comparingInt(Attempt::arrivedMs));
+    HistoryFile.write(out.resolve("history.jsonl"), history);
+    writeReceipts(loads, out.resolve("receipts"));
+    RecordFacts record = takeRecord(stage, out.resolve("board"), heads);
+    Observations seen =
+        new Observations(
+            history,
+            loads.stream().mapToLong(LoadSummary::scheduled).sum(),
+            heads,
+            faults,
+            officer.orderedMs(),
+            watcher.openedEarly(),
+            published,
+            watcher.accused(),
+            stage.crashes());
+    Report report =
+        Reports.make(
+            workload, seen, record, usage, officer.closeToTallyS(), counters(loads), notes(loads));
+    Reports.write(report, out);
+    return report;
+  }
+
+  private boolean close(Stage stage, Officer officer) throws IOException, InterruptedException {
+    Double closeAtS = workload.closeAtS();
+    if (closeAtS == null) {
+      stage.awaitVoters();
+    } else {
+      clock.sleepUntil(closeAtS);
+    }
+    officer.closeAndAwaitTally(say);
+    return true;
+  }
+
+  /**
+   * Waits until the board is closed, every authority that is due has opened, and those that answer
+   * have read all the openings. Returns the tallies that they publish.
+   */
+  private Map<Integer, List<Long>> awaitCount(Officer officer, Set<Integer> due)
+      throws InterruptedException {
+    Probe probe = new Probe(manifest, network);
+    Map<String, Long> sizes = new TreeMap<>();
+    int changedMs = clock.millis();
+    while (clock.millis() < changedMs + PATIENCE_MS) {
+      var replicas = probe.replicas();
+      var authorities = probe.authorities();
+      Map<String, Long> before = Map.copyOf(sizes);
+      replicas.forEach((r, status) -> sizes.put("replica " + r, status.size()));
+      authorities.forEach((j, status) -> sizes.put("authority " + j, status.size()));
+      changedMs = before.equals(sizes) ? changedMs : clock.millis();
+      List<Long> complete =
+          replicas.values().stream()
+              .filter(s -> s.ready() && s.closed() && s.openings().containsAll(due))
+              .map(s -> s.size())
+              .sorted()
+              .toList();
+      if (complete.size() > workload.tolerated()
+          && authorities.values().stream().allMatch(s -> s.size() >= complete.getFirst())) {
+        Map<Integer, List<Long>> published = tallies(probe.results());
+        if (published.isEmpty() || officer.closeToTallyS() != null) {
+          return published;
+        }
+      }
+      Thread.sleep(POLL);
+    }
+    say.accept("gave up waiting for the close and the openings of " + new TreeSet<>(due));
+    return tallies(probe.results());
+  }
+
+  private static Map<Integer, List<Long>> tallies(Map<Integer, Outcome> results) {
+    Map<Integer, List<Long>> tallies = new TreeMap<>();
+    results.forEach(
+        (j, result) -> Optional.ofNullable(result.yes()).ifPresent(yes -> tallies.put(j, yes)));
+    return tallies;
+  }
+
+  private RecordFacts takeRecord(Stage stage, Path board, Set<SeenHead> heads) {
+    try {
+      say.accept("copying the public record");
+      try (PublicRecord replicas = PublicRecord.replicas(manifest.definition(), network)) {
+        Mirror.copy(replicas, board, Optional.of(manifest.idHex()), Progress.NONE);
+      } finally {
+        stage.release();
+      }
+      say.accept("auditing it");
+      Set<Long> sizes = heads.stream().map(SeenHead::size).collect(Collectors.toSet());
+      RecordFacts facts = RecordReader.read(board, manifest, sizes);
+      say.accept("audited");
+      return facts;
+    } catch (IOException | IllegalArgumentException e) {
+      return RecordFacts.missing("the record could not be read: " + e.getMessage());
+    }
+  }
+
+  private static void writeReceipts(List<LoadSummary> loads, Path folder) throws IOException {
+    Files.createDirectories(folder);
+    for (LoadSummary load : loads) {
+      for (var receipt : load.receipts().entrySet()) {
+        Files.writeString(folder.resolve(receipt.getKey() + ".tlog-proof"), receipt.getValue());
+      }
+    }
+  }
+
+  private static Map<String, Long> counters(List<LoadSummary> loads) {
+    Map<String, Long> counters = new TreeMap<>();
+    for (LoadSummary load : loads) {
+      load.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
+      counters.merge("generator_max_lag_ms", (long) load.maxLagMs(), Math::max);
+    }
+    return counters;
+  }
+
+  private static List<String> notes(List<LoadSummary> loads) {
+    return List.of(
+        loads.stream().allMatch(LoadSummary::connectionPerVoter)
+            ? "Each voter made her own TLS connections."
+            : "Voters shared their booth's open connections.");
+  }
+}

@@ -1,0 +1,187 @@
+package org.quorate.drill.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.quorate.drill.LoadClock;
+import org.quorate.drill.cluster.Sample;
+import org.quorate.drill.history.Attempt;
+import org.quorate.drill.report.Usage;
+import org.quorate.drill.workload.Arrival;
+import org.quorate.drill.workload.Arrival.Behaviour;
+import org.quorate.drill.workload.Schedule;
+import org.quorate.drill.workload.Workload;
+import org.quorate.group.Group;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.reader.Endpoints;
+import org.quorate.voter.VotingClient;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Futures;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+
+/** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
+public final class LoadGenerator implements AutoCloseable {
+  /** Voters count as lost once the schedule is over and nobody has got an answer for this long. */
+  private static final int PATIENCE_MS = 60_000;
+
+  private static final int PROGRESS_EVERY_MS = 5000;
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Throwaway ballots of a throwaway election, enough to get the voter's code compiled. */
+  private static final int WARM_UP_BATCHES = 12;
+
+  private static final int WARM_UP_BATCH = 16;
+
+  /** Which share to play, from 1, and whether each voter makes her own TLS connections. */
+  public record Options(int share, int shares, boolean connectionPerVoter) {}
+
+  private final Workload workload;
+  private final Manifest manifest;
+  private final IntFunction<Credential> credentials;
+  private final Options options;
+  private final List<Arrival> arrivals;
+  private final HttpNetwork network;
+  private final VotingClient client;
+  private final List<Network> booths;
+  private volatile LongSupplier receipts = () -> 0;
+
+  public LoadGenerator(
+      Workload workload, Manifest manifest, IntFunction<Credential> credentials, Options options) {
+    this.workload = workload;
+    this.manifest = manifest;
+    this.credentials = credentials;
+    this.options = options;
+    int cores = Runtime.getRuntime().availableProcessors();
+    arrivals = Schedule.draw(workload, options.share(), options.shares());
+    network = HttpNetwork.client(Math.clamp(cores / 4, Math.min(2, cores), 8));
+    client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
+    booths = Stream.generate(network::withOwnConnections).limit(Schedule.booths(workload)).toList();
+  }
+
+  /** Gets the code compiled. Nothing that it computes is of use to any voter. */
+  public void warmUp() {
+    Group.warmUp();
+    Rehearsal rehearsal = Rehearsal.create(WARM_UP_BATCH);
+    boolean[] answers = new boolean[rehearsal.manifest().parameters().questions()];
+    for (int i = 0; i < WARM_UP_BATCHES; i++) {
+      var _ = rehearsal.ballots(0, Collections.nCopies(WARM_UP_BATCH, answers));
+    }
+  }
+
+  /** Opens the booths' connections, as booths would have before the voters come. */
+  public void connect() {
+    Definition definition = manifest.definition();
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (int j = 1; j <= Workload.AUTHORITIES; j++) {
+      endpoints.addAll(Endpoints.servers(definition, j));
+    }
+    for (int r = 1; r <= workload.replicas(); r++) {
+      endpoints.addAll(Endpoints.workers(definition, r));
+    }
+    Request health = Request.get("/health");
+    for (Network booth : options.connectionPerVoter() ? booths.subList(0, 1) : booths) {
+      CompletableFuture.allOf(
+              endpoints.stream()
+                  .map(to -> booth.send(to, health, CONNECT_TIMEOUT).handle((_, _) -> true))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    }
+  }
+
+  /** Plays the share and returns when every voter has finished, or has been given up as lost. */
+  public LoadSummary.WithHistory run(LoadClock clock, Consumer<String> say)
+      throws InterruptedException {
+    long scheduled =
+        arrivals.stream().mapToLong(a -> a.behaviour() == Behaviour.RACE ? 2 : 1).sum();
+    Recorder recorder = new Recorder(manifest.policy(), clock, scheduled);
+    receipts = recorder::receiptCount;
+    Visitors visitors = new Visitors(workload, manifest, credentials, arrivals, recorder, clock);
+    List<VotingClient> boothClients = booths.stream().map(client::over).toList();
+    Ticker ticker = new Ticker(clock, recorder, say);
+    clock.sleepUntil(0);
+    Sample before = sample();
+    int maxLagMs = 0;
+    for (Arrival arrival : arrivals) {
+      clock.sleepUntil(arrival.atMicros() / 1e6);
+      maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
+      if (options.connectionPerVoter()) {
+        Network own = network.withOwnConnections();
+        Futures.then(visitors.visit(arrival, client.over(own)), (_, _) -> own.close());
+      } else {
+        var _ = visitors.visit(arrival, boothClients.get(arrival.booth()));
+      }
+      ticker.tick();
+    }
+    int overMs = Math.max(clock.millis(), (int) (workload.lastEventS() * 1000));
+    while (recorder.waiting() > 0
+        && clock.millis() < Math.max(overMs, recorder.lastEndedMs()) + PATIENCE_MS) {
+      Thread.sleep(POLL);
+      ticker.tick();
+    }
+    List<Attempt> history = recorder.finish();
+    Sample after = sample();
+    Usage usage =
+        new Usage(
+            after.role(),
+            after.process(),
+            after.cpuSeconds() - before.cpuSeconds(),
+            after.peakBytes());
+    return new LoadSummary.WithHistory(
+        new LoadSummary(
+            scheduled,
+            recorder.heads(),
+            recorder.receipts(),
+            client.counters(),
+            usage,
+            maxLagMs,
+            options.connectionPerVoter()),
+        history);
+  }
+
+  /** How many receipts its voters hold so far. */
+  public long receipts() {
+    return receipts.getAsLong();
+  }
+
+  private Sample sample() {
+    return Sample.of("voters", "load-" + options.share(), ProcessHandle.current());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    network.close();
+  }
+
+  private static final class Ticker {
+    private final LoadClock clock;
+    private final Recorder recorder;
+    private final Consumer<String> say;
+    private int nextMs = PROGRESS_EVERY_MS;
+
+    Ticker(LoadClock clock, Recorder recorder, Consumer<String> say) {
+      this.clock = clock;
+      this.recorder = recorder;
+      this.say = say;
+    }
+
+    void tick() {
+      if (clock.millis() >= nextMs) {
+        nextMs = (clock.millis() / PROGRESS_EVERY_MS + 1) * PROGRESS_EVERY_MS;
+        say.accept(recorder.receiptCount() + " receipts, " + recorder.waiting() + " waiting");
+      }
+    }
+  }
+}

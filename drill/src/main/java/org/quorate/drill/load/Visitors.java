@@ -1,0 +1,187 @@
+package org.quorate.drill.load;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.quorate.drill.LoadClock;
+import org.quorate.drill.history.Attempt.Kind;
+import org.quorate.drill.history.Attempt.Outcome;
+import org.quorate.drill.load.Recorder.Pending;
+import org.quorate.drill.workload.Arrival;
+import org.quorate.drill.workload.Arrival.Behaviour;
+import org.quorate.drill.workload.Schedule;
+import org.quorate.drill.workload.Workload;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+import org.quorate.voter.Prepared;
+import org.quorate.voter.Verdict;
+import org.quorate.voter.VotingClient;
+
+/** What each kind of visitor does with the real client. */
+final class Visitors {
+  /**
+   * A member has one live session per sealer, so one who repeats many times a second cannot make a
+   * new ballot each time. Within this long of making one, she posts that one again.
+   */
+  private static final int REPEAT_BALLOT_MS = 1000;
+
+  private record RepeatBallot(int madeMs, CompletableFuture<Prepared> ballot) {}
+
+  private final Workload workload;
+  private final Manifest manifest;
+  private final IntFunction<Credential> credentials;
+  private final Recorder recorder;
+  private final LoadClock clock;
+
+  /** For each member who will repeat, the end of her first visit. Only read after construction. */
+  private final Map<Integer, CompletableFuture<Boolean>> firstVisits = new HashMap<>();
+
+  private final Map<Integer, RepeatBallot> repeatBallots = new ConcurrentHashMap<>();
+
+  Visitors(
+      Workload workload,
+      Manifest manifest,
+      IntFunction<Credential> credentials,
+      List<Arrival> arrivals,
+      Recorder recorder,
+      LoadClock clock) {
+    this.workload = workload;
+    this.manifest = manifest;
+    this.credentials = credentials;
+    this.recorder = recorder;
+    this.clock = clock;
+    arrivals.stream()
+        .filter(arrival -> arrival.behaviour() == Behaviour.REPEAT)
+        .forEach(arrival -> firstVisits.putIfAbsent(arrival.member(), new CompletableFuture<>()));
+  }
+
+  /** Starts a visit without blocking. The future completes when its attempts are recorded. */
+  CompletableFuture<Void> visit(Arrival arrival, VotingClient client) {
+    Visit visit = new Visit(arrival, client);
+    return switch (arrival.behaviour()) {
+      case VOTE -> firstVisit(arrival, visit.vote());
+      case LOSE_REPLY -> firstVisit(arrival, visit.loseReply());
+      case RACE -> firstVisit(arrival, visit.race());
+      case ABANDON -> visit.abandon();
+      case REPEAT -> visit.repeat();
+      case BAD_PROOF, BAD_SHARE, BAD_SIGNATURE -> visit.postMalformed();
+    };
+  }
+
+  private CompletableFuture<Void> firstVisit(Arrival arrival, CompletableFuture<Void> visit) {
+    CompletableFuture<Boolean> awaited = firstVisits.get(arrival.member());
+    return awaited == null ? visit : visit.thenRun(() -> awaited.complete(true));
+  }
+
+  private static CompletableFuture<Verdict> unlessRefused(
+      Prepared prepared, Function<byte[], CompletableFuture<Verdict>> post) {
+    return switch (prepared) {
+      case Prepared.Ballot ballot -> post.apply(ballot.bytes());
+      case Prepared.Refused refused -> CompletableFuture.completedFuture(refused.verdict());
+    };
+  }
+
+  private static boolean[] bits(String answers) {
+    boolean[] bits = new boolean[answers.length()];
+    for (int q = 0; q < bits.length; q++) {
+      bits[q] = answers.charAt(q) == '1';
+    }
+    return bits;
+  }
+
+  private final class Visit {
+    private final Arrival arrival;
+    private final VotingClient client;
+    private final int member;
+    private final Credential credential;
+    private final String answers;
+    private final int replica;
+
+    Visit(Arrival arrival, VotingClient client) {
+      this.arrival = arrival;
+      this.client = client;
+      member = arrival.member();
+      credential = credentials.apply(member);
+      answers = Schedule.answers(workload, member);
+      replica = arrival.booth() % workload.replicas() + 1;
+    }
+
+    CompletableFuture<Void> vote() {
+      return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
+    }
+
+    CompletableFuture<Void> loseReply() {
+      Function<byte[], CompletableFuture<Verdict>> post =
+          ballot -> client.postLosingFirstReply(member, ballot, replica);
+      return begin(Kind.FIRST, answers)
+          .endWith(prepare(answers).thenCompose(ballot -> unlessRefused(ballot, post)));
+    }
+
+    /** Makes two ballots, one after the other, and then posts both at once. */
+    CompletableFuture<Void> race() {
+      String other = Schedule.secondAnswers(workload, member);
+      Pending first = begin(Kind.RACE, answers);
+      Pending second = begin(Kind.RACE, other);
+      CompletableFuture<List<Prepared>> both =
+          prepare(answers).thenCompose(a -> prepare(other).thenApply(b -> List.of(a, b)));
+      int otherReplica = replica % workload.replicas() + 1;
+      return CompletableFuture.allOf(
+          first.endWith(both.thenCompose(ballots -> post(ballots.get(0), replica))),
+          second.endWith(both.thenCompose(ballots -> post(ballots.get(1), otherReplica))));
+    }
+
+    CompletableFuture<Void> abandon() {
+      Pending attempt = begin(Kind.ABANDON, answers);
+      return client.abandon(credential).thenRun(() -> attempt.end(Outcome.ABANDONED, null));
+    }
+
+    CompletableFuture<Void> repeat() {
+      String other = Schedule.secondAnswers(workload, member);
+      return begin(Kind.REPEAT, other)
+          .endWith(
+              firstVisits
+                  .getOrDefault(member, CompletableFuture.completedFuture(true))
+                  .thenCompose(_ -> repeatBallot(other))
+                  .thenCompose(ballot -> post(ballot, replica)));
+    }
+
+    private CompletableFuture<Prepared> repeatBallot(String other) {
+      int now = clock.millis();
+      return repeatBallots
+          .compute(
+              member,
+              (_, last) ->
+                  last != null
+                          && (!last.ballot().isDone() || now < last.madeMs() + REPEAT_BALLOT_MS)
+                      ? last
+                      : new RepeatBallot(now, prepare(other)))
+          .ballot();
+    }
+
+    CompletableFuture<Void> postMalformed() {
+      Function<byte[], CompletableFuture<Verdict>> post =
+          ballot -> {
+            byte[] spoiled = Spoiler.spoil(manifest, credential, ballot, arrival.behaviour());
+            return client.post(member, spoiled, replica);
+          };
+      return begin(Kind.MALFORMED, answers)
+          .endWith(prepare(answers).thenComposeAsync(ballot -> unlessRefused(ballot, post)));
+    }
+
+    private Pending begin(Kind kind, String chosen) {
+      return recorder.begin(arrival, kind, chosen);
+    }
+
+    private CompletableFuture<Prepared> prepare(String chosen) {
+      return client.prepare(credential, bits(chosen));
+    }
+
+    private CompletableFuture<Verdict> post(Prepared prepared, int to) {
+      return unlessRefused(prepared, ballot -> client.post(member, ballot, to));
+    }
+  }
+}

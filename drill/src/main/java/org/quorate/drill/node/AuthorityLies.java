@@ -1,0 +1,98 @@
+package org.quorate.drill.node;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.quorate.drill.workload.Lie;
+import org.quorate.group.Scalar;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.SealReply;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Handler;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** The lies of an authority. */
+final class AuthorityLies {
+  private AuthorityLies() {}
+
+  static Map<Lie, Meddler> of(Manifest manifest, AuthoritySecrets secrets) {
+    return Map.of(
+        Lie.BAD_MASK, new BadMask(manifest.parameters()),
+        Lie.WRONG_SUM, new WrongSum(manifest, secrets),
+        Lie.STALL, new Stall());
+  }
+
+  private static List<Scalar> plusOne(List<Scalar> values) {
+    List<Scalar> changed = new ArrayList<>(values);
+    changed.set(0, changed.getFirst().add(Scalar.ONE));
+    return changed;
+  }
+
+  /**
+   * Hands out masks that do not match their signed commitments. As a sealer it spoils every
+   * session: half with a false claim that the masks are wrong, and half at the very last step.
+   */
+  private record BadMask(Parameters parameters) implements Meddler {
+    @Override
+    public CompletableFuture<Response> incoming(Request request, Handler honest) {
+      return honest
+          .handle(request)
+          .thenApply(reply -> reply.status() == 200 ? spoil(request.path(), reply) : reply);
+    }
+
+    private Response spoil(String path, Response reply) {
+      return switch (path) {
+        case "/mask" -> {
+          MaskReply m = MaskReply.decode(parameters, reply.body());
+          yield Response.ok(
+              new MaskReply(m.serial(), plusOne(m.mask()), m.rho(), m.commitment(), m.signature())
+                  .encode());
+        }
+        case "/commit" ->
+            ThreadLocalRandom.current().nextBoolean()
+                ? Response.ok(new CommitReply.Mismatch(Scalar.random()).encode())
+                : reply;
+        case "/respond" -> {
+          SealReply s = SealReply.decode(parameters, reply.body());
+          yield Response.ok(
+              new SealReply(s.responses(), s.u(), s.tau(), plusOne(s.delta()), s.seal()).encode());
+        }
+        default -> reply;
+      };
+    }
+  }
+
+  /** Signs an opening whose sum of masks is off by one, which would change the first answer. */
+  private record WrongSum(Manifest manifest, AuthoritySecrets secrets) implements Meddler {
+    @Override
+    public CompletableFuture<Response> outgoing(
+        Endpoint to, Request request, Duration timeout, Network wire) {
+      if (!request.path().equals("/openings")) {
+        return wire.send(to, request, timeout);
+      }
+      Opening o = Opening.decode(manifest, request.body());
+      Opening wrong =
+          new Opening(
+              o.authority(), o.closeSize(), o.closeRoot(), plusOne(o.masks()), o.blinding());
+      return wire.send(to, request.withBody(wrong.sign(manifest, secrets)), timeout);
+    }
+  }
+
+  /** Accepts requests and never answers. */
+  private record Stall() implements Meddler {
+    @Override
+    public CompletableFuture<Response> incoming(Request request, Handler honest) {
+      return Meddler.silence();
+    }
+  }
+}

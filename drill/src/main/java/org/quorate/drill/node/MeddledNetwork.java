@@ -1,0 +1,40 @@
+package org.quorate.drill.node;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.quorate.wire.Cancel;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Handler;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Listener;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** A network whose traffic goes through a meddler while that is switched on. */
+record MeddledNetwork(Network wire, Meddler meddler, BooleanSupplier on) implements Network {
+  @Override
+  public Listener listen(ListenOptions options, Handler honest) {
+    return wire.listen(
+        options,
+        request -> on.getAsBoolean() ? meddler.incoming(request, honest) : honest.handle(request));
+  }
+
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    return on.getAsBoolean()
+        ? meddler.outgoing(to, request, timeout, wire)
+        : wire.send(to, request, timeout);
+  }
+
+  @Override
+  public Cancel after(Duration delay, Runnable task) {
+    return wire.after(delay, task);
+  }
+
+  @Override
+  public void close() {
+    wire.close();
+  }
+}

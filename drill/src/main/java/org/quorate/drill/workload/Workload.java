@@ -1,0 +1,89 @@
+package org.quorate.drill.workload;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A drill's plan, with the fields of docs/drills.md. {@link WorkloadFile} reads and checks it. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Workload(
+    String name,
+    long seed,
+    int members,
+    int replicas,
+    List<Double> yesShare,
+    List<Phase> phases,
+    double boothZipf,
+    double repeatShare,
+    double repeatZipf,
+    double raceShare,
+    double malformedShare,
+    double abandonShare,
+    double lostReplyShare,
+    @Nullable Double closeAtS,
+    List<Fault> faults) {
+
+  /** Every drill has this many authorities. */
+  public static final int AUTHORITIES = 7;
+
+  /** Any this many authorities finish the count. */
+  public static final int THRESHOLD = 4;
+
+  /** A stretch of Poisson arrivals whose rate changes linearly. */
+  public record Phase(double seconds, double fromPerS, double toPerS) {
+    double expectedVoters() {
+      return seconds * (fromPerS + toPerS) / 2;
+    }
+  }
+
+  public int questions() {
+    return yesShare.size();
+  }
+
+  public List<String> questionTexts() {
+    return IntStream.rangeClosed(1, questions()).mapToObj(q -> "Question " + q).toList();
+  }
+
+  /** How many replicas may fail or lie. */
+  public int tolerated() {
+    return (replicas - 1) / 3;
+  }
+
+  /** The length of all phases together. */
+  public double seconds() {
+    return phases.stream().mapToDouble(Phase::seconds).sum();
+  }
+
+  /** When the last thing that is planned happens: an arrival, the close, or a fault's turn. */
+  public double lastEventS() {
+    double last = Math.max(seconds(), closeAtS == null ? 0 : closeAtS);
+    for (Fault fault : faults) {
+      last = Math.max(last, fault.forS() == null ? fault.atS() : fault.endS());
+    }
+    return last;
+  }
+
+  public double expectedVoters() {
+    return phases.stream().mapToDouble(Phase::expectedVoters).sum();
+  }
+
+  public Workload withFaults(List<Fault> newFaults, @Nullable Double newCloseAtS) {
+    return new Workload(
+        name,
+        seed,
+        members,
+        replicas,
+        yesShare,
+        phases,
+        boothZipf,
+        repeatShare,
+        repeatZipf,
+        raceShare,
+        malformedShare,
+        abandonShare,
+        lostReplyShare,
+        newCloseAtS,
+        List.copyOf(newFaults));
+  }
+}

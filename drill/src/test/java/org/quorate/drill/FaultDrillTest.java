@@ -1,0 +1,143 @@
+package org.quorate.drill;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.drill.cluster.NodeProcess;
+import org.quorate.drill.history.HistoryFile;
+import org.quorate.drill.report.Report;
+import org.quorate.drill.report.Summary;
+import org.quorate.drill.workload.Fault;
+import org.quorate.drill.workload.Target;
+import org.quorate.drill.workload.Workload;
+import org.quorate.election.Progress;
+
+/** Real processes under load, with every fault and lie, and with torn and corrupted disks. */
+@Timeout(600)
+class FaultDrillTest {
+  /** Replica 2 alone lies or loses data, since four replicas tolerate one such. */
+  private static final Workload WORKLOAD =
+      Workloads.steady(
+          22,
+          30,
+          """
+          'booth_zipf': 1.1, 'repeat_share': 0.05, 'repeat_zipf': 1.2, 'race_share': 0.02,
+          'malformed_share': 0.03, 'abandon_share': 0.02, 'lost_reply_share': 0.02,
+          'close_at_s': 21, 'faults': [
+            {'at_s': 1, 'for_s': 3, 'kind': 'lie', 'target': 'replica:2', 'how': 'equivocate'},
+            {'at_s': 1, 'for_s': 3, 'kind': 'lie', 'target': 'authority:1', 'how': 'bad-mask'},
+            {'at_s': 2, 'for_s': 3, 'kind': 'lie', 'target': 'authority:2', 'how': 'stall'},
+            {'at_s': 4, 'for_s': 2, 'kind': 'lie', 'target': 'replica:2', 'how': 'censor'},
+            {'at_s': 6, 'for_s': 1, 'kind': 'pause', 'target': 'replica:leader'},
+            {'at_s': 7, 'for_s': 1, 'kind': 'rollback', 'target': 'authority:3', 'age_s': 4},
+            {'at_s': 8, 'for_s': 1, 'kind': 'rollback', 'target': 'replica:2', 'age_s': 4},
+            {'at_s': 8, 'for_s': 2, 'kind': 'isolate', 'target': 'replica:3'},
+            {'at_s': 13, 'for_s': 1, 'kind': 'wipe', 'target': 'authority:4'},
+            {'at_s': 17, 'kind': 'lie', 'target': 'replica:2', 'how': 'withhold'},
+            {'at_s': 18, 'kind': 'lie', 'target': 'authority:6', 'how': 'wrong-sum'},
+            {'at_s': 19, 'kind': 'kill', 'target': 'authority:7'}]""");
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void everyPromiseHolds(@TempDir Path out) throws Exception {
+    Report report;
+    try (LocalRig rig =
+            LocalRig.start(
+                WORKLOAD,
+                WORKLOAD.questionTexts(),
+                out.resolve("cluster"),
+                out.resolve("logs"),
+                Progress.NONE);
+        Background<Boolean> disks = new Background<>("disks", () -> damageDisks(rig))) {
+      report = LocalDrill.play(WORKLOAD, rig, out, false, _ -> {});
+      assertTrue(report.ok(), Summary.render(report));
+      assertTrue(disks.isDone() && disks.join(), "the disks were damaged during the drill");
+    }
+
+    assertNotNull(report.yes());
+    assertEquals(report.expectedYes(), report.yes());
+    assertEquals(List.of(6), report.excludedAuthorities());
+    assertEquals(WORKLOAD.faults().size(), report.faults().size());
+    assertEquals(
+        Set.of("first", "repeat", "race", "malformed", "abandon"), report.attempts().keySet());
+    assertEquals(
+        report.ballots(),
+        HistoryFile.read(out.resolve("history.jsonl")).stream()
+            .filter(a -> a.hasReceipt())
+            .count());
+    assertTrue(Files.exists(out.resolve("board/checkpoint")));
+    assertFalse(ProcessHandle.current().children().anyMatch(ProcessHandle::isAlive));
+  }
+
+  /** Tears every file of a replica and an authority, and later changes bytes in each. */
+  private boolean damageDisks(LocalRig rig) throws IOException, InterruptedException {
+    long ballots = 0;
+    for (UnaryOperator<byte[]> damage : List.<UnaryOperator<byte[]>>of(this::tear, this::corrupt)) {
+      long wanted = ballots + 60;
+      while ((ballots = ballotsOnReplicaTwo(rig)) < wanted) {
+        Thread.sleep(100);
+      }
+      for (Target target : List.of(Target.replica(2), Target.authority(5))) {
+        NodeProcess node = rig.cluster().of(target).getFirst();
+        Fault kill = new Fault(0, Fault.Kind.KILL, target, null, null, null);
+        synchronized (node) {
+          node.begin(kill);
+          rewriteFiles(node.data(), damage);
+          node.end(kill);
+        }
+      }
+    }
+    return true;
+  }
+
+  private static long ballotsOnReplicaTwo(LocalRig rig) {
+    var status = rig.probe().replicas().get(2);
+    return status == null ? 0 : status.ballots();
+  }
+
+  private static void rewriteFiles(Path folder, UnaryOperator<byte[]> damage) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        if (Files.size(file) > 0) {
+          Files.write(file, damage.apply(Files.readAllBytes(file)));
+        }
+      }
+    }
+  }
+
+  private byte[] tear(byte[] file) {
+    return Arrays.copyOf(file, random.nextInt(Math.max(1, usedLength(file))));
+  }
+
+  private byte[] corrupt(byte[] file) {
+    int used = Math.max(1, usedLength(file));
+    for (int i = 0; i < 3; i++) {
+      file[random.nextInt(used)] ^= (byte) random.nextInt(1, 256);
+    }
+    return file;
+  }
+
+  /** A file may end in space that is reserved and not yet written. */
+  private static int usedLength(byte[] file) {
+    int length = file.length;
+    while (length > 0 && file[length - 1] == 0) {
+      length--;
+    }
+    return length;
+  }
+}
