@@ -126,8 +126,14 @@ final class Archive {
     write(openingFile(), entry);
   }
 
-  Optional<Opening> loadOpening() {
-    return read(openingFile(), entry -> Opening.decode(self.manifest(), entry));
+  /** The signed opening, if it is whole. */
+  Optional<byte[]> loadOpening() {
+    return read(
+        openingFile(),
+        entry -> {
+          Opening.decode(self.manifest(), entry);
+          return entry;
+        });
   }
 
   void saveEvidence(byte[] evidence) {

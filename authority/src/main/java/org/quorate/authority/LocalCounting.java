@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -40,16 +41,15 @@ final class LocalCounting implements AutoCloseable {
 
   /** Fails with IOException if the entries cannot be had now, and with Halt if they are invalid. */
   CompletableFuture<Count.Segment> count(CertifiedLog log, long from, long to) {
-    CompletableFuture<Count.Segment> result = new CompletableFuture<>();
-    pool.execute(
+    return CompletableFuture.supplyAsync(
         () -> {
           try {
-            result.complete(fetchAndVerify(log, from, to));
-          } catch (IOException | InterruptedException | RuntimeException e) {
-            result.completeExceptionally(e);
+            return fetchAndVerify(log, from, to);
+          } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
           }
-        });
-    return result;
+        },
+        pool);
   }
 
   private Count.Segment fetchAndVerify(CertifiedLog log, long from, long to)

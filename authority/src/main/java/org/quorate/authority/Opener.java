@@ -3,11 +3,11 @@ package org.quorate.authority;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Opening;
@@ -96,18 +96,30 @@ final class Opener {
       if (!isDue(closing) || !seesOneHistory()) {
         return;
       }
-      List<Opening> earlier = new ArrayList<>(inLog);
-      archive.loadOpening().ifPresent(earlier::add);
-      if (!earlier.stream().allMatch(each -> sameHead(each, opening))) {
-        throw new Halt("this authority has opened another head, so it will not open this one");
-      }
-      byte[] entry = opening.sign(self.manifest(), self.secrets());
-      archive.saveOpening(entry);
-      signed = entry;
+      signed = record(opening, inLog);
     }
     if (fork().isEmpty() && reposts.isDue()) {
       post(signed);
     }
+  }
+
+  /** Makes the opening durable and returns its entry, which is the same bytes after a restart. */
+  private byte[] record(Opening opening, List<Opening> inLog) {
+    Optional<byte[]> saved = archive.loadOpening();
+    if (!Stream.concat(inLog.stream(), saved.map(this::decode).stream())
+        .allMatch(earlier -> sameHead(earlier, opening))) {
+      throw new Halt("this authority has opened another head, so it will not open this one");
+    }
+    byte[] entry =
+        saved
+            .filter(bytes -> same(decode(bytes), opening))
+            .orElseGet(() -> opening.sign(self.manifest(), self.secrets()));
+    archive.saveOpening(entry);
+    return entry;
+  }
+
+  private Opening decode(byte[] entry) {
+    return Opening.decode(self.manifest(), entry);
   }
 
   private static Opening checkedOpening(Count count, Count.Closing closing) {

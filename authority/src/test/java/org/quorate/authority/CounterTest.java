@@ -228,7 +228,7 @@ class CounterTest {
     start(1);
     eventually("the opening", () -> status(1).opened());
     stop(1);
-    assertEquals(8, board.size());
+    board.postedOpenings.forEach(post -> assertArrayEquals(board.postedOpenings.getFirst(), post));
 
     int posts = board.postedOpenings.size();
     Files.delete(file(1, "sums"));

@@ -28,7 +28,7 @@ final class Fixture {
   static final Instant OPENS = Instant.parse("2030-05-01T08:00:00Z");
   static final Instant CLOSES = Instant.parse("2030-05-01T20:00:00Z");
   static final Duration GRACE = Duration.ofMinutes(5);
-  static final int QUESTIONS = 3;
+  static final int QUESTIONS = 18;
 
   final LocalElection election;
   final Manifest manifest;
@@ -85,7 +85,11 @@ final class Fixture {
 
   /** Member i answers with the low bits of i. */
   static boolean[] answers(int member) {
-    return new boolean[] {(member & 1) != 0, (member & 2) != 0, (member & 4) != 0};
+    boolean[] answers = new boolean[QUESTIONS];
+    for (int q = 0; q < QUESTIONS; q++) {
+      answers[q] = (member >> q & 1) != 0;
+    }
+    return answers;
   }
 
   static List<Long> yesOfFirst(int members) {
