@@ -21,6 +21,7 @@
     <module>organiser</module>
     <module>drill</module>
     <module>cli</module>
+    <module>fuzz</module>
   </modules>
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -1,0 +1,396 @@
+package org.quorate.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.board.Batch;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Fetch;
+import org.quorate.consensus.History;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.Signed;
+import org.quorate.consensus.Status;
+import org.quorate.consensus.Vote;
+import org.quorate.drill.fleet.HostList;
+import org.quorate.drill.workload.WorkloadFile;
+import org.quorate.election.Fields;
+import org.quorate.election.Progress;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.MemberList;
+import org.quorate.protocol.Authenticator;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.OpenReply;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.PrivateSums;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.RollProof;
+import org.quorate.protocol.SealReply;
+import org.quorate.protocol.Sealer;
+import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.Step;
+import org.quorate.protocol.Voter;
+import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.lab.LocalAuthority;
+import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.reader.Proven;
+import org.quorate.sequencer.Ack;
+import org.quorate.sequencer.BatchHeader;
+import org.quorate.sequencer.Certificate;
+import org.quorate.sequencer.Envelope;
+import org.quorate.sequencer.Feed;
+import org.quorate.sequencer.HeadVote;
+import org.quorate.sequencer.Item;
+import org.quorate.sequencer.Payload;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Frontier;
+import org.quorate.tlog.HeadSignature;
+import org.quorate.tlog.HeadSigner;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.MerkleTree;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.ReplicaKeys;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.SigningKey;
+import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
+import org.quorate.wire.TlsIdentity;
+
+/** Every decoder of outside bytes, with a sample to start from. */
+final class Decoders {
+  /** May refuse with IllegalArgumentException or IOException; anything else is a finding. */
+  interface Decode {
+    void accept(byte[] input) throws IOException;
+  }
+
+  record Target(String name, byte[] sample, Decode decode) {
+    /** Whether the input was accepted. */
+    boolean run(byte[] input) {
+      try {
+        decode.accept(input);
+        return true;
+      } catch (IllegalArgumentException | IOException refused) {
+        return false;
+      }
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static final List<Target> ALL = new Decoders().targets;
+
+  private final List<Target> targets = new ArrayList<>();
+  private final Random random = new Random(1);
+  private final Rehearsal election = Rehearsal.create(new Parameters(3, 2, 3, 2, 5), random);
+  private final Manifest manifest = election.manifest();
+  private final Parameters parameters = manifest.parameters();
+  private final byte[] ballot = election.ballot(1, new boolean[] {true, false, true});
+
+  private Decoders() {
+    entries();
+    booth();
+    log();
+    board();
+    files();
+  }
+
+  static Target named(String name) {
+    return ALL.stream().filter(target -> target.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  private void add(String name, byte[] sample, Decode decode) {
+    targets.add(new Target(name, sample, decode));
+  }
+
+  /** A format with one encoding for each value: what is accepted must encode to the same bytes. */
+  private <T> void canonical(
+      String name, T sample, Function<T, byte[]> encode, Function<byte[], T> decode) {
+    add(
+        name,
+        encode.apply(sample),
+        input -> {
+          if (!Arrays.equals(input, encode.apply(decode.apply(input)))) {
+            throw new AssertionError(name + " accepted a second encoding");
+          }
+        });
+  }
+
+  private void entries() {
+    Definition definition = manifest.definition();
+    canonical("point", Point.BASE, point -> point.add(Point.IDENTITY).encode(), Point::decode);
+    canonical("scalar", Scalar.of(-1), Scalar::encode, Scalar::decode);
+    canonical("definition", definition, Definition::encode, Definition::decode);
+    canonical("manifest", manifest, Manifest::encode, Manifest::decode);
+    canonical(
+        "close",
+        Close.scheduled(),
+        close -> close.encode(manifest),
+        input -> Close.decode(manifest, input));
+    canonical("secrets", election.secrets(1), AuthoritySecrets::encode, AuthoritySecrets::decode);
+    canonical(
+        "sums",
+        new PublicSums(parameters),
+        PublicSums::encode,
+        input -> PublicSums.decode(parameters, input));
+    canonical(
+        "private-sums",
+        new PrivateSums(manifest, 1, election.secrets(1)),
+        PrivateSums::encode,
+        input -> PrivateSums.decode(manifest, 1, election.secrets(1), input));
+    BallotVerifier verifier = new BallotVerifier(manifest, election);
+    add("ballot", ballot, input -> verifier.verify(List.of(input)).getFirst().value());
+    add(
+        "opening",
+        election.openings(List.of(ballot), 3, new byte[32]).getFirst(),
+        input -> Opening.decode(manifest, input));
+    add(
+        "code",
+        utf8(election.credential(1).code()),
+        input -> Credential.parse(definition, text(input)));
+    add(
+        "roll-proof",
+        election.rollProof(1).encode(),
+        input -> RollProof.decode(input).verify(manifest, 1));
+    add(
+        "standby-proofs",
+        election.standbyProofs(1, List.of(1, 3)).encode(),
+        input -> StandbyProofs.decode(input).verify(manifest, 1));
+  }
+
+  private void booth() {
+    Voter voter = new Voter(manifest);
+    VoterSession session = voter.begin(election.key(2), 1);
+    List<LocalAuthority> authorities =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(j -> new LocalAuthority(manifest, j, election, election.secrets(j), random))
+            .toList();
+    LocalAuthority sealer = authorities.getFirst();
+    byte[] open = step(voter::open, session, new byte[BoothRequest.NONCE_BYTES]);
+    Sealer.Opened opened = sealer.open(List.of(open)).getFirst();
+    List<byte[]> asks = step(voter::requestMasks, session, opened.reply().encode());
+    byte[] mask = new byte[0];
+    for (int j = 1; j <= 3; j++) {
+      mask = authorities.get(j - 1).masks(List.of(asks.get(j - 1))).getFirst();
+      var _ = step(voter::takeMasks, session, Map.of(j, mask));
+    }
+    byte[] commit = step(voter::commit, session, new boolean[3]);
+    byte[] committed = sealer.commit(List.of(opened.session()), List.of(commit)).getFirst();
+    byte[] respond = step(voter::respond, session, committed);
+    byte[] sealed = sealer.respond(List.of(opened.session()), List.of(respond)).getFirst();
+
+    Authenticator authenticator = new Authenticator(manifest, 1, election);
+    Decode request =
+        input ->
+            authenticator
+                .authenticate(List.of(BoothRequest.decode(parameters, input)))
+                .getFirst()
+                .value();
+    add("open", open, request);
+    add("mask", asks.getFirst(), request);
+    add("commit", commit, request);
+    add("respond", respond, request);
+    canonical(
+        "open-reply",
+        opened.reply(),
+        OpenReply::encode,
+        input -> OpenReply.decode(parameters, input));
+    canonical(
+        "mask-reply",
+        MaskReply.decode(parameters, mask),
+        MaskReply::encode,
+        input -> MaskReply.decode(parameters, input));
+    canonical(
+        "commit-reply",
+        CommitReply.decode(parameters, committed),
+        CommitReply::encode,
+        input -> CommitReply.decode(parameters, input));
+    canonical(
+        "seal-reply",
+        SealReply.decode(parameters, sealed),
+        SealReply::encode,
+        input -> SealReply.decode(parameters, input));
+  }
+
+  private static <I, O> O step(
+      Function<List<Voter.In<I>>, List<Step<O>>> step, VoterSession session, I value) {
+    return step.apply(List.of(new Voter.In<>(session, value))).getFirst().value();
+  }
+
+  private void log() {
+    List<SigningKey> keys = Stream.generate(() -> SigningKey.fromSeed(noise(32))).limit(2).toList();
+    Policy policy =
+        Policy.of(
+            "example",
+            List.of(new ReplicaKeys(keys.get(0).verifyingKey(), keys.get(1).verifyingKey())));
+    HeadSigner signer = new HeadSigner(policy, 1, keys.get(0), keys.get(1));
+    Function<TreeHead, SignedHead> sign =
+        head -> policy.assemble(head, List.of(signer.sign(head, 1)));
+    MerkleTree tree = MerkleTree.inMemory();
+    Frontier frontier = new Frontier();
+    for (int i = 0; i < 7; i++) {
+      tree.append(Merkle.leaf(new byte[i]));
+      frontier.append(tree.leaf(i));
+    }
+    SignedHead head = sign.apply(tree.head(7));
+    byte[] receipt = new Receipt(2, tree.inclusion(2, 7), head).encode();
+    byte[] evidence =
+        ForkEvidence.between(sign.apply(new TreeHead(3, tree.leaf(0))), head, tree)
+            .withContext(noise(9))
+            .encode();
+    add("policy", policy.encode(), Policy::parse);
+    add("checkpoint", head.note(), policy::verify);
+    add("receipt", receipt, input -> Receipt.verify(input, tree.leaf(2), policy));
+    add(
+        "proven",
+        new Proven(new byte[2], receipt).encode(),
+        input -> Proven.decode(input).verify(policy));
+    add("evidence", evidence, input -> ForkEvidence.verify(input, policy));
+    add("evidence-context", evidence, ForkEvidence::context);
+    canonical(
+        "head-signature",
+        signer.sign(tree.head(7), 1),
+        HeadSignature::encode,
+        HeadSignature::decode);
+    canonical("frontier", frontier, Frontier::encode, Frontier::decode);
+    canonical(
+        "bundle",
+        List.of(noise(3), noise(9)),
+        EntryBundle::encode,
+        input -> EntryBundle.decode(input, 2));
+    add("tile", utf8("tile/0/x001/234.p/5"), input -> Tile.parse(text(input)).end());
+  }
+
+  private void board() {
+    Batch batch = Batch.of(1, 2, List.of(ballot, Close.scheduled().encode(manifest)));
+    Certificate certificate =
+        new Certificate(batch.header(), List.of(new Ack(1, noise(64)), new Ack(3, noise(64))));
+    BlockId parent = new BlockId(2, batch.digest());
+    Block block = new Block(3, parent, noise(20));
+    QuorumCertificate finalization =
+        new QuorumCertificate(Vote.Kind.FINALIZE, block.id(), List.of(new Signed(1, noise(64))));
+    List<Message> messages =
+        List.of(
+            block,
+            finalization,
+            new Vote(Vote.Kind.NOTARIZE, parent, noise(64)),
+            new Status(1, 2, 3, 2, 0, 1, true),
+            new Fetch(1, parent),
+            new History(List.of(block), finalization));
+    Feed.Entry entry = new Feed.Entry(Item.Kind.BALLOT, 1, noise(32), 0);
+    canonical(
+        "batch",
+        batch,
+        each -> Batch.of(each.header().origin(), each.header().lane(), each.entries()).encode(),
+        Batch::decode);
+    canonical("header", batch.header(), BatchHeader::encode, BatchHeader::decode);
+    add("certificate", certificate.encode(), Certificate::decode);
+    add("payload", Payload.encode(List.of(certificate)), Payload::decode);
+    add(
+        "envelope",
+        new Envelope(List.of(certificate), messages, List.of(new HeadVote(4, noise(139), true)))
+            .encode(),
+        Envelope::decode);
+    add(
+        "feed",
+        new Feed(
+                1,
+                List.of(new Feed.Batch(batch.digest(), 1, 2, List.of(1, 3), List.of(entry))),
+                2,
+                2,
+                noise(9),
+                true)
+            .encode(),
+        Feed::decode);
+  }
+
+  private void files() {
+    Path file = scratchFile();
+    add("tls-key", TlsIdentity.generate().encode(), TlsIdentity::decode);
+    add("key-file", new Fields("officer-card").put("signing", noise(32)).encode(), Fields::decode);
+    add(
+        "hosts",
+        utf8("a:7000 replica:1 authority\nb load\n"),
+        input -> HostList.parse(text(input), 4));
+    add(
+        "workload",
+        utf8(
+            """
+            {"name": "n", "seed": 1, "members": 900, "replicas": 4, "yes_share": [0.5], "repeat_share": 0.1,
+             "phases": [{"seconds": 3, "from_per_s": 5, "to_per_s": 25}], "close_at_s": 2,
+             "faults": [{"at_s": 1, "for_s": 1, "kind": "lie", "how": "censor", "target": "replica:leader"}]}
+            """),
+        WorkloadFile::parse);
+    add(
+        "member-list",
+        utf8("Members\r\n\r\nMember ID;Name;E-mail\r\n007;\"Ng; Ada\";a@example.org\r\n8;Bo;\r\n"),
+        input -> MemberList.of(Files.write(file, input)).check(Progress.NONE));
+    add(
+        "election-file",
+        utf8(
+            """
+            version = 1
+            title = "t"
+            questions = ["q"]
+            members = 5
+            time_zone = "Europe/Oslo"
+            opens = "2030-01-01T09:00"
+            closes = "2030-01-02T09:00"
+            [[authority]]
+            name = "a"
+            address = "a:1"
+            """),
+        input -> ElectionFile.read(Files.write(file, input)));
+  }
+
+  private static Path scratchFile() {
+    try {
+      Path file = Files.createTempFile("quorate-fuzz", null);
+      file.toFile().deleteOnExit();
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static byte[] utf8(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  private static String text(byte[] input) {
+    return new String(input, UTF_8);
+  }
+}
