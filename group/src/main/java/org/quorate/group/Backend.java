@@ -2,7 +2,7 @@ package org.quorate.group;
 
 import java.math.BigInteger;
 
-/** A {@link Field} with the constants of RFC 9496, section 4.1, in its layout. Immutable. */
+/** A {@link Field} with the constants of RFC 9496, section 4.1, in its layout. Thread-safe. */
 final class Backend<E> {
   static final Backend<long[]> SCALAR = new Backend<>("scalar", ScalarField.INSTANCE);
 
@@ -17,6 +17,10 @@ final class Backend<E> {
   final E invSqrtAMinusD;
   final E oneMinusDSquared;
   final E dMinusOneSquared;
+
+  @SuppressWarnings("ThreadLocalUsage") // There are only two back ends, and both live for ever.
+  private final ThreadLocal<Scratch<E>> scratch =
+      ThreadLocal.withInitial(() -> new Scratch<>(this));
 
   Backend(String name, Field<E> field) {
     this.name = name;
@@ -37,6 +41,11 @@ final class Backend<E> {
         constant("25063068953384623474111414158702152701244531502492656460079210482610430750235");
     invSqrtAMinusD =
         constant("54469307008909316920995813868745141605393597292927456921205312896311721017578");
+  }
+
+  /** Returns the calling thread's working space. */
+  Scratch<E> scratch() {
+    return scratch.get();
   }
 
   private E constant(String decimal) {

@@ -50,7 +50,7 @@ public final class MultiScalar {
       for (Map.Entry<FixedBase, Scalar[]> entry : fixed.entrySet()) {
         terms.add(new Comb.Term(entry.getValue()[0], entry.getKey()));
       }
-      parts.add(new Comb<>(backend).evaluate(List.of(terms))[0]);
+      parts.add(backend.scratch().comb.evaluate(List.of(terms))[0]);
     }
     return Point.sum(parts);
   }

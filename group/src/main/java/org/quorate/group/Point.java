@@ -3,7 +3,6 @@ package org.quorate.group;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -100,8 +99,8 @@ public final class Point {
 
   static <E> @Nullable Point[] decodeAll(Backend<E> backend, byte[] packed) {
     @Nullable Point[] points = new Point[packed.length / BYTES];
-    Ristretto<E> ristretto = new Ristretto<>(backend);
-    Extended<E> decoded = new Extended<>(backend);
+    Ristretto<E> ristretto = backend.scratch().ristretto;
+    Extended<E> decoded = backend.scratch().p;
     for (int first = 0; first < points.length; first += backend.field.lanes) {
       int count = Math.min(backend.field.lanes, points.length - first);
       int valid = ristretto.decode(decoded, packed, first * BYTES, count);
@@ -156,8 +155,8 @@ public final class Point {
   }
 
   static <E> void rememberEncodings(Backend<E> backend, List<Point> points) {
-    Ristretto<E> ristretto = new Ristretto<>(backend);
-    Extended<E> group = new Extended<>(backend);
+    Ristretto<E> ristretto = backend.scratch().ristretto;
+    Extended<E> group = backend.scratch().p;
     for (int first = 0; first < points.size(); first += backend.field.lanes) {
       int count = Math.min(backend.field.lanes, points.size() - first);
       for (int lane = 0; lane < count; lane++) {
@@ -183,7 +182,9 @@ public final class Point {
   private byte[] sharedEncoding() {
     byte[] known = encoding;
     if (known == null) {
-      known = new Ristretto<>(Backend.SCALAR).encode(unpack(), 1)[0];
+      Scratch<long[]> scratch = Backend.SCALAR.scratch();
+      scratch.p.put(0, coordinates);
+      known = scratch.ristretto.encode(scratch.p, 1)[0];
       encoding = known;
     }
     return known;
@@ -191,23 +192,17 @@ public final class Point {
 
   /** Returns the sum of the points, which is the identity if there are none. */
   public static Point sum(Iterable<Point> points) {
-    Iterator<Point> rest = points.iterator();
-    Point first = rest.hasNext() ? rest.next() : IDENTITY;
-    if (!rest.hasNext()) {
-      return first;
+    Point total = null;
+    for (Point point : points) {
+      total = total == null ? point : total.add(point);
     }
-    Edwards<long[]> edwards = new Edwards<>(Backend.SCALAR);
-    Extended<long[]> total = first.unpack();
-    Extended<long[]> addend = new Extended<>(Backend.SCALAR);
-    while (rest.hasNext()) {
-      addend.put(0, rest.next().coordinates);
-      edwards.add(total, addend);
-    }
-    return new Point(total.get(0));
+    return total == null ? IDENTITY : total;
   }
 
   public Point add(Point other) {
-    return sum(List.of(this, other));
+    Scratch<long[]> scratch = load(other);
+    scratch.edwards.add(scratch.p, scratch.q);
+    return new Point(scratch.p.get(0));
   }
 
   public Point subtract(Point other) {
@@ -265,8 +260,9 @@ public final class Point {
     if (!(other instanceof Point that)) {
       return false;
     }
-    Extended<long[]> p = unpack();
-    Extended<long[]> q = that.unpack();
+    Scratch<long[]> scratch = load(that);
+    Extended<long[]> p = scratch.p;
+    Extended<long[]> q = scratch.q;
     return (equalProducts(p.x, q.y, p.y, q.x) | equalProducts(p.y, q.y, p.x, q.x)) == 1;
   }
 
@@ -291,6 +287,14 @@ public final class Point {
   @Override
   public String toString() {
     return "Point[hidden]";
+  }
+
+  /** Returns the scalar back end's scratch space, with this point as p and the other as q. */
+  private Scratch<long[]> load(Point other) {
+    Scratch<long[]> scratch = Backend.SCALAR.scratch();
+    scratch.p.put(0, coordinates);
+    scratch.q.put(0, other.coordinates);
+    return scratch;
   }
 
   Extended<long[]> unpack() {

@@ -29,7 +29,9 @@ final class ScalarField extends Field<long[]> {
 
   @Override
   void put(long[] out, int lane, long[] from, int offset) {
-    System.arraycopy(from, offset, out, 0, Limbs.COUNT);
+    for (int i = 0; i < Limbs.COUNT; i++) {
+      out[i] = from[offset + i];
+    }
   }
 
   @Override

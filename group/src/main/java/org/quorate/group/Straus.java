@@ -28,7 +28,7 @@ final class Straus<E> {
   private final List<E> tables = new ArrayList<>();
   private final List<E> digits = new ArrayList<>();
 
-  private Straus(Backend<E> backend) {
+  Straus(Backend<E> backend) {
     field = backend.field;
     edwards = new Edwards<>(backend);
     multiples = new Multiples<>(backend, edwards);
@@ -44,8 +44,8 @@ final class Straus<E> {
   static Point[] evaluate(Backend<?> backend, List<List<Term>> sums, boolean secret) {
     // A lone term would pay for a whole vector and use one lane of it.
     boolean lone = sums.size() == 1 && sums.getFirst().size() == 1;
-    Straus<?> straus = lone ? new Straus<>(Backend.SCALAR) : new Straus<>(backend);
-    return straus.evaluate(sums, secret);
+    Backend<?> chosen = lone ? Backend.SCALAR : backend;
+    return chosen.scratch().straus.evaluate(sums, secret);
   }
 
   private Point[] evaluate(List<List<Term>> sums, boolean secret) {

@@ -87,7 +87,7 @@ public final class Sums {
         variable.add(sum.variable);
       }
     }
-    Point[] fixedParts = fixed.isEmpty() ? new Point[0] : new Comb<>(backend).evaluate(fixed);
+    Point[] fixedParts = fixed.isEmpty() ? new Point[0] : backend.scratch().comb.evaluate(fixed);
     Point[] variableParts =
         variable.isEmpty() ? new Point[0] : Straus.evaluate(backend, variable, secret);
     Point[] results = new Point[sums.size()];
