@@ -12,6 +12,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.organiser.Backup;
 import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.SigningRecord;
 import org.quorate.organiser.Summary;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -126,9 +127,10 @@ final class ElectionCommand {
     SetUp setUp = folder.open();
     AuthorityKeyring keyring = keys.read();
     int number = keyring.numberIn(setUp.definition());
-    setUp.check();
+    Manifest.Draft draft = setUp.check();
     show(setUp.definition());
     confirmation.require("Sign this as authority " + number + "?");
+    SigningRecord.claim(keys.file, draft);
     askToSend(List.of(setUp.sign(keyring)));
   }
 

@@ -28,6 +28,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
 
 class RegistrarTest {
@@ -160,6 +161,20 @@ class RegistrarTest {
     String message =
         assertThrows(IllegalArgumentException.class, registrar::publishRoll).getMessage();
     assertTrue(message.contains("has 39 members, but the election is defined for 40"), message);
+  }
+
+  @Test
+  void anAuthoritySignsOneRollForOneDefinition() throws IOException {
+    registrar.publishRoll();
+    finishSetUp();
+    Manifest.Draft first = SetUp.open(parties.electionDir(), Progress.NONE).check();
+    Manifest.Draft second = SetUp.open(registrar.election(), Progress.NONE).check();
+    Path keys = parties.authorityKeyFile(1);
+
+    SigningRecord.claim(keys, first);
+    SigningRecord.claim(keys, first);
+
+    assertThrows(IllegalStateException.class, () -> SigningRecord.claim(keys, second));
   }
 
   private void assertNothingIssued() {

@@ -1,0 +1,94 @@
+package org.quorate.organiser;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.LocalElection;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.AuthorityStatus;
+import org.quorate.reader.ReplicaStatus;
+import org.quorate.wire.Response;
+
+class StatusProbeTest {
+  private static Manifest manifest;
+  private final ScriptedNetwork network = new ScriptedNetwork();
+
+  @BeforeAll
+  static void create(@TempDir Path dir) throws IOException {
+    manifest = LocalElection.offline(3, 4).members(20).create(dir).folder().manifest();
+  }
+
+  private void replica(int r, Response reply) {
+    network.replies.put(manifest.definition().replica(r).workers().getFirst().address(), reply);
+  }
+
+  private void replica(int r, long ballots, boolean closed, Integer... openings) {
+    replica(
+        r,
+        Response.json(
+            new ReplicaStatus(r, 1, true, ballots + 1, ballots, closed, 9, 2, List.of(openings))));
+  }
+
+  private void authority(int j, long size) {
+    network.replies.put(
+        manifest.definition().authority(j).counter(),
+        Response.json(new AuthorityStatus(j, true, size, size - 1, false, false)));
+  }
+
+  private ClusterStatus ask() {
+    return new StatusProbe(manifest, network).ask(manifest.definition().opens());
+  }
+
+  @Test
+  void itShowsWhoIsDownAndWhoLagsAndOneLiarMovesNoFigure() {
+    replica(1, 10, false);
+    replica(2, 10, false);
+    replica(3, 7, false);
+    replica(4, 19, true, 1, 2, 3);
+    authority(1, 11);
+    authority(2, 5);
+
+    ClusterStatus status = ask();
+
+    assertEquals(ClusterStatus.Phase.OPEN, status.phase());
+    assertEquals(List.of(), status.opened());
+    assertEquals(List.of(), status.problems());
+    String table = StatusTable.of(manifest.definition(), status).replaceAll(" +", " ");
+    for (String part :
+        List.of(
+            "10 of 20 members (50.0%)",
+            ":102 up 6", ":103 down - refused", ":202 up 0 leader", ":203 up 3")) {
+      assertTrue(table.contains(part), table);
+    }
+  }
+
+  @Test
+  void itSaysWhatTheElectionLacks() {
+    replica(1, 10, false);
+    replica(2, Response.text(200, "{not json"));
+    replica(3, Response.text(503, "starting"));
+    authority(1, 11);
+    assertEquals(
+        List.of(
+            "The board needs 3 replicas and has 1.",
+            "Casting needs 2 authorities with all their servers up, and has 1."),
+        ask().problems());
+  }
+
+  @Test
+  void afterTheCloseAnAuthorityThatHasOpenedMayBeDown() {
+    for (int r = 1; r <= 3; r++) {
+      replica(r, 10, true, 3);
+    }
+    assertEquals(List.of("The count needs 2 authorities and has 1."), ask().problems());
+    authority(1, 11);
+    assertEquals(List.of(), ask().problems());
+    assertEquals(List.of(3), ask().opened());
+  }
+}
