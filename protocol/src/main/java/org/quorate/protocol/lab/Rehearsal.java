@@ -212,13 +212,17 @@ public final class Rehearsal implements PublicFiles {
     return openings;
   }
 
-  static List<AuthoritySecrets> secrets(Parameters parameters, RandomGenerator random) {
+  LocalBooth booth() {
+    return booth;
+  }
+
+  private static List<AuthoritySecrets> secrets(Parameters parameters, RandomGenerator random) {
     return Stream.generate(() -> AuthoritySecrets.generate(random))
         .limit(parameters.authorities())
         .toList();
   }
 
-  static Manifest sign(
+  private static Manifest sign(
       Definition definition, List<AuthoritySecrets> secrets, byte[] rollRoot, List<byte[]> roots) {
     Manifest.Draft draft = new Manifest.Draft(definition, rollRoot, roots);
     return draft.seal(
@@ -227,7 +231,7 @@ public final class Rehearsal implements PublicFiles {
             .toList());
   }
 
-  static Definition definition(
+  private static Definition definition(
       Parameters parameters, List<AuthoritySecrets> secrets, RandomGenerator random) {
     String nowhere = "rehearsal.invalid:443";
     List<Definition.Authority> authorities = new ArrayList<>();
