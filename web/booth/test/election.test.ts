@@ -1,0 +1,365 @@
+// One election from the first ballot to the audit, in Chromium. The tests run in order.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { at } from "../src/protocol/bytes.ts";
+import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import { Cluster, type NodeName } from "./support/cluster.ts";
+import { eventually, quorate } from "./support/programs.ts";
+
+const HOSTILE = `<img src=x onerror="document.title='owned'"></legend><script>x=1</script> {id} &amp;`;
+const QUESTIONS = [
+  "Adopt the accounts for the past year?",
+  HOSTILE,
+  `${"Unbroken".repeat(20)}?`,
+  ...Array.from({ length: 15 }, (_, i) => `Adopt motion ${i + 4}?`),
+];
+const MEMBERS = 20;
+
+const cluster = new Cluster();
+let browser: Browser;
+/** The members who were given a receipt. The audit must count exactly their answers. */
+const voted: number[] = [];
+
+const choice = (member: number) => (q: number) => (member * 7 + q * q) % 3 === 0;
+const link = (member: number) => `${cluster.site}#${at(cluster.codes, member)}`;
+const receiptFile = () => cluster.path("receipt.tlog-proof");
+const pinned = () => ["--election", cluster.site, "--id", cluster.id];
+
+async function review(page: Page, member: number): Promise<void> {
+  await page.goto(link(member));
+  await answer(page, choice(member));
+}
+
+async function vote(page: Page, member: number): Promise<number> {
+  await review(page, member);
+  const took = await cast(page);
+  voted.push(member);
+  return took;
+}
+
+/** Every different ballot that any tab of this device posts. */
+function watchBallots(page: Page): Set<string> {
+  const ballots = new Set<string>();
+  page.context().on("request", (request) => {
+    if (request.url().endsWith("/ballots")) {
+      ballots.add(request.postDataBuffer()?.toString("hex") ?? "");
+    }
+  });
+  return ballots;
+}
+
+/** The kind of each slot: 0 is fresh, 1 standby and 2 clear. */
+function slotKinds(ballots: Set<string>): number[] {
+  const ballot = Buffer.from(at([...ballots], 0), "hex");
+  const kinds: number[] = [];
+  for (let offset = 39; kinds.length < 7; offset += at([113, 33, 1], at(ballot, offset))) {
+    kinds.push(at(ballot, offset));
+  }
+  return kinds;
+}
+
+async function checkReceipt(page: Page, file: string): Promise<void> {
+  await page.goto(`${cluster.site}receipt.html`);
+  await page.getByLabel("Receipt file").setInputFiles(file);
+}
+
+before(async () => {
+  const title = "Test <b>election</b>";
+  await cluster.setUp({
+    title,
+    questions: QUESTIONS,
+    members: MEMBERS,
+    authorities: 7,
+    opensInHours: 0,
+  });
+  await cluster.start(...cluster.addresses.keys());
+  browser = await launch(cluster.certificateHash);
+});
+
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+
+after(async () => {
+  await browser?.close();
+  await cluster.close();
+});
+
+test("a member goes from a typed code to a saved receipt, by keyboard", async (t) => {
+  const page = await newDevice(browser);
+  const hosts = new Set<string>();
+  page.on("request", (request) => hosts.add(new URL(request.url()).host));
+  const ballots = watchBallots(page);
+  await page.goto(cluster.site);
+  await heading(page, "Enter your voting code");
+  await scan(page, "code");
+  await page.getByLabel("Voting code").focus();
+  await page.keyboard.type(at(cluster.codes, 0).toLowerCase().replaceAll("-", " "));
+  await page.keyboard.press("Enter");
+  await heading(page, "Your ballot");
+  for (const q of QUESTIONS.keys()) {
+    await page.keyboard.press("Tab");
+    await page.keyboard.press(choice(0)(q) ? "Space" : "ArrowDown");
+  }
+  await scan(page, "questions");
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  await heading(page, "Review your answers");
+  await scan(page, "review");
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  await heading(page, "Your ballot is cast");
+  voted.push(0);
+  await scan(page, "receipt");
+  const download = page.waitForEvent("download");
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  await (await download).saveAs(receiptFile());
+
+  const known = ["", new URL(cluster.site).host, ...cluster.addresses.values()];
+  assert.deepEqual(
+    [...hosts].filter((host) => !known.includes(host)),
+    [],
+  );
+  const stored = await page.evaluate(() => Object.values({ ...localStorage, ...sessionStorage }));
+  const ballot = Buffer.from(at([...ballots], 0), "hex").toString("base64");
+  assert.deepEqual(stored, [ballot, "0"], "only the public ballot and her roll index are kept");
+  assert.match(await quorate("receipt", "check", receiptFile(), ...pinned()), /position 1 of/);
+  t.diagnostic(`slot kinds ${slotKinds(ballots)}`);
+});
+
+test("on a phone, a link works, questions stay text, and none can be skipped", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.goto(link(1));
+  await heading(page, "Your ballot");
+  assert.equal(page.url(), cluster.site, "the code leaves the address bar");
+  assert.equal(await page.locator("legend bdi").nth(1).textContent(), HOSTILE);
+  assert.equal(await page.locator("body img, body script, body b").count(), 0);
+  await press(page, "Review my answers");
+  await page.getByText("Still to answer: 1, 2, 3").waitFor();
+  await scan(page, "questions-phone");
+  await answer(page, () => true);
+  await press(page, "Change my answers");
+  await answer(page, choice(1));
+  await scan(page, "review-phone");
+  await cast(page);
+  voted.push(1);
+  await scan(page, "receipt-phone");
+});
+
+test("casting time after the review is reported", async (t) => {
+  for (const [slowdown, members] of [
+    [1, [12, 13, 14]],
+    [4, [15, 16, 17]],
+  ] as const) {
+    const took: number[] = [];
+    for (const member of members) {
+      const page = await newDevice(browser);
+      const devtools = await page.context().newCDPSession(page);
+      await devtools.send("Emulation.setCPUThrottlingRate", { rate: slowdown });
+      took.push(await vote(page, member));
+    }
+    assert.ok(took.every(Number.isFinite));
+    t.diagnostic(`cast in ${took.join(", ")} ms with the CPU slowed ${slowdown} times`);
+  }
+});
+
+test("a mistyped code is named, and reaches no node", async () => {
+  const page = await newDevice(browser, PHONE);
+  const code = at(cluster.codes, 2);
+  const sent: string[] = [];
+  page.on("request", (request) => request.url().startsWith("https:") && sent.push(request.url()));
+  await page.goto(`${cluster.site}#${code.slice(0, -1)}`);
+  await page.getByRole("alert").getByText("this has 39").waitFor();
+  const slips = [
+    [`${code.slice(0, 12)}U${code.slice(13)}`, "Check group 3"],
+    [`${code.slice(0, 12)}${code[12] === "A" ? "B" : "A"}${code.slice(13)}`, "another election"],
+  ] as const;
+  for (const [typed, message] of slips) {
+    await page.getByLabel("Voting code").fill(typed);
+    await press(page, "Continue");
+    await page.getByRole("alert").getByText(message).waitFor();
+  }
+  await scan(page, "mistyped-phone");
+  assert.deepEqual(sent, []);
+});
+
+test("a code that has voted is told so on another device, and gets its receipt", async () => {
+  const page = await newDevice(browser);
+  const ballots = watchBallots(page);
+  await page.goto(link(0));
+  await heading(page, "You have already voted");
+  await scan(page, "already-voted");
+  await page.reload();
+  await page.getByRole("link", { name: "Save my receipt" }).waitFor();
+  await press(page, "Finish");
+  await heading(page, "Enter your voting code");
+  assert.equal(ballots.size, 0);
+});
+
+test("without a quorum it never looks finished, and a reload posts the same ballot", async () => {
+  const page = await newDevice(browser, PHONE);
+  const ballots = watchBallots(page);
+  await review(page, 3);
+  cluster.signal("SIGSTOP", "replica-1", "replica-2");
+  try {
+    await press(page, "Cast my ballot");
+    await page.getByText("it is safe to reload").waitFor();
+    await scan(page, "waiting-phone");
+    await page.reload();
+    await heading(page, "Not cast yet");
+    await page.context().setOffline(true);
+  } finally {
+    cluster.signal("SIGCONT", "replica-1", "replica-2");
+  }
+  await page.context().setOffline(false);
+  await heading(page, "Your ballot is cast");
+  voted.push(3);
+  assert.equal(ballots.size, 1);
+});
+
+test("a reload inside the booth asks again, and casts once", async () => {
+  const page = await newDevice(browser);
+  const ballots = watchBallots(page);
+  await page.goto(link(4));
+  await answer(page, () => true);
+  await page.route("**/respond", () => {});
+  await Promise.all([page.waitForRequest("**/respond"), press(page, "Cast my ballot")]);
+  await page.reload();
+  await page.unroute("**/respond");
+  await answer(page, choice(4));
+  await cast(page);
+  voted.push(4);
+  assert.equal(ballots.size, 1);
+});
+
+test("two tabs with one code post one ballot between them", async () => {
+  const first = await newDevice(browser);
+  const second = await first.context().newPage();
+  const ballots = watchBallots(first);
+  await review(first, 5);
+  await second.goto(link(5));
+  await answer(second, () => false);
+  await cast(first);
+  voted.push(5);
+  await cast(second);
+  await second.getByText("had already made a ballot").waitFor();
+  assert.equal(ballots.size, 1);
+});
+
+test("she casts while three authorities and the first replica asked lie", async () => {
+  const page = await newDevice(browser);
+  const ballots = watchBallots(page);
+  const liars = [2, 4, 6].map((j) => cluster.addresses.get(`authority-${j}`));
+  // Each liar's reply has one bit changed in a scalar: the mask, or the sealer's response f_1.
+  await page.addInitScript(`const honest = fetch; let refused = false;
+    fetch = async (url, options) => {
+      const { host, pathname } = new URL(url, location);
+      if (pathname === "/ballots" && !refused) return (refused = true), new Response("", { status: 422 });
+      const reply = await honest(url, options);
+      const offset = { "/mask": 18, "/respond": 2 }[pathname];
+      if (!offset || !reply.ok || !${JSON.stringify(liars)}.includes(host)) return reply;
+      const bytes = new Uint8Array(await reply.arrayBuffer());
+      bytes[offset] ^= 1;
+      return new Response(bytes);
+    };`);
+  await vote(page, 6);
+  assert.deepEqual(slotKinds(ballots), [0, 1, 0, 1, 0, 1, 0]);
+});
+
+test("she casts while three authorities and a replica are paused", async (t) => {
+  const paused: NodeName[] = ["authority-5", "authority-6", "authority-7", "replica-2"];
+  const page = await newDevice(browser);
+  const ballots = watchBallots(page);
+  cluster.signal("SIGSTOP", ...paused);
+  t.after(() => cluster.signal("SIGCONT", ...paused));
+  t.diagnostic(`cast in ${await vote(page, 7)} ms`);
+  assert.deepEqual(slotKinds(ballots), [0, 0, 0, 0, 1, 1, 1]);
+});
+
+test("she casts while three authorities and a replica are down", async (t) => {
+  await cluster.kill("authority-1", "authority-3", "authority-5", "replica-4");
+  const page = await newDevice(browser);
+  const ballots = watchBallots(page);
+  t.diagnostic(`cast in ${await vote(page, 8)} ms`);
+  assert.deepEqual(slotKinds(ballots), [1, 0, 1, 0, 1, 0, 0]);
+
+  await page.goto(`${cluster.site}status.html`);
+  await page.getByText(`${voted.length} of ${MEMBERS} members`).waitFor();
+  await page.getByText("No answer").first().waitFor();
+  assert.equal(await page.getByText("No answer").count(), 4);
+  await scan(page, "status-open");
+});
+
+test("quorate vote casts beside the browsers, with the site as its source", async () => {
+  writeFileSync(cluster.path("code"), `${at(cluster.codes, 9)}\n`);
+  const answers = QUESTIONS.map((_, q) => (choice(9)(q) ? "yes" : "no")).join();
+  const args = ["vote", ...pinned(), "--code-file", cluster.path("code"), "--answers", answers];
+  assert.match(await quorate(...args, "--data", cluster.path("home")), /Your ballot is cast/);
+  voted.push(9);
+  await assert.rejects(quorate(...args, "--data", cluster.path("away")), { code: 3 });
+});
+
+test("a manifest with another id is refused", async () => {
+  const page = await newDevice(browser);
+  const html = readFileSync(cluster.path("site", "index.html"), "utf8");
+  writeFileSync(cluster.path("site", "other.html"), html.replace(cluster.id, "0".repeat(64)));
+  await page.goto(`${cluster.site}other.html`);
+  await page.getByText("holds a different election").waitFor();
+  assert.equal(await page.locator("input").count(), 0);
+  await scan(page, "wrong-id");
+});
+
+test("the receipt page finds her ballot, and refuses changed receipts", async () => {
+  const page = await newDevice(browser);
+  await checkReceipt(page, receiptFile());
+  await page.getByText("on the board, at position 1.").waitFor();
+  await page.getByText("Voting is still open").waitFor();
+  const receipt = readFileSync(receiptFile(), "utf8");
+  const changes = [
+    [receipt.replace(/— replica-.*\n/g, ""), "not a valid receipt"],
+    [receipt.replace(/\n2\n/, "\n3\n"), "not a valid receipt"],
+    [receipt.replaceAll(cluster.id, "0".repeat(64)), "for another election"],
+    [receipt.replace(/(index 1\n).*/, `$1${"A".repeat(43)}=`), "does not confirm"],
+  ] as const;
+  for (const [changed, message] of changes) {
+    writeFileSync(cluster.path("changed"), changed);
+    await checkReceipt(page, cluster.path("changed"));
+    await page.getByText(message).waitFor();
+  }
+});
+
+test("after the close, latecomers are told, and the audit counts exactly the receipts", async () => {
+  const slow = await newDevice(browser);
+  await review(slow, 10);
+  const officer = cluster.path("made", "keys", "officer.key");
+  await quorate("close", "--election", cluster.election, "--keys", officer, "--yes");
+  await press(slow, "Cast my ballot");
+  await slow.getByText("holds no ballot for this code").waitFor();
+  const page = await newDevice(browser, PHONE);
+  await page.goto(link(11));
+  await page.getByText("holds no ballot for this code").waitFor();
+  await scan(page, "late-phone");
+
+  const audit = await eventually("the tally", async () => {
+    const report = JSON.parse(await quorate("audit", cluster.election, "--replicas", "--json"));
+    return report.yes !== null && report;
+  });
+  const yes = QUESTIONS.map((_, q) => voted.filter((member) => choice(member)(q)).length);
+  assert.deepEqual([audit.ok, audit.ballots, audit.yes], [true, voted.length, yes]);
+
+  await page.goto(`${cluster.site}status.html`);
+  await page.getByText("the result is out").waitFor();
+  const shown = await page.getByText(/^Yes: /).allTextContents();
+  assert.deepEqual(
+    shown.map((text) => Number(text.split(" ")[1])),
+    yes,
+  );
+  assert.equal(await page.locator("body img, body script").count(), 0);
+  await page.getByText("Board replicas").waitFor();
+  await scan(page, "result-phone");
+  await checkReceipt(page, receiptFile());
+  await page.getByText("It is in the count").waitFor();
+  await scan(page, "check-phone");
+  assert.match(await quorate("receipt", "check", receiptFile(), ...pinned()), /In the count: yes/);
+});

@@ -1,0 +1,79 @@
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import axe from "axe-core";
+import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
+
+function findChromium(): string {
+  const onPath = (process.env.PATH ?? "")
+    .split(delimiter)
+    .flatMap((folder) =>
+      ["chromium", "chromium-browser", "google-chrome"].map((n) => join(folder, n)),
+    );
+  const found = process.env.CHROMIUM ?? onPath.find(existsSync);
+  if (found === undefined) throw new Error("install Chromium, or set CHROMIUM to its path");
+  return found;
+}
+
+/** `trusted` is the hash of the one extra certificate that the browser accepts. */
+export function launch(trusted?: string): Promise<Browser> {
+  const trust = trusted ? [`--ignore-certificate-errors-spki-list=${trusted}`] : [];
+  const quiet = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
+  return chromium.launch({ executablePath: findChromium(), args: [...quiet, ...trust] });
+}
+
+export const PHONE = { viewport: { width: 375, height: 760 }, isMobile: true, hasTouch: true };
+
+/** A page on a device of its own, with empty storage. */
+export async function newDevice(browser: Browser, options: BrowserContextOptions = {}) {
+  const context = await browser.newContext({ viewport: { width: 1100, height: 800 }, ...options });
+  context.setDefaultTimeout(60_000);
+  context.on("dialog", (dialog) => dialog.accept());
+  return context.newPage();
+}
+
+export const heading = (page: Page, name: string) =>
+  page.getByRole("heading", { level: 1, name, exact: true }).waitFor();
+
+export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+
+/** From the questions to the review. */
+export async function answer(page: Page, choose: (question: number) => boolean): Promise<void> {
+  await heading(page, "Your ballot");
+  for (const [q, group] of (await page.getByRole("group").all()).entries()) {
+    await group.getByRole("radio", { name: choose(q) ? "Yes" : "No" }).check();
+  }
+  await press(page, "Review my answers");
+  await heading(page, "Review your answers");
+}
+
+/** From the review to the receipt. Returns the milliseconds between, by the page's own clock. */
+export async function cast(page: Page): Promise<number> {
+  const took = page.evaluate(`new Promise((resolve) => {
+    let start;
+    addEventListener("click", (event) => { start = event.timeStamp; }, { capture: true, once: true });
+    new MutationObserver(() => document.querySelector(".tick") && resolve(performance.now() - start))
+      .observe(document.body, { childList: true, subtree: true });
+  })`);
+  took.catch(() => {});
+  await press(page, "Cast my ballot");
+  await heading(page, "Your ballot is cast");
+  return Math.round(Number(await took));
+}
+
+/** Fails on any axe finding in either colour scheme, or on a page wider than its window. */
+export async function scan(page: Page, name: string): Promise<void> {
+  await page.evaluate(axe.source);
+  for (const colorScheme of ["dark", "light"] as const) {
+    await page.emulateMedia({ colorScheme });
+    const found = await page.evaluate(
+      "axe.run({ preload: false }).then((r) => r.violations.map((v) => v.id + ': ' + v.nodes[0].html))",
+    );
+    assert.deepEqual(found, [], `${name}, ${colorScheme}`);
+  }
+  const width = await page.evaluate(() => document.documentElement.scrollWidth);
+  assert.ok(width <= (page.viewportSize()?.width ?? 0), `${name} scrolls sideways`);
+  if (process.env.SCREENSHOTS) {
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+  }
+}

@@ -1,0 +1,138 @@
+// A real election as it is deployed: a process per node with a certificate for browsers, and the
+// pages from `quorate site` on a plain static server of another origin.
+import type { ChildProcess } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { get } from "node:https";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { basename, extname, join } from "node:path";
+import { at, times } from "../../src/protocol/bytes.ts";
+import {
+  eventually,
+  freeAddresses,
+  java,
+  quorate,
+  ROOT,
+  run,
+  startQuorate,
+  stop,
+} from "./programs.ts";
+
+export interface Plan {
+  readonly title: string;
+  readonly questions: string[];
+  readonly members: number;
+  readonly authorities: number;
+  readonly opensInHours: number;
+}
+
+/** As in "authority-3" or "replica-1". */
+export type NodeName = `${"authority" | "replica"}-${number}`;
+
+const TYPES: Record<string, string> = {
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".css": "text/css",
+};
+
+export class Cluster {
+  id = "";
+  codes: string[] = [];
+  /** The voting page. */
+  site = "";
+  /** Names the nodes' certificate to Chromium, which then trusts that one alone. */
+  certificateHash = "";
+  readonly addresses = new Map<NodeName, string>();
+  private readonly folder = mkdtempSync(join(tmpdir(), "quorate-booth-"));
+  private readonly running = new Map<NodeName, ChildProcess>();
+  private readonly server = createServer(async (request, response) => {
+    const name = basename(request.url ?? "") || "index.html";
+    const file = await readFile(this.path("site", name)).catch(() => undefined);
+    response.writeHead(file ? 200 : 404, { "content-type": TYPES[extname(name)] ?? "text/plain" });
+    response.end(file);
+  });
+
+  path(...names: string[]): string {
+    return join(this.folder, ...names);
+  }
+
+  async setUp(plan: Plan): Promise<void> {
+    const free = await freeAddresses(plan.authorities + 8);
+    const [authorities, replicas] = [free.slice(8), free.slice(0, 8)];
+    for (const [i, address] of authorities.entries()) {
+      this.addresses.set(`authority-${i + 1}`, address);
+    }
+    times(4, (i) => this.addresses.set(`replica-${i + 1}`, at(replicas, 2 * i)));
+    writeFileSync(this.path("texts"), [plan.title, ...plan.questions].join("\n"));
+    const printed = await java(
+      `${ROOT}web/booth/test/support/MakeElection.java`,
+      ...[this.path("made"), plan.members, plan.opensInHours, this.path("texts")].map(String),
+      ...[authorities, replicas].map(String),
+    );
+    [this.id = "", ...this.codes] = printed.trim().split("\n");
+
+    await run("openssl", [
+      ..."req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2".split(" "),
+      ...["-subj", "/CN=127.0.0.1", "-addext", "subjectAltName=IP:127.0.0.1"],
+      ...["-keyout", this.path("key.pem"), "-out", this.path("cert.pem")],
+    ]);
+    const key = new X509Certificate(readFileSync(this.path("cert.pem"))).publicKey;
+    const spki = key.export({ type: "spki", format: "der" });
+    this.certificateHash = createHash("sha256").update(spki).digest("base64");
+
+    await quorate("site", "--election", this.election, "--out", this.path("site"));
+    await once(this.server.listen(0, "127.0.0.1"), "listening");
+    this.site = `http://127.0.0.1:${(this.server.address() as AddressInfo).port}/`;
+  }
+
+  get election(): string {
+    return this.path("made", "election");
+  }
+
+  async start(...names: NodeName[]): Promise<void> {
+    for (const name of names) {
+      const log = openSync(this.path(`${name}.log`), "a");
+      const args = [
+        ...[at(name.split("-"), 0), "run", "--election", this.election, "--threads", "1"],
+        ...["--keys", this.path("made", "keys", `${name}.key`), "--data", this.path(name)],
+        ...["--certificate", this.path("cert.pem"), "--certificate-key", this.path("key.pem")],
+      ];
+      this.running.set(name, startQuorate(args, log));
+      closeSync(log);
+    }
+    for (const name of names) {
+      const path = name.startsWith("replica") ? "/checkpoint" : "/health";
+      await eventually(`${name} (see ${this.folder})`, () => this.answers(name, path));
+    }
+  }
+
+  async kill(...names: NodeName[]): Promise<void> {
+    for (const name of names) {
+      const child = this.running.get(name);
+      if (child) await stop(child);
+    }
+  }
+
+  signal(signal: "SIGSTOP" | "SIGCONT", ...names: NodeName[]): void {
+    for (const name of names) this.running.get(name)?.kill(signal);
+  }
+
+  async close(): Promise<void> {
+    await this.kill(...this.running.keys());
+    this.server.close().closeAllConnections();
+    rmSync(this.folder, { recursive: true });
+  }
+
+  private answers(name: NodeName, path: string): Promise<boolean> {
+    const options = { ca: readFileSync(this.path("cert.pem")), signal: AbortSignal.timeout(5000) };
+    return new Promise((resolve, reject) => {
+      get(`https://${this.addresses.get(name)}${path}`, options, (response) =>
+        resolve(response.resume().statusCode === 200),
+      ).on("error", reject);
+    });
+  }
+}

@@ -1,0 +1,65 @@
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+export const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
+export const run = promisify(execFile);
+
+const children = new Set<ChildProcess>();
+process.on("exit", () => {
+  for (const child of children) child.kill("SIGKILL");
+});
+
+/** Runs the real command, which builds first if need be. */
+export async function quorate(...args: string[]): Promise<string> {
+  return (await run(`${ROOT}quorate`, args)).stdout;
+}
+
+/** Starts a long-running command. It dies with the tests at the latest. */
+export function startQuorate(args: string[], output: "pipe" | number): ChildProcess {
+  const env = { ...process.env, JAVA_OPTS: "-Xmx400m -XX:+UseSerialGC" };
+  const child = spawn(`${ROOT}quorate`, args, { env, stdio: ["ignore", output, output] });
+  children.add(child);
+  return child;
+}
+
+export async function stop(child: ChildProcess, signal: NodeJS.Signals = "SIGKILL") {
+  if (child.exitCode === null && child.signalCode === null) {
+    child.kill(signal);
+    await once(child, "exit");
+  }
+  children.delete(child);
+}
+
+/** Runs a one-file Java program against Quorate's jars, with the JDK that the launcher finds. */
+export async function java(...args: string[]): Promise<string> {
+  const script = `set -e; home=$1; shift
+    source "$home/scripts/jdk.sh"; source "$home/scripts/build.sh"; find_jdk; build_if_changed
+    exec "$JAVA_HOME/bin/java" --add-modules=jdk.incubator.vector -cp "$lib/*" "$@"`;
+  return (await run("bash", ["-c", script, "java", ROOT, ...args])).stdout;
+}
+
+/** Loopback addresses that are free now, below the range that outgoing connections draw from. */
+export async function freeAddresses(count: number): Promise<string[]> {
+  const found: string[] = [];
+  for (let port = 12_000 + Math.floor(Math.random() * 6000); found.length < count; port++) {
+    const server = createServer().listen(port, "127.0.0.1");
+    if (await once(server, "listening").catch(() => undefined)) {
+      found.push(`127.0.0.1:${(server.address() as AddressInfo).port}`);
+      await once(server.close(), "close");
+    }
+  }
+  return found;
+}
+
+/** Polls until `read` gives something. The limit only catches a cluster that is stuck. */
+export async function eventually<T>(what: string, read: () => Promise<T | undefined | false>) {
+  for (const deadline = Date.now() + 240_000; Date.now() < deadline; await sleep(250)) {
+    const value = await read().catch(() => undefined);
+    if (value) return value;
+  }
+  throw new Error(`gave up waiting for ${what}`);
+}

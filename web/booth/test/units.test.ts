@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { BUNDLE, bundle } from "../bundle.ts";
+import { tilePath } from "../src/client/board.ts";
+import { at, type Bytes, Invalid, times, u8 } from "../src/protocol/bytes.ts";
+import { randomScalar } from "../src/protocol/group.ts";
+import { combine, share, weights } from "../src/protocol/sharing.ts";
+import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
+
+test("the committed bundle is up to date: if not, run `npm run bundle`", async () => {
+  assert.ok(readFileSync(BUNDLE, "utf8") === (await bundle()));
+});
+
+test("the weights reconstruct a sharing, and notice any one changed share", () => {
+  for (const [n, threshold] of [
+    [2, 2],
+    [5, 2],
+    [7, 4],
+    [9, 8],
+  ] as const) {
+    const shape = {
+      authorities: { length: n },
+      threshold,
+      lanes: 2,
+      members: 9,
+      answersPerLane: 1,
+    };
+    const shares = share(shape, [5n, 8n], times(2 * (threshold - 1), randomScalar));
+    const w = weights(shape, times(n - threshold, randomScalar));
+    assert.deepEqual(combine(shape, w, shares), [5n, 8n]);
+    for (const i of shares.keys()) {
+      assert.notDeepEqual(combine(shape, w, shares.with(i, at(shares, i) + 1n)), [5n, 8n]);
+    }
+  }
+});
+
+// RFC 6962's definitions, on whole lists of leaves and with another SHA-256.
+const half = (leaves: Bytes[]) => 2 ** Math.ceil(Math.log2(leaves.length) - 1);
+
+function root(leaves: Bytes[]): Bytes {
+  if (leaves.length === 1) return at(leaves, 0);
+  const [left, right] = [leaves.slice(0, half(leaves)), leaves.slice(half(leaves))];
+  return createHash("sha256").update(u8(1)).update(root(left)).update(root(right)).digest();
+}
+
+function path(m: number, leaves: Bytes[]): Bytes[] {
+  if (leaves.length === 1) return [];
+  const k = half(leaves);
+  const [left, right] = [leaves.slice(0, k), leaves.slice(k)];
+  return m < k ? [...path(m, left), root(right)] : [...path(m - k, right), root(left)];
+}
+
+function proof(m: number, leaves: Bytes[], whole: boolean): Bytes[] {
+  if (m === leaves.length) return whole ? [] : [root(leaves)];
+  const k = half(leaves);
+  const [left, right] = [leaves.slice(0, k), leaves.slice(k)];
+  return m <= k
+    ? [...proof(m, left, whole), root(right)]
+    : [...proof(m - k, right, false), root(left)];
+}
+
+test("Merkle proofs hold only for their own position and history", () => {
+  const other = leafHash(u8(255));
+  for (let size = 1; size <= 20; size++) {
+    const leaves = times(size, (i) => leafHash(u8(i)));
+    const head = { size, root: root(leaves) };
+    for (const [i, leaf] of leaves.entries()) {
+      const own = path(i, leaves);
+      checkInclusion(head, i, leaf, own);
+      assert.throws(() => checkInclusion(head, i + 1, leaf, own), Invalid);
+      assert.throws(() => checkInclusion(head, i, leaf, [other, ...own]), Invalid);
+      const [prefix, link] = [leaves.slice(0, i + 1), proof(i + 1, leaves, true)];
+      checkConsistency({ size: i + 1, root: root(prefix) }, head, link);
+      const forked = { size: i + 1, root: root(prefix.with(0, other)) };
+      assert.throws(() => checkConsistency(forked, head, link), Invalid);
+    }
+  }
+});
+
+test("tiles are named as C2SP names them", () => {
+  assert.equal(tilePath(7, 256), "/tile/0/007");
+  assert.equal(tilePath(16_406, 5), "/tile/0/x016/406.p/5");
+});
