@@ -237,11 +237,15 @@ test("two tabs with one code post one ballot between them", async () => {
   const first = await newDevice(browser);
   const second = await first.context().newPage();
   const ballots = watchBallots(first);
+  await first.bringToFront();
   await review(first, 5);
+  await second.bringToFront();
   await second.goto(link(5));
   await answer(second, () => false);
+  await first.bringToFront();
   await cast(first);
   voted.push(5);
+  await second.bringToFront();
   await cast(second);
   await second.getByText("had already made a ballot").waitFor();
   assert.equal(ballots.size, 1);

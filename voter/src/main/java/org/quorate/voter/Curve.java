@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
@@ -54,6 +55,7 @@ final class Curve implements AutoCloseable {
   }
 
   private final Voter voter;
+  private final RandomGenerator choices;
   private final Semaphore entrance;
   private final Batcher<Job, Object> batcher;
   private final Operation<Credential, MemberKey> derive;
@@ -65,7 +67,8 @@ final class Curve implements AutoCloseable {
   final Operation<In<byte[]>, Step<byte[]>> respond;
   final Operation<In<byte[]>, Step<byte[]>> finish;
 
-  Curve(Manifest manifest, int threads) {
+  Curve(Manifest manifest, int threads, RandomGenerator choices) {
+    this.choices = choices;
     voter = new Voter(manifest);
     entrance = new Semaphore(threads * ADMITTED_PER_THREAD, true);
     // The entrance bounds the queue: a voter has at most one step in it per sealer.
@@ -91,7 +94,7 @@ final class Curve implements AutoCloseable {
   }
 
   VoterSession begin(MemberKey key, int sealer) {
-    return voter.begin(key, sealer);
+    return voter.begin(key, sealer, choices);
   }
 
   @Override

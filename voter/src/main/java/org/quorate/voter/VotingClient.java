@@ -9,6 +9,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import org.quorate.group.Entropy;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
 import org.quorate.tlog.ForkEvidence;
@@ -33,7 +35,18 @@ public final class VotingClient implements AutoCloseable {
    * @param threads for curve arithmetic
    */
   public VotingClient(Manifest manifest, Network network, int threads) {
-    this(assemble(manifest, network, threads), ConcurrentHashMap.newKeySet(), new AtomicBoolean());
+    this(manifest, network, threads, Entropy.secure());
+  }
+
+  /**
+   * For recording a transcript: draws the voters' choices, once at each commit, from a thread-safe
+   * generator. Whoever knows its output and a ballot's booth messages can read the answers.
+   */
+  public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
+    this(
+        assemble(manifest, network, threads, choices),
+        ConcurrentHashMap.newKeySet(),
+        new AtomicBoolean());
   }
 
   private VotingClient(Parts parts, Set<CompletableFuture<?>> running, AtomicBoolean closed) {
@@ -42,11 +55,12 @@ public final class VotingClient implements AutoCloseable {
     this.closed = closed;
   }
 
-  private static Parts assemble(Manifest manifest, Network network, int threads) {
+  private static Parts assemble(
+      Manifest manifest, Network network, int threads, RandomGenerator choices) {
     Counters counters = new Counters();
     Board board = new Board(manifest, network, new ForkWatch(manifest, network), counters);
     Booth booth = new Booth(manifest.definition(), network);
-    return new Parts(manifest, new Curve(manifest, threads), booth, board, counters);
+    return new Parts(manifest, new Curve(manifest, threads, choices), booth, board, counters);
   }
 
   /** This same client, with its voters' requests going through other connections. */
