@@ -124,12 +124,4 @@ abstract class Field<E> {
   final void negate(E out, E a) {
     combine(out, -1, a, 0, a);
   }
-
-  /** Sets {@code out = a^(2^times)}, for {@code times >= 1}. */
-  void squareRepeatedly(E out, E a, int times) {
-    square(out, a);
-    for (int i = 1; i < times; i++) {
-      square(out, out);
-    }
-  }
 }

@@ -40,7 +40,7 @@ public final class Point {
     affine = false;
   }
 
-  private Point(long[] coordinates, boolean affine, byte @Nullable [] encoding) {
+  Point(long[] coordinates, boolean affine, byte @Nullable [] encoding) {
     this.coordinates = coordinates;
     this.affine = affine;
     this.encoding = encoding;
@@ -79,7 +79,7 @@ public final class Point {
     if (packed.length % BYTES != 0) {
       throw new IllegalArgumentException(packed.length + " bytes are not a whole number of points");
     }
-    return decodeAll(Group.backendFor(packed.length / BYTES), packed);
+    return Group.backendFor(packed.length / BYTES).scratch().codec.decode(packed);
   }
 
   /** Decodes each encoding, giving null for those of the wrong length or not canonical. */
@@ -97,24 +97,6 @@ public final class Point {
     return decodeAll(packed);
   }
 
-  static <E> @Nullable Point[] decodeAll(Backend<E> backend, byte[] packed) {
-    @Nullable Point[] points = new Point[packed.length / BYTES];
-    Ristretto<E> ristretto = backend.scratch().ristretto;
-    Extended<E> decoded = backend.scratch().p;
-    for (int first = 0; first < points.length; first += backend.field.lanes) {
-      int count = Math.min(backend.field.lanes, points.length - first);
-      int valid = ristretto.decode(decoded, packed, first * BYTES, count);
-      for (int lane = 0; lane < count; lane++) {
-        if ((valid >>> lane & 1) == 1) {
-          int at = (first + lane) * BYTES;
-          byte[] encoding = Arrays.copyOfRange(packed, at, at + BYTES);
-          points[first + lane] = new Point(decoded.get(lane), true, encoding);
-        }
-      }
-    }
-    return points;
-  }
-
   /**
    * Maps 64 uniform bytes, such as a SHA-512 hash, to an element whose discrete logarithm nobody
    * knows (RFC 9496, section 4.3.4).
@@ -122,12 +104,7 @@ public final class Point {
   public static Point fromUniformBytes(byte[] bytes) {
     Lengths.exactly("the input of hash-to-group", bytes, 2 * BYTES);
     Ristretto<long[]> ristretto = new Ristretto<>(Backend.SCALAR);
-    Extended<long[]> first = new Extended<>(Backend.SCALAR);
-    Extended<long[]> second = new Extended<>(Backend.SCALAR);
-    ristretto.map(first, bytes, 0);
-    ristretto.map(second, bytes, BYTES);
-    new Edwards<>(Backend.SCALAR).add(first, second);
-    return new Point(first.get(0));
+    return ristretto.map(bytes, 0).add(ristretto.map(bytes, BYTES));
   }
 
   /** Returns each point's encoding, which the point then remembers. */
@@ -143,8 +120,9 @@ public final class Point {
         unknown.add(point);
       }
     }
-    if (!unknown.isEmpty()) {
-      rememberEncodings(Group.backendFor(unknown.size()), unknown);
+    byte[][] found = Group.backendFor(unknown.size()).scratch().codec.encode(unknown);
+    for (int i = 0; i < found.length; i++) {
+      unknown.get(i).encoding = found[i];
     }
     byte[][] encodings = new byte[points.size()][];
     int i = 0;
@@ -152,21 +130,6 @@ public final class Point {
       encodings[i++] = point.encode();
     }
     return encodings;
-  }
-
-  static <E> void rememberEncodings(Backend<E> backend, List<Point> points) {
-    Ristretto<E> ristretto = backend.scratch().ristretto;
-    Extended<E> group = backend.scratch().p;
-    for (int first = 0; first < points.size(); first += backend.field.lanes) {
-      int count = Math.min(backend.field.lanes, points.size() - first);
-      for (int lane = 0; lane < count; lane++) {
-        group.put(lane, points.get(first + lane).coordinates);
-      }
-      byte[][] encodings = ristretto.encode(group, count);
-      for (int lane = 0; lane < count; lane++) {
-        points.get(first + lane).encoding = encodings[lane];
-      }
-    }
   }
 
   /** Returns the canonical encoding, in a new array. */
@@ -182,9 +145,7 @@ public final class Point {
   private byte[] sharedEncoding() {
     byte[] known = encoding;
     if (known == null) {
-      Scratch<long[]> scratch = Backend.SCALAR.scratch();
-      scratch.p.put(0, coordinates);
-      known = scratch.ristretto.encode(scratch.p, 1)[0];
+      known = Backend.SCALAR.scratch().codec.encode(List.of(this))[0];
       encoding = known;
     }
     return known;

@@ -1,13 +1,22 @@
 package org.quorate.group;
 
+import java.util.List;
+
 /**
  * Decoding, encoding and the one-way map of RFC 9496, section 4, on every lane at once and in
  * constant time. Names follow the RFC. A mask has one bit per lane. Scratch space for one thread.
+ *
+ * <p>Decoding and encoding come in two halves. Between them, {@link Powers#raise} must be applied
+ * to {@link #power}.
  */
 final class Ristretto<E> {
+  /** The points being decoded, encoded or mapped. */
+  final Extended<E> point;
+
+  final E power;
+
   private final Backend<E> constants;
   private final Field<E> field;
-  private final Powers<E> powers;
   private final long[] limbs = new long[Limbs.COUNT];
   private final E u1;
   private final E u2;
@@ -20,10 +29,14 @@ final class Ristretto<E> {
   /** Lanes past this many hold no input, and their results are meaningless. */
   private int used;
 
+  /** The lanes whose encoding is an even number below p. */
+  private int canonical;
+
   Ristretto(Backend<E> backend) {
     constants = backend;
     field = backend.field;
-    powers = new Powers<>(field);
+    point = new Extended<>(backend);
+    power = field.create();
     u1 = field.create();
     u2 = field.create();
     v = field.create();
@@ -33,19 +46,16 @@ final class Ristretto<E> {
     scratch = field.create();
   }
 
-  /**
-   * Decodes {@code count} encodings, the first at {@code offset}, into the first lanes of {@code
-   * out}, with Z = 1. Returns the mask of those that are valid.
-   */
-  int decode(Extended<E> out, byte[] packed, int offset, int count) {
+  /** Starts on {@code count} encodings, the first at {@code offset}. */
+  void startDecoding(byte[] packed, int offset, int count) {
     used = count;
-    E s = out.x;
-    int valid = 0;
+    E s = point.x;
+    canonical = 0;
     for (int lane = 0; lane < count; lane++) {
       int at = offset + lane * Point.BYTES;
       Limbs.decode(limbs, packed, at);
       int evenWithoutTopBit = ~(packed[at] | (packed[at + Point.BYTES - 1] >> 7));
-      valid |= (Limbs.belowModulus(limbs) & evenWithoutTopBit) << lane;
+      canonical |= (Limbs.belowModulus(limbs) & evenWithoutTopBit) << lane;
       field.put(s, lane, limbs, 0);
     }
     field.square(w, s);
@@ -55,61 +65,71 @@ final class Ristretto<E> {
     field.multiply(v, v, constants.d);
     field.combine(v, -1, v, -1, w);
     field.multiply(w, w, v);
-    valid &= squareRootOfRatio(constants.one, w);
+    startRoot(constants.one, w);
+  }
 
+  /** Leaves the results in {@link #point}, with Z = 1, and returns the mask of the valid ones. */
+  int finishDecoding() {
+    int valid = canonical & finishRoot(constants.one, w);
     field.multiply(u2, u2, root); // den_x
     field.multiply(v, v, root);
     field.multiply(v, v, u2); // den_y
-    field.add(s, s, s);
-    field.multiply(out.x, s, u2);
-    negateWhere(negatives(out.x), out.x);
-    field.multiply(out.y, u1, v);
-    field.copy(out.z, constants.one);
-    field.multiply(out.t, out.x, out.y);
-    return valid & ~negatives(out.t) & ~zeros(out.y);
+    field.add(u2, u2, u2);
+    field.multiply(point.x, point.x, u2);
+    negateWhere(negatives(point.x), point.x);
+    field.multiply(point.y, u1, v);
+    field.copy(point.z, constants.one);
+    field.multiply(point.t, point.x, point.y);
+    return valid & ~negatives(point.t) & ~zeros(point.y);
   }
 
-  /** Returns the encodings of the first {@code count} lanes of {@code p}, which it overwrites. */
-  byte[][] encode(Extended<E> p, int count) {
-    used = count;
-    field.butterfly(u1, w, 1, p.z, p.y);
+  /** Starts on at most one point per lane. */
+  void startEncoding(List<Point> points) {
+    used = points.size();
+    for (int lane = 0; lane < used; lane++) {
+      point.put(lane, points.get(lane).coordinates);
+    }
+    field.butterfly(u1, w, 1, point.z, point.y);
     field.multiply(u1, u1, w);
-    field.multiply(u2, p.x, p.y);
+    field.multiply(u2, point.x, point.y);
     field.square(w, u2);
     field.multiply(w, w, u1);
-    squareRootOfRatio(constants.one, w);
+    startRoot(constants.one, w);
+  }
+
+  /** Stores the encodings from index {@code first} on. */
+  void finishEncoding(byte[][] encodings, int first) {
+    finishRoot(constants.one, w);
     field.multiply(u1, u1, root); // den1
     field.multiply(u2, u2, root); // den2
     field.multiply(v, u1, u2);
-    field.multiply(v, v, p.t); // z_inv
+    field.multiply(v, v, point.t); // z_inv
 
-    field.multiply(w, v, p.t);
+    field.multiply(w, v, point.t);
     int rotate = negatives(w);
-    field.multiply(w, p.x, constants.sqrtMinusOne);
-    field.multiply(root, p.y, constants.sqrtMinusOne);
+    field.multiply(w, point.x, constants.sqrtMinusOne);
+    field.multiply(root, point.y, constants.sqrtMinusOne);
     field.multiply(u1, u1, constants.invSqrtAMinusD);
-    field.select(p.x, rotate, p.x, root);
-    field.select(p.y, rotate, p.y, w);
+    field.select(point.x, rotate, point.x, root);
+    field.select(point.y, rotate, point.y, w);
     field.select(u2, rotate, u2, u1); // den_inv
-    field.multiply(w, p.x, v);
-    negateWhere(negatives(w), p.y);
-    field.subtract(w, p.z, p.y);
+    field.multiply(w, point.x, v);
+    negateWhere(negatives(w), point.y);
+    field.subtract(w, point.z, point.y);
     field.multiply(w, w, u2);
     negateWhere(negatives(w), w);
 
-    byte[][] encodings = new byte[count][];
-    for (int lane = 0; lane < count; lane++) {
-      encodings[lane] = Limbs.encode(normalised(w, lane));
+    for (int lane = 0; lane < used; lane++) {
+      encodings[first + lane] = Limbs.encode(normalised(w, lane));
     }
-    return encodings;
   }
 
-  /** Maps the 32 bytes at {@code offset} to a point in the first lane of {@code out}. */
-  void map(Extended<E> out, byte[] bytes, int offset) {
+  /** Maps the 32 bytes at {@code offset} to a point. */
+  Point map(byte[] bytes, int offset) {
     used = 1;
-    E t = out.t;
-    E r = out.x;
-    E c = out.y;
+    E t = point.t;
+    E r = point.x;
+    E c = point.y;
     E s = root;
     Limbs.decode(limbs, bytes, offset);
     field.put(t, 0, limbs, 0);
@@ -121,7 +141,9 @@ final class Ristretto<E> {
     field.combine(v, -1, v, -1, constants.one);
     field.add(w, r, constants.d);
     field.multiply(v, v, w);
-    int wasSquare = squareRootOfRatio(u1, v);
+    startRoot(u1, v);
+    new Powers<>(field).raise(List.of(power));
+    int wasSquare = finishRoot(u1, v);
 
     // For a non-square the RFC wants sqrt(i u / v). The root so far squares to that or its
     // negation.
@@ -145,10 +167,20 @@ final class Ristretto<E> {
     field.add(v, v, v); // w0
     field.square(s, s);
     field.butterfly(u2, u1, 1, constants.one, s); // w3, w2
-    field.multiply(out.x, v, u2);
-    field.multiply(out.y, u1, w);
-    field.multiply(out.z, w, u2);
-    field.multiply(out.t, v, u1);
+    field.multiply(point.x, v, u2);
+    field.multiply(point.y, u1, w);
+    field.multiply(point.z, w, u2);
+    field.multiply(point.t, v, u1);
+    return new Point(point.get(0));
+  }
+
+  /** Starts on the square root of u / v, which is u v^3 (u v^7)^((p - 5) / 8) up to a factor. */
+  private void startRoot(E top, E bottom) {
+    field.square(power, bottom);
+    field.multiply(root, power, bottom);
+    field.multiply(root, root, top);
+    field.square(power, power);
+    field.multiply(power, power, root);
   }
 
   /**
@@ -156,14 +188,8 @@ final class Ristretto<E> {
    * roots in {@link #root}: decoding and encoding give the same result with either. In the other
    * lanes {@link #check} is {@code bottom * root^2}.
    */
-  private int squareRootOfRatio(E top, E bottom) {
-    field.square(check, bottom);
-    field.multiply(root, check, bottom);
-    field.multiply(root, root, top); // u v^3
-    field.square(check, check);
-    field.multiply(check, check, root); // u v^7
-    powers.rootCandidate(check, check);
-    field.multiply(root, root, check);
+  private int finishRoot(E top, E bottom) {
+    field.multiply(root, root, power);
     field.square(check, root);
     field.multiply(check, check, bottom);
     field.subtract(scratch, check, top);

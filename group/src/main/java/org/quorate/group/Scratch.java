@@ -7,18 +7,18 @@ package org.quorate.group;
  */
 final class Scratch<E> {
   final Edwards<E> edwards;
-  final Ristretto<E> ristretto;
+  final Codec<E> codec;
   final Comb<E> comb;
   final Straus<E> straus;
 
-  /** For the methods of {@link Point}, none of which calls another while it uses them. */
+  /** The operands of {@link Point#add} and {@link Point#equals}. */
   final Extended<E> p;
 
   final Extended<E> q;
 
   Scratch(Backend<E> backend) {
     edwards = new Edwards<>(backend);
-    ristretto = new Ristretto<>(backend);
+    codec = new Codec<>(backend);
     comb = new Comb<>(backend);
     straus = new Straus<>(backend);
     p = new Extended<>(backend);

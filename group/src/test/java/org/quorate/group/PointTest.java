@@ -66,7 +66,7 @@ class PointTest {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     inputs.forEach(packed::writeBytes);
 
-    Point[] points = Point.decodeAll(backend, packed.toByteArray());
+    Point[] points = backend.scratch().codec.decode(packed.toByteArray());
 
     for (int i = 0; i < points.length; i++) {
       RistrettoElement expected = decodedByOracle(inputs.get(i));
@@ -101,9 +101,9 @@ class PointTest {
       points.add(point.subtract(Point.decode(point.encode())));
       expected.add(RistrettoElement.IDENTITY);
     }
-    Point.rememberEncodings(backend, points);
+    byte[][] encodings = backend.scratch().codec.encode(points);
     for (int i = 0; i < points.size(); i++) {
-      assertSamePoint(expected.get(i), points.get(i));
+      assertArrayEquals(expected.get(i).compress().toByteArray(), encodings[i]);
       assertEquals(i % 2 == 1, points.get(i).isIdentity());
     }
   }
