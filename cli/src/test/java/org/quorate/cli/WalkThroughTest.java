@@ -1,0 +1,128 @@
+package org.quorate.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.organiser.ElectionResult;
+import org.quorate.wire.Json;
+
+/** Runs the shell blocks of docs/walk-through.md, changing only their ports and their waits. */
+class WalkThroughTest {
+  private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
+  private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+");
+
+  /** It starts some fifty JVMs, so a small machine gets a longer schedule. */
+  private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 8;
+
+  private static final int OPENS_IN_SECONDS = SMALL_MACHINE ? 150 : 45;
+  private static final int OPEN_FOR_SECONDS = SMALL_MACHINE ? 90 : 45;
+  private static final int LIMIT_MINUTES = 8;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void everyPartyDoesItsPartFromTheDocs() throws Exception {
+    String page = Files.readString(Path.of("../docs/walk-through.md"));
+    String script = BLOCK.matcher(page).results().map(block -> block.group(1)).collect(joining());
+    script = replaceOnce(script, "+ 300 ))", "+ " + OPENS_IN_SECONDS + " ))");
+    script = replaceOnce(script, "+ 120 ))", "+ " + OPEN_FOR_SECONDS + " ))");
+    Path work = Files.createDirectory(dir.resolve("work"));
+
+    String output = run(withFreePorts(script), work);
+
+    ElectionResult result =
+        Json.read(
+            Files.readAllBytes(work.resolve("organiser/result/result.json")), ElectionResult.class);
+    assertEquals(3, result.ballots());
+    assertEquals(
+        List.of(3L, 1L), result.questions().stream().map(ElectionResult.Question::yes).toList());
+    assertTrue(output.contains("In the count: yes"), output);
+    assertEquals(List.of(), secretsOutsideTheirOwnersFolders(work));
+  }
+
+  private String run(String script, Path work) throws IOException, InterruptedException {
+    Path log = dir.resolve("output");
+    // The trap stops the nodes if a step fails.
+    String strict = "set -ex\ntrap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n";
+    ProcessBuilder bash =
+        new ProcessBuilder(
+                "bash", Files.writeString(dir.resolve("script"), strict + script).toString())
+            .directory(work.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    bash.environment().put("PATH", commandUnderTest() + ":" + System.getenv("PATH"));
+    Process process = bash.start();
+    try {
+      boolean ended = process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES);
+      String output = Files.readString(log);
+      assertTrue(ended && process.exitValue() == 0, "see " + dir + "\n" + output);
+      return output;
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+  }
+
+  /** A folder with a {@code quorate} that runs the classes under test. */
+  private Path commandUnderTest() throws IOException {
+    Path bin = Files.createDirectory(dir.resolve("bin"));
+    Files.writeString(
+        bin.resolve("quorate"),
+        """
+        #!/bin/sh
+        exec '%s/bin/java' --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \\
+          --add-modules=jdk.incubator.vector -Xmx512m -cp '%s' org.quorate.cli.Main "$@"
+        """
+            .formatted(System.getProperty("java.home"), System.getProperty("java.class.path")));
+    Files.setPosixFilePermissions(
+        bin.resolve("quorate"), PosixFilePermissions.fromString("rwx------"));
+    return bin;
+  }
+
+  private static String withFreePorts(String script) throws IOException {
+    List<ServerSocket> held = new ArrayList<>();
+    StringBuilder changed = new StringBuilder();
+    Matcher port = PORT.matcher(script);
+    while (port.find()) {
+      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      port.appendReplacement(changed, Integer.toString(held.getLast().getLocalPort()));
+    }
+    for (ServerSocket socket : held) {
+      socket.close();
+    }
+    return port.appendTail(changed).toString();
+  }
+
+  private static String replaceOnce(String script, String old, String replacement) {
+    assertTrue(script.contains(old) && script.indexOf(old) == script.lastIndexOf(old), old);
+    return script.replace(old, replacement);
+  }
+
+  private static List<Path> secretsOutsideTheirOwnersFolders(Path work) throws IOException {
+    try (Stream<Path> files = Files.walk(work)) {
+      return files
+          .map(work::relativize)
+          .filter(file -> file.toString().matches(".*(\\.key|\\.secret|codes\\.csv)"))
+          .filter(
+              file -> !file.toString().matches("(authority|replica)-\\d/(backup/)?secret\\.key"))
+          .toList();
+    }
+  }
+}
