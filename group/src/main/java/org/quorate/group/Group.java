@@ -1,19 +1,26 @@
 package org.quorate.group;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Chooses the back end that does the arithmetic. Both give the same results.
  *
  * <p>A process starts on the scalar back end, since vector code is hundreds of times slower until
- * the optimising compiler has seen it. {@link #warmUp} gets it compiled and then switches. The
- * system property {@code quorate.group.backend} overrides the choice: {@code scalar} never
- * switches, and {@code vector} uses vectors from the start, whatever the hardware.
+ * the optimising compiler has seen it. {@link #warmUp} gets it compiled and then switches, and runs
+ * in the background by itself once the process has done a fair amount of work. The system property
+ * {@code quorate.group.backend} overrides the choice: {@code scalar} never switches, and {@code
+ * vector} uses vectors from the start, whatever the hardware.
  */
 public final class Group {
   private static final String PROPERTY = "quorate.group.backend";
   private static final String CHOICE = System.getProperty(PROPERTY, "auto");
   private static final AtomicBoolean WARMING_IN_BACKGROUND = new AtomicBoolean();
+
+  /** A process that has decoded or encoded this many points is doing more than casting a vote. */
+  private static final int POINTS_BEFORE_WARM_UP = 10_000;
+
+  private static final AtomicLong POINTS = new AtomicLong();
 
   private static volatile Backend<?> active = initial();
   private static boolean warmed;
@@ -52,6 +59,9 @@ public final class Group {
 
   /** Returns the back end for decoding or encoding, where a lone item gains nothing from lanes. */
   static Backend<?> backendFor(int items) {
+    if (!WARMING_IN_BACKGROUND.get() && POINTS.addAndGet(items) >= POINTS_BEFORE_WARM_UP) {
+      warmUpInBackground();
+    }
     return items > 1 ? active : Backend.SCALAR;
   }
 

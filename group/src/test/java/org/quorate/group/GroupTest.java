@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,6 +27,19 @@ class GroupTest {
       String before = digest();
       Group.warmUp();
       System.out.println("result " + Group.backend() + " " + before + " " + digest());
+    }
+  }
+
+  /** Never asks for a warm-up, and ends once it has happened. */
+  static final class BusyChild {
+    private BusyChild() {}
+
+    public static void main(String[] args) {
+      long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      while (Group.backend().equals("scalar") && System.nanoTime() - deadline < 0) {
+        Point.decodeAll(new byte[100 * Point.BYTES]);
+      }
+      System.out.println("result " + Group.backend());
     }
   }
 
@@ -52,6 +66,12 @@ class GroupTest {
   }
 
   @Test
+  void longWorkSwitchesByItself() throws Exception {
+    assumeTrue(VectorBackend.suitsThisMachine());
+    assertTrue(run(BusyChild.class, VECTORS).contains("result " + VectorBackend.INSTANCE.name));
+  }
+
+  @Test
   void fourLanesGiveTheSameAnswer() throws Exception {
     assumeTrue(VectorBackend.INSTANCE.name.equals("avx512"));
     assertRunsOn("avx2", VECTORS, "-XX:UseAVX=2");
@@ -69,21 +89,25 @@ class GroupTest {
   void thePropertyOverridesTheChoice() throws Exception {
     assertRunsOn("scalar", VECTORS, "-Dquorate.group.backend=scalar");
     assertRunsOn("vector", VECTORS, "-XX:MaxVectorSize=16", "-Dquorate.group.backend=vector");
-    assertTrue(run("-Dquorate.group.backend=fast").contains("set it to auto, scalar or vector"));
-    assertTrue(run("-Dquorate.group.backend=vector").contains("needs java " + VECTORS));
+    assertTrue(
+        run(Child.class, "-Dquorate.group.backend=fast")
+            .contains("set it to auto, scalar or vector"));
+    assertTrue(
+        run(Child.class, "-Dquorate.group.backend=vector").contains("needs java " + VECTORS));
   }
 
   private static void assertRunsOn(String backend, String... options) throws Exception {
     String digest = digest();
     assertEquals(
-        "result " + backend + " " + digest + " " + digest, run(options).lines().toList().getLast());
+        "result " + backend + " " + digest + " " + digest,
+        run(Child.class, options).lines().toList().getLast());
   }
 
-  private static String run(String... options) throws Exception {
+  private static String run(Class<?> main, String... options) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(options));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Child.class.getName()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     Process child = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(child.getInputStream().readAllBytes(), UTF_8);
     child.waitFor();
