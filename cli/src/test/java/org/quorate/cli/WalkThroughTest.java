@@ -27,12 +27,13 @@ class WalkThroughTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
   private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+");
 
-  /** It starts some fifty JVMs, so a small machine gets a longer schedule. */
-  private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 8;
+  /**
+   * The wait for the opening, and the time open, as bash arithmetic. They grow with the time that
+   * the script has taken so far, so that a slow machine gets a slow schedule.
+   */
+  private static final String WAIT = "+ 15 + 3 * SECONDS ))";
 
-  private static final int OPENS_IN_SECONDS = SMALL_MACHINE ? 150 : 45;
-  private static final int OPEN_FOR_SECONDS = SMALL_MACHINE ? 90 : 45;
-  private static final int LIMIT_MINUTES = 8;
+  private static final int LIMIT_MINUTES = 12;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
@@ -41,8 +42,8 @@ class WalkThroughTest {
   void everyPartyDoesItsPartFromTheDocs() throws Exception {
     String page = Files.readString(Path.of("../docs/walk-through.md"));
     String script = BLOCK.matcher(page).results().map(block -> block.group(1)).collect(joining());
-    script = replaceOnce(script, "+ 300 ))", "+ " + OPENS_IN_SECONDS + " ))");
-    script = replaceOnce(script, "+ 120 ))", "+ " + OPEN_FOR_SECONDS + " ))");
+    script = replaceOnce(script, "+ 300 ))", WAIT);
+    script = replaceOnce(script, "+ 120 ))", WAIT);
     Path work = Files.createDirectory(dir.resolve("work"));
 
     String output = run(withFreePorts(script), work);

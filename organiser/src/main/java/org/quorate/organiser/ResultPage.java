@@ -76,7 +76,7 @@ final class ResultPage {
   }
 
   private static String authority(Authority a) {
-    String part = a.used() ? "Used" : "Not needed";
+    String part = a.used() ? "Used" : "Not used";
     if (a.excluded()) {
       String positions = a.evidence().stream().map(Object::toString).collect(joining(", "));
       part =
