@@ -63,9 +63,9 @@ final class BlockTree {
   }
 
   /** Returns the shortest journal from which {@link #restore} learns all that it must. */
-  List<Message> snapshot(int self, long current) {
+  List<Message> snapshot(int self) {
     List<Message> journal = new ArrayList<>();
-    for (Round round : between(0, current)) {
+    for (Round round : rounds.values()) {
       journal.addAll(round.certificates());
       Stream.of(
               round.proposal,

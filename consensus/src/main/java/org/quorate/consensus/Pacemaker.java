@@ -9,8 +9,11 @@ import org.quorate.consensus.Vote.Kind;
  * when rounds end, so neither an idle day nor an outage leaves anything to undo.
  */
 final class Pacemaker {
-  /** The time-out is this many times the median of recent rounds, if that is above the least. */
-  private static final int SLOWNESS_FACTOR = 4;
+  /**
+   * The time-out is at least this many times the usual wait from a proposal to its notarization.
+   * That wait is one message delay, and a round takes three.
+   */
+  private static final int SLOWNESS_FACTOR = 6;
 
   private static final int SAMPLES = 9;
 
@@ -18,7 +21,7 @@ final class Pacemaker {
   private static final int MAX_DOUBLINGS = 10;
 
   /** A peer unheard for this many least time-outs is silent, however slow the rounds are. */
-  private static final int MAX_SILENCE_FACTOR = 4;
+  private static final int MAX_SILENCE_FACTOR = 2;
 
   /** A leader that talks and yet wastes turn after turn is passed over for up to 2^this waits. */
   private static final int MAX_BENCH_DOUBLINGS = 6;
@@ -33,7 +36,7 @@ final class Pacemaker {
   private int sample;
   private long usualTimeout;
   private int timeoutsSinceCommit;
-  private int skipsInARow;
+  private int skipsSinceWait;
   private long workSince = Timing.NEVER;
 
   Pacemaker(int self, Membership members, Timing timing, Peers peers) {
@@ -41,7 +44,6 @@ final class Pacemaker {
     this.members = members;
     this.timing = timing;
     this.peers = peers;
-    usualTimeout = timing.timeoutMs();
     wastedTurns = new int[members.size() + 1];
     benchedUntil = new long[members.size() + 1];
     Arrays.fill(benchedUntil, -Timing.NEVER);
@@ -49,7 +51,8 @@ final class Pacemaker {
 
   /** Doubles after every f + 1 time-outs without a commit, since f may be the leaders' fault. */
   long timeout() {
-    return usualTimeout << Math.min(timeoutsSinceCommit / (members.faults() + 1), MAX_DOUBLINGS);
+    int doublings = Math.min(timeoutsSinceCommit / (members.faults() + 1), MAX_DOUBLINGS);
+    return Math.max(usualTimeout, timing.timeoutMs() << doublings);
   }
 
   /** Returns the time from which a peer counts as silent. */
@@ -74,7 +77,7 @@ final class Pacemaker {
   /** Returns the time at which to nullify the round, as things stand. */
   long deadline(Round round, long now) {
     long full = workSince + timeout();
-    if (skipsInARow >= members.size()) {
+    if (skipsSinceWait >= members.size()) {
       // Every leader in turn was skipped, so the fault lies in the guesses: wait one round out.
       return full;
     }
@@ -106,32 +109,37 @@ final class Pacemaker {
     return undecided + round.leadingVotes() < members.quorum();
   }
 
-  /** Learns from the way that the current round ended. */
-  void roundEnded(Round round, Kind how, long now) {
+  /** Notes that this replica nullifies its round, either at once or after waiting for it. */
+  void gaveUp(Round round, long now) {
+    if (!isWorking() || now - workSince < timeout() / 2) {
+      skipsSinceWait++;
+      return;
+    }
+    skipsSinceWait = 0;
     int leader = members.leader(round.number);
-    long waited = isWorking() ? now - workSince : 0;
-    workSince = Timing.NEVER;
-    if (how != Kind.NULLIFY) {
-      skipsInARow = 0;
-      wastedTurns[leader] = 0;
-      benchedUntil[leader] = now;
-      if (round.proposal != null && round.proposal.payload().length > 0) {
-        noteDuration(Math.min(waited, timeout()));
-      }
-    } else if (waited < timeout() / 2) {
-      skipsInARow++;
-    } else {
-      skipsInARow = 0;
-      timeoutsSinceCommit++;
-      if (++wastedTurns[leader] > 1) {
-        int doublings = Math.min(wastedTurns[leader], MAX_BENCH_DOUBLINGS);
-        benchedUntil[leader] = now + (timing.timeoutMs() << doublings);
-      }
+    if (++timeoutsSinceCommit > members.faults()) {
+      // More rounds have failed than there are faulty leaders, so the network is to blame.
+      Arrays.fill(wastedTurns, 0);
+      Arrays.fill(benchedUntil, now);
+    } else if (++wastedTurns[leader] > 1) {
+      int doublings = Math.min(wastedTurns[leader], MAX_BENCH_DOUBLINGS);
+      benchedUntil[leader] = now + (timing.timeoutMs() << doublings);
+    }
+  }
+
+  /** Notes that a round's block is notarized, even late, which clears its leader's name. */
+  void notarized(Round round, long now) {
+    int leader = members.leader(round.number);
+    wastedTurns[leader] = 0;
+    benchedUntil[leader] = now;
+    if (round.proposedAt <= now) {
+      noteDuration(Math.min(now - round.proposedAt, timeout()));
     }
   }
 
   void committed() {
     timeoutsSinceCommit = 0;
+    skipsSinceWait = 0;
   }
 
   /** Uses the median, which f slow leaders cannot move. */
@@ -140,6 +148,6 @@ final class Pacemaker {
     sample = (sample + 1) % SAMPLES;
     long[] sorted = durations.clone();
     Arrays.sort(sorted);
-    usualTimeout = Math.max(timing.timeoutMs(), SLOWNESS_FACTOR * sorted[SAMPLES / 2]);
+    usualTimeout = SLOWNESS_FACTOR * sorted[SAMPLES / 2];
   }
 }

@@ -10,6 +10,7 @@ final class Repair {
 
   private final int self;
   private final int[] others;
+  private final Membership members;
   private final Timing timing;
   private final BlockTree tree;
   private final Peers peers;
@@ -17,12 +18,14 @@ final class Repair {
   private final @Nullable Status[] unanswered;
   private long restarted;
   private long lastBeatAt = -Timing.NEVER;
+  private long proposalRepeatedAt = -Timing.NEVER;
   private long roundAtLastBeat;
   private boolean saidIdle;
 
   Repair(int self, Membership members, Timing timing, BlockTree tree, Peers peers, Recovery own) {
     this.self = self;
     this.others = members.others(self);
+    this.members = members;
     this.timing = timing;
     this.tree = tree;
     this.peers = peers;
@@ -52,7 +55,7 @@ final class Repair {
     boolean beat = effects.due(nextBeatAt(), now);
     if (beat) {
       if (round == roundAtLastBeat) {
-        repeat(round, effects);
+        repeat(tree.at(round), now, effects);
       }
       roundAtLastBeat = round;
       lastBeatAt = now;
@@ -85,20 +88,35 @@ final class Repair {
     return lastBeatAt + (saidIdle ? timing.idleBeatMs() : timing.beatMs());
   }
 
-  /**
-   * Repeats this replica's votes in a round that drags, and the notarization that awaits commit.
-   */
-  private void repeat(long number, Effects effects) {
-    for (Kind kind : Kind.values()) {
-      Vote own = tree.at(number).vote(kind, self);
-      if (own != null) {
-        effects.broadcast(own);
+  /** Repeats what this replica said in a round that drags, and of the block that awaits commit. */
+  private void repeat(Round round, long now, Effects effects) {
+    Block proposal = round.proposal;
+    long lastSentAt = Math.max(round.proposedAt, proposalRepeatedAt);
+    if (proposal != null
+        && members.leader(round.number) == self
+        && now - lastSentAt >= timing.timeoutMs() / 2) {
+      proposalRepeatedAt = now;
+      for (int peer : others) {
+        if (round.vote(Kind.NOTARIZE, peer) == null) {
+          effects.send(peer, proposal);
+        }
       }
     }
-    BlockId tip = tree.footing(number).block();
-    Round round = tip == null ? null : tree.find(tip.round());
-    if (round != null) {
-      round.certificates().forEach(effects::broadcast);
+    repeatVotes(round, effects);
+    BlockId tip = tree.footing(round.number).block();
+    Round uncommitted = tip == null ? null : tree.find(tip.round());
+    if (uncommitted != null) {
+      uncommitted.certificates().forEach(effects::broadcast);
+      repeatVotes(uncommitted, effects);
+    }
+  }
+
+  private void repeatVotes(Round round, Effects effects) {
+    for (Kind kind : Kind.values()) {
+      Vote own = round.vote(kind, self);
+      if (own != null && round.lacks(kind)) {
+        effects.broadcast(own);
+      }
     }
   }
 

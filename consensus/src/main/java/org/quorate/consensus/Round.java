@@ -14,6 +14,9 @@ final class Round {
   /** The leader's first proposal. */
   @Nullable Block proposal;
 
+  /** When the proposal came, if it came since this replica started. */
+  long proposedAt = Timing.NEVER;
+
   /** A block that a certificate or a certified child vouches for. */
   @Nullable Block fetched;
 

@@ -89,7 +89,7 @@ public final class Simplex {
 
   /** Returns messages that can replace the journal, once every commit so far is durable. */
   public List<Message> snapshot() {
-    return tree.snapshot(self, current);
+    return tree.snapshot(self);
   }
 
   /** Takes a message from another replica, whose identity the link has proved. */
@@ -141,10 +141,15 @@ public final class Simplex {
     if (from == members.leader(block.round()) && useful) {
       Round round = tree.at(block.round());
       if (round.proposal == null) {
-        round.proposal = block;
-        lastProposalAt = now;
+        takeProposal(round, block, now);
       }
     }
+  }
+
+  private void takeProposal(Round round, Block block, long now) {
+    round.proposal = block;
+    round.proposedAt = now;
+    lastProposalAt = now;
   }
 
   private void count(int from, Vote vote, long now) {
@@ -201,10 +206,10 @@ public final class Simplex {
       effects.record(certificate);
     }
     tree.put(certificate);
+    if (certificate.kind() == Kind.NOTARIZE) {
+      pacemaker.notarized(tree.at(number), now);
+    }
     if (number >= current) {
-      if (number == current) {
-        pacemaker.roundEnded(tree.at(number), certificate.kind(), now);
-      }
       pacemaker.setWorking(false, now);
       current = number + 1;
       effects.broadcast(certificate);
@@ -264,6 +269,7 @@ public final class Simplex {
       deadline = Math.min(deadline, behindSince + timing.beatMs());
     }
     if (effects.due(deadline, now)) {
+      pacemaker.gaveUp(round, now);
       cast(Kind.NULLIFY, BlockId.dummy(round.number), now);
     }
   }
@@ -280,8 +286,7 @@ public final class Simplex {
     // An empty block serves only to commit its ancestors, if their own finalization fails.
     if (payload.length > 0 || effects.due(pacemaker.emptyBlockAt(), now)) {
       Block block = new Block(round.number, parent, payload);
-      round.proposal = block;
-      lastProposalAt = now;
+      takeProposal(round, block, now);
       effects.broadcast(block);
     }
   }

@@ -82,6 +82,11 @@ public final class Sequencer implements AutoCloseable {
    */
   public static Sequencer start(
       Config config, Path dataDir, Outbox outbox, Consumer<Throwable> onFatal) throws IOException {
+    return start(config, new FolderDisk(dataDir), outbox, onFatal);
+  }
+
+  static Sequencer start(Config config, Disk disk, Outbox outbox, Consumer<Throwable> onFatal)
+      throws IOException {
     Committee committee = config.committee();
     Simplex.Config consensus =
         new Simplex.Config(
@@ -94,7 +99,7 @@ public final class Sequencer implements AutoCloseable {
     Core.Setup setup =
         new Core.Setup(consensus, manifest, committee::verifyAll, config.heads(), JOURNAL_BYTES);
     try {
-      Core core = new Core(setup, new FolderDisk(dataDir));
+      Core core = new Core(setup, disk);
       Sequencer sequencer = new Sequencer(config, core, outbox, onFatal);
       sequencer.threads.forEach(Thread::start);
       return sequencer;
