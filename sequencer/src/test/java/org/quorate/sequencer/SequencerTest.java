@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +122,24 @@ class SequencerTest {
       board.get(1).submit(board.certify(1, ballots(0, 1)));
       assertEquals(List.of(0), keys(board.awaitCertified(2, 2)));
       assertEquals(List.of(), board.fatal);
+    }
+  }
+
+  @Test
+  void aFailedWriteIsFatalAndConfirmsNothing() throws Exception {
+    LocalBoard board = new LocalBoard(1, folder);
+    SimDisk disk = new SimDisk();
+    CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+    try (Sequencer sequencer =
+        Sequencer.start(board.config(1), disk, (_, _) -> {}, fatal::complete)) {
+      while (sequencer.feed(1, 0).join().headSize() == 0) {
+        assertFalse(fatal.isDone());
+      }
+      disk.failAfter(0);
+      sequencer.submit(board.certify(1, ballots(0, 1)));
+      assertTrue(fatal.get(1, TimeUnit.MINUTES) instanceof SimDisk.Failure);
+      assertThrows(CompletionException.class, () -> sequencer.feed(1, 1).join());
+      assertEquals(1, sequencer.status().size());
     }
   }
 
