@@ -89,8 +89,9 @@ class FaultDrillTest {
     long ballots = 0;
     for (UnaryOperator<byte[]> damage : List.<UnaryOperator<byte[]>>of(this::tear, this::corrupt)) {
       long wanted = ballots + 60;
-      while ((ballots = ballotsOnReplicaTwo(rig)) < wanted) {
+      while (ballots < wanted) {
         Thread.sleep(100);
+        ballots = ballotsOnReplicaTwo(rig);
       }
       for (Target target : List.of(Target.replica(2), Target.authority(5))) {
         NodeProcess node = rig.cluster().of(target).getFirst();

@@ -135,9 +135,10 @@ class ForkTest {
           MemberKey.derive(
               manifest.definition(), List.of(election.credentials().credential(member)));
       byte[] ballot = booth.cast(key, List.of(new boolean[2])).getFirst();
-      Response reply;
-      while ((reply = post(to, ballot)).status() == 503) {
+      Response reply = post(to, ballot);
+      while (reply.status() == 503) {
         Thread.sleep(20);
+        reply = post(to, ballot);
       }
       assertEquals(
           member - firstMember + 1,

@@ -93,9 +93,10 @@ final class Exchange implements AutoCloseable {
   }
 
   Instant awaitStart() throws InterruptedException {
-    Optional<Instant> start;
-    while ((start = start()).isEmpty()) {
+    Optional<Instant> start = start();
+    while (start.isEmpty()) {
       Thread.sleep(POLL);
+      start = start();
     }
     return start.get();
   }
