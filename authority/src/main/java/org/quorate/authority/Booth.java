@@ -34,7 +34,7 @@ final class Booth implements AutoCloseable {
   private static final int QUEUE_CAPACITY = 16_384;
 
   /** The least time between batches. A lone request does not wait for it. */
-  private static final Duration GATHER = Duration.ofMillis(2);
+  private static final Duration GATHER = Duration.ofMillis(5);
 
   /** Bad signatures that a connection may send before it moves to the slow lane. */
   private static final int FORGERIES_PER_SECOND = 20;
@@ -79,7 +79,7 @@ final class Booth implements AutoCloseable {
     this.metrics = metrics;
     nonces = new Nonces(uptime);
     sessions = new SessionTable(sessionCapacity, uptime);
-    admission = new Admission(uptime);
+    admission = new Admission(threads, uptime);
     forgeries = new RateLimit(FORGERIES_PER_SECOND, FORGERY_BURST, uptime);
     steps = new BoothSteps(self, nonces, sessions, forgeries, uptime);
     batchSizes =
@@ -197,10 +197,11 @@ final class Booth implements AutoCloseable {
     if (forgeries.isEmpty(connection)) {
       return slowLane.submit(job).exceptionallyCompose(Booth::busyIfFull);
     }
-    admission.queued();
+    boolean open = request.step() == Step.OPEN;
+    admission.queued(open);
     return mainLane
         .submit(job)
-        .whenComplete((_, _) -> admission.finished())
+        .whenComplete((_, _) -> admission.finished(open))
         .exceptionallyCompose(Booth::busyIfFull);
   }
 

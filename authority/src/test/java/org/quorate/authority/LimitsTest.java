@@ -47,23 +47,34 @@ class LimitsTest {
   }
 
   @Test
-  void aSpikeShedsNobodyAndAStandingQueueShedsUntilItDrains() {
-    Admission admission = new Admission(uptime::get);
+  void aSpikeShedsNobodyAndAStandingQueueNarrowsTheWindowUntilItDrains() {
+    Admission admission = new Admission(1, uptime::get);
+    long late = 2 * Admission.TARGET.toNanos();
     pass(Duration.ofMinutes(1));
-    admission.queued();
-    long queuedAt = uptime.get();
-    pass(Duration.ofSeconds(1));
-    admission.started(queuedAt);
-    assertTrue(admission.admitsOpen());
+    admission.queued(false);
+    admission.started(uptime.get() - 100 * late);
+    assertEquals(1000, opensAdmitted(admission));
 
     pass(Admission.PATIENCE.plusMillis(1));
-    admission.started(uptime.get() - 2 * Admission.TARGET.toNanos());
+    admission.started(uptime.get() - late);
     assertFalse(admission.admitsOpen());
-    admission.started(uptime.get());
-    assertTrue(admission.admitsOpen());
-    admission.started(uptime.get() - 2 * Admission.TARGET.toNanos());
-    assertFalse(admission.admitsOpen(), "the same overload gets no second patience");
-    admission.finished();
-    assertTrue(admission.admitsOpen());
+    assertEquals(Admission.WINDOW_PER_THREAD, opensAdmitted(admission));
+    IntStream.range(0, 500).forEach(_ -> admission.started(uptime.get() - late));
+    assertEquals(Admission.MIN_WINDOW, opensAdmitted(admission));
+    IntStream.range(0, 50).forEach(_ -> admission.started(uptime.get()));
+    assertTrue(opensAdmitted(admission) > 2 * Admission.MIN_WINDOW);
+
+    pass(Admission.MEMORY);
+    assertEquals(1000, opensAdmitted(admission));
+  }
+
+  /** How many of 1,000 simultaneous opens get in. They then finish. */
+  private static int opensAdmitted(Admission admission) {
+    int admitted = 0;
+    for (; admitted < 1000 && admission.admitsOpen(); admitted++) {
+      admission.queued(true);
+    }
+    IntStream.range(0, admitted).forEach(_ -> admission.finished(true));
+    return admitted;
   }
 }

@@ -1,0 +1,145 @@
+package org.quorate.authority;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.quorate.group.Entropy;
+import org.quorate.protocol.lab.LocalAuthority;
+import org.quorate.wire.Metrics;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
+
+/**
+ * Loads one single-threaded booth, without sockets, with its share of an election: seven masks for
+ * each session that it seals. Arguments: an empty scratch folder, then phases as RATExSECONDS of
+ * Poisson arrivals. Each phase drains before the next, and prints one line.
+ */
+final class BoothBench {
+  private static final int MEMBERS = 50_000;
+
+  private final Fixture fixture;
+  private final Routes routes = new Routes();
+  private final List<LocalAuthority> others;
+  private final Queue<Long> sessionNanos = new ConcurrentLinkedQueue<>();
+  private final Random arrivals = new Random(1);
+  private int nextMember;
+
+  private BoothBench(Fixture fixture) {
+    this.fixture = fixture;
+    this.others =
+        IntStream.rangeClosed(1, 7)
+            .mapToObj(
+                j ->
+                    new LocalAuthority(
+                        fixture.manifest,
+                        j,
+                        fixture.election.folder(),
+                        fixture.authority(j).secrets(),
+                        Entropy.secure()))
+            .toList();
+  }
+
+  public static void main(String[] args) throws IOException {
+    BoothBench bench = new BoothBench(new Fixture(Path.of(args[0]), MEMBERS));
+    Hours hours = new Hours(bench.fixture.definition, new TestClock(Fixture.OPENS));
+    long start = System.nanoTime();
+    try (Booth booth =
+        new Booth(
+            bench.fixture.authority(1),
+            0,
+            hours,
+            1,
+            MEMBERS,
+            () -> System.nanoTime() - start,
+            new Metrics())) {
+      booth.addTo(bench.routes);
+      for (String phase : List.of(args).subList(1, args.length)) {
+        int x = phase.indexOf('x');
+        bench.run(Integer.parseInt(phase, 0, x, 10), Integer.parseInt(phase.substring(x + 1)));
+      }
+    }
+  }
+
+  private void run(int rate, int seconds) {
+    sessionNanos.clear();
+    long cpu = boothCpuNanos();
+    long start = System.nanoTime();
+    int inTime;
+    try (var voters = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (double at = 0; at < seconds; at += arrivals.nextExponential() / rate) {
+        LockSupport.parkNanos(start + (long) (at * 1e9) - System.nanoTime());
+        int member = nextMember++ % MEMBERS;
+        voters.execute(() -> vote(member));
+      }
+      inTime = sessionNanos.size();
+    }
+    long[] sorted = sessionNanos.stream().mapToLong(Long::longValue).sorted().toArray();
+    System.out.printf(
+        "offered %d/s: sealed %d/s, all by %.1f s; once admitted p50 %.1f ms, p99 %.1f ms;"
+            + " booth CPU %d us a session%n",
+        rate,
+        inTime / seconds,
+        (System.nanoTime() - start) / 1e9,
+        sorted[sorted.length / 2] / 1e6,
+        sorted[sorted.length * 99 / 100] / 1e6,
+        (boothCpuNanos() - cpu) / 1000 / sorted.length);
+  }
+
+  private void vote(int member) {
+    Attempt voter = new Attempt(fixture, member, 1, this::post);
+    byte[] open = voter.openRequest(routes.handle(Request.get("/nonce")).join().body());
+    for (int refusals = 0; ; refusals++) {
+      long start = System.nanoTime();
+      Response reply = send("/open", open).join();
+      if (reply.status() != 503) {
+        voter.finishFrom(reply.body());
+        sessionNanos.add(System.nanoTime() - start);
+        return;
+      }
+      Duration most = reply.retryAfter().multipliedBy(2 + Math.min(refusals, 6));
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most.toNanos()));
+    }
+  }
+
+  private Response post(int authority, String path, byte[] body) {
+    if (authority != 1) {
+      return Response.ok(others.get(authority - 1).masks(List.of(body)).getFirst());
+    }
+    // The other six stand for the voters who chose other sealers, so they come at other moments.
+    for (int i = 0; i < 6 && path.equals("/mask"); i++) {
+      long pause = ThreadLocalRandom.current().nextLong(Duration.ofMillis(100).toNanos());
+      Thread.startVirtualThread(
+          () -> {
+            LockSupport.parkNanos(pause);
+            send(path, body).join();
+          });
+    }
+    Response reply = send(path, body).join();
+    for (; reply.status() == 503; reply = send(path, body).join()) {
+      LockSupport.parkNanos(reply.retryAfter().toNanos());
+    }
+    return reply;
+  }
+
+  private CompletableFuture<Response> send(String path, byte[] body) {
+    return routes.handle(Request.post(path, body));
+  }
+
+  private static long boothCpuNanos() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("booth"))
+        .mapToLong(t -> ManagementFactory.getThreadMXBean().getThreadCpuTime(t.threadId()))
+        .sum();
+  }
+}
