@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,7 @@ public final class HttpNetwork implements Network {
   private final List<Context> loops;
   private final @Nullable TlsIdentity identity;
   private final Map<Pin, HttpClientAgent> clients = new ConcurrentHashMap<>();
+  private final AtomicInteger views = new AtomicInteger();
   private final Links shared;
 
   private HttpNetwork(@Nullable TlsIdentity identity, int threads) {
@@ -58,7 +59,7 @@ public final class HttpNetwork implements Network {
 
   /** A view that shares threads but no connection. Closing it closes only its own connections. */
   public Network withOwnConnections() {
-    return new Links(List.of(loops.get(ThreadLocalRandom.current().nextInt(loops.size()))));
+    return new Links(List.of(loops.get(Math.floorMod(views.getAndIncrement(), loops.size()))));
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's connection to one server, made again when lost. Confined to that loop. */
@@ -40,12 +41,16 @@ final class Link {
    */
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Half of a server's limit on streams, so that no request queues inside the HTTP client. */
+  static final int MAX_UNANSWERED = 8192;
+
   private static final int CONNECT_TIMEOUT_MS = 1500;
 
   private final Context loop;
   private final HttpClientAgent client;
   private final Endpoint to;
   private @Nullable Future<HttpClientConnection> connection;
+  private final AtomicInteger unanswered = new AtomicInteger();
   private long failedAt;
   private long heardAt;
   private boolean pinging;
@@ -77,8 +82,13 @@ final class Link {
   }
 
   CompletableFuture<Response> send(Request request, Duration timeout) {
-    Exchange exchange = new Exchange(request);
-    loop.runOnContext(_ -> exchange.start(timeout));
+    if (unanswered.get() >= MAX_UNANSWERED) {
+      return CompletableFuture.failedFuture(
+          new Unreachable(to + ": too many requests are unanswered", true));
+    }
+    unanswered.incrementAndGet();
+    Exchange exchange = new Exchange(request, timeout);
+    loop.runOnContext(_ -> exchange.start());
     return exchange.result;
   }
 
@@ -146,22 +156,44 @@ final class Link {
   private final class Exchange {
     final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Request request;
+    private final Duration timeout;
+    private final long sentAt = System.nanoTime();
+    private boolean ended;
     private Cancel timer = () -> {};
     private @Nullable HttpClientRequest stream;
 
-    Exchange(Request request) {
+    Exchange(Request request, Duration timeout) {
       this.request = request;
+      this.timeout = timeout;
     }
 
-    void start(Duration timeout) {
-      timer =
-          Timers.after(
-              loop, timeout, () -> fail("no answer in " + timeout.toMillis() + " ms", true));
+    void start() {
+      Duration left = timeout.minusNanos(System.nanoTime() - sentAt);
+      if (result.isDone() || !left.isPositive()) {
+        timeOut();
+        return;
+      }
+      timer = Timers.after(loop, left, this::timeOut);
       try {
         connected().onComplete(this::open, this::fail);
       } catch (RuntimeException e) {
         fail(e);
       }
+    }
+
+    private void timeOut() {
+      fail("no answer in " + timeout.toMillis() + " ms", true);
+    }
+
+    /** True the first time only. */
+    private boolean end() {
+      if (ended) {
+        return false;
+      }
+      ended = true;
+      timer.cancel();
+      unanswered.decrementAndGet();
+      return true;
     }
 
     private void open(HttpClientConnection open) {
@@ -206,7 +238,7 @@ final class Link {
       response.endHandler(
           _ -> {
             heardAt = System.nanoTime();
-            timer.cancel();
+            end();
             Map<String, String> headers = new HashMap<>();
             response.headers().forEach((name, value) -> headers.put(name, value));
             String type = headers.getOrDefault("content-type", Response.BINARY);
@@ -223,10 +255,11 @@ final class Link {
     }
 
     private void fail(String why, boolean timedOut) {
-      timer.cancel();
-      if (result.completeExceptionally(new Unreachable(to + ": " + why, timedOut))
-          && stream != null) {
-        stream.cancel();
+      if (end()) {
+        result.completeExceptionally(new Unreachable(to + ": " + why, timedOut));
+        if (stream != null) {
+          stream.cancel();
+        }
       }
     }
   }
