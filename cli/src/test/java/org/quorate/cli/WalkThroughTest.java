@@ -5,27 +5,24 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.drill.cluster.PortBlock;
 import org.quorate.organiser.ElectionResult;
 import org.quorate.wire.Json;
 
 /** Runs the shell blocks of docs/walk-through.md, changing only their ports and their waits. */
 class WalkThroughTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
-  private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+");
+  private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
 
   /**
    * The wait for the opening, and the time open, as bash arithmetic. They grow with the time that
@@ -46,7 +43,10 @@ class WalkThroughTest {
     script = replaceOnce(script, "+ 120 ))", WAIT);
     Path work = Files.createDirectory(dir.resolve("work"));
 
-    String output = run(withFreePorts(script), work);
+    String output;
+    try (PortBlock ports = PortBlock.reserve()) {
+      output = run(ADDRESS.matcher(script).replaceAll(_ -> ports.nextAddress()), work);
+    }
 
     ElectionResult result =
         Json.read(
@@ -95,20 +95,6 @@ class WalkThroughTest {
     Files.setPosixFilePermissions(
         bin.resolve("quorate"), PosixFilePermissions.fromString("rwx------"));
     return bin;
-  }
-
-  private static String withFreePorts(String script) throws IOException {
-    List<ServerSocket> held = new ArrayList<>();
-    StringBuilder changed = new StringBuilder();
-    Matcher port = PORT.matcher(script);
-    while (port.find()) {
-      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      port.appendReplacement(changed, Integer.toString(held.getLast().getLocalPort()));
-    }
-    for (ServerSocket socket : held) {
-      socket.close();
-    }
-    return port.appendTail(changed).toString();
   }
 
   private static String replaceOnce(String script, String old, String replacement) {
