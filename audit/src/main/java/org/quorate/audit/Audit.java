@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
+import org.quorate.group.Group;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.BadRecordException;
@@ -67,6 +68,7 @@ public final class Audit {
    * @throws IOException if the record cannot be reached, which says nothing about it
    */
   public AuditReport run() throws IOException {
+    Group.warmUpInBackground();
     Manifest manifest = null;
     SignedHead head = null;
     try {

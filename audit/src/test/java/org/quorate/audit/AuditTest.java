@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +81,12 @@ class AuditTest {
         verdicts.keySet().stream().filter(name -> name.matches("valid|file-.*")),
         name -> name,
         name -> expect(name, overHttp(name)));
+  }
+
+  /** The batch check is randomised and runs on many threads, so one refusal would prove little. */
+  @RepeatedTest(150)
+  void aBallotWithGoodSignaturesAndABadProofFailsEveryTime() throws IOException {
+    expect("ballot-tau", inFolder("ballot-tau"));
   }
 
   @Test

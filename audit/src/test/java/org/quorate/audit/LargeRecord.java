@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.quorate.election.Parallel;
 import org.quorate.election.Progress;
+import org.quorate.group.Group;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -19,6 +20,7 @@ public final class LargeRecord {
   private LargeRecord() {}
 
   public static void main(String[] args) throws IOException {
+    Group.warmUp();
     Path record = Path.of(args[0], "record");
     int size = Integer.parseInt(args[1]) + 1;
     TestElection test = new TestElection(Path.of(args[0], "secrets"), size - 1);

@@ -39,7 +39,10 @@ public final class HeadTracker {
   private static final Duration PROBE_EVERY = Duration.ofMillis(500);
 
   /** How long {@link #compareAll()} waits for sources that do not answer. */
-  private static final Duration COMPARE_WAIT = Duration.ofSeconds(1);
+  private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(1);
+
+  /** How much longer it waits while more sources are silent than may be faulty. */
+  private static final Duration WAIT_FOR_MOST = Duration.ofSeconds(10);
 
   /** Reports of forks, and as many of lone heads: liars can sign conflicting heads without end. */
   private static final int MAX_REPORTS = 32;
@@ -92,23 +95,37 @@ public final class HeadTracker {
     return latest().orElseThrow();
   }
 
-  /** Takes the head of every source that answers within a second, and returns the latest. */
+  /**
+   * Takes the head of every source, and returns the latest. It waits a second for them all, and
+   * beyond that for two thirds, so that on a slow day one quick and stale liar cannot set the head.
+   */
   public CertifiedLog compareAll() throws IOException {
-    if (record.sources().size() == 1) {
+    List<RecordSource> sources = record.sources();
+    if (sources.size() == 1) {
       return refresh();
     }
-    compareAll(record.sources(), COMPARE_WAIT);
+    CountDownLatch all = new CountDownLatch(sources.size());
+    CountDownLatch most = new CountDownLatch(sources.size() - sources.size() / 3);
+    for (RecordSource source : sources) {
+      compareInBackground(source, List.of(all, most));
+    }
+    await(all, WAIT_FOR_ALL);
+    await(most, WAIT_FOR_MOST);
     CertifiedLog log = latest.get();
     return log == null ? refresh() : log;
   }
 
   /** Takes the heads of {@code sources}, which need serve nothing but {@code checkpoint}. */
   public void compareAll(List<RecordSource> sources, Duration wait) throws IOException {
-    CountDownLatch done = new CountDownLatch(sources.size());
-    sources.forEach(source -> compareInBackground(source, done));
+    CountDownLatch all = new CountDownLatch(sources.size());
+    sources.forEach(source -> compareInBackground(source, List.of(all)));
+    await(all, wait);
+  }
+
+  private static void await(CountDownLatch sources, Duration wait) throws IOException {
     try {
-      if (!done.await(wait.toNanos(), TimeUnit.NANOSECONDS)) {
-        LOG.debug("{} sources have not shown a head in time", done.getCount());
+      if (!sources.await(wait.toNanos(), TimeUnit.NANOSECONDS)) {
+        LOG.debug("{} sources have not shown a head in time", sources.getCount());
       }
     } catch (InterruptedException e) {
       throw Waiting.interrupted();
@@ -137,13 +154,12 @@ public final class HeadTracker {
       List<RecordSource> sources = record.sources();
       if (sources.size() > 1) {
         compareInBackground(
-            sources.get(Math.floorMod(probes.getAndIncrement(), sources.size())),
-            new CountDownLatch(1));
+            sources.get(Math.floorMod(probes.getAndIncrement(), sources.size())), List.of());
       }
     }
   }
 
-  private void compareInBackground(RecordSource source, CountDownLatch done) {
+  private void compareInBackground(RecordSource source, List<CountDownLatch> waiting) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -151,7 +167,7 @@ public final class HeadTracker {
           } catch (IOException | RuntimeException e) {
             LOG.debug("no head to compare from {}: {}", source, e.toString());
           } finally {
-            done.countDown();
+            waiting.forEach(CountDownLatch::countDown);
           }
         });
   }
@@ -275,8 +291,13 @@ public final class HeadTracker {
             Set.copyOf(lone));
     synchronized (reported) {
       if (reported.stream().filter(f -> f.fork == finding.fork).count() < MAX_REPORTS
-          && reported.add(finding)) {
-        onEvidence.accept(evidence);
+          && !reported.contains(finding)) {
+        try {
+          onEvidence.accept(evidence);
+          reported.add(finding);
+        } catch (RuntimeException e) {
+          LOG.error("cannot keep evidence of conflicting heads; will try when they recur", e);
+        }
       }
     }
   }

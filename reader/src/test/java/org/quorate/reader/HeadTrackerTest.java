@@ -83,6 +83,38 @@ class HeadTrackerTest {
   }
 
   @Test
+  void aQuickStaleReplicaDoesNotSetTheHeadWhenTheOthersAreSlow() throws IOException {
+    FakeReplica.Fault slow =
+        (path, right) -> {
+          Thread.sleep(path.equals("checkpoint") ? 1500 : 0);
+          return right;
+        };
+    HeadTracker tracker =
+        track(honest(5), honest(9).with(slow), honest(9).with(slow), honest(9).with(slow));
+    assertEquals(9, tracker.compareAll().size());
+  }
+
+  @Test
+  void evidenceThatCouldNotBeKeptIsOfferedAgain() throws IOException {
+    HeadTracker tracker =
+        new HeadTracker(
+            PublicRecord.of(List.of(honest(9))),
+            POLICY,
+            new byte[0],
+            evidence -> {
+              found.add(evidence);
+              if (found.size() == 1) {
+                throw new IllegalStateException("disk full");
+              }
+            });
+    tracker.refresh();
+    for (int i = 0; i < 3; i++) {
+      tracker.offer(forked(5, 9, 2, 3, 4).head);
+    }
+    assertEquals(2, found.size());
+  }
+
+  @Test
   void aHeadWhoseTilesNobodyServesIsNotAccepted() throws IOException {
     HeadTracker tracker = track(honest(20));
     tracker.refresh();
