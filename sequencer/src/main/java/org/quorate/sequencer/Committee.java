@@ -8,6 +8,7 @@ import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Signed;
+import org.quorate.group.MultiScalar;
 import org.quorate.group.Schnorr;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
@@ -57,31 +58,32 @@ public final class Committee {
     return new Schnorr.Claim(key(ack.replica()), ACK, bind(batch.bytes()), ack.signature());
   }
 
+  /** Tells whether the certificate holds valid acks only, from a quorum. */
   public boolean verifies(Certificate certificate) {
-    return verifyAll(List.of(certificate))[0];
+    return verifiesAll(List.of(certificate));
   }
 
-  /** Tells which certificates hold valid acks only, from a quorum. Checks all as one batch. */
-  public boolean[] verifyAll(List<Certificate> certificates) {
-    boolean[] valid = new boolean[certificates.size()];
+  /**
+   * Tells whether every certificate is valid, with one batched check. It does not look for the bad
+   * ones, so forgeries cost no more than the real thing.
+   */
+  public boolean verifiesAll(List<Certificate> certificates) {
     List<Schnorr.Claim> claims = new ArrayList<>();
-    for (int i = 0; i < valid.length; i++) {
-      Certificate certificate = certificates.get(i);
-      valid[i] =
-          members.contains(certificate.header().origin())
-              && members.isQuorum(certificate.signers());
-      if (valid[i]) {
-        certificate.acks().forEach(ack -> claims.add(ackClaim(certificate.digest(), ack)));
+    for (Certificate certificate : certificates) {
+      if (!members.contains(certificate.header().origin())
+          || !members.isQuorum(certificate.signers())) {
+        return false;
       }
+      certificate.acks().forEach(ack -> claims.add(ackClaim(certificate.digest(), ack)));
     }
-    boolean[] holds = Schnorr.verifyAll(claims);
-    for (int i = 0, claim = 0; i < valid.length; i++) {
-      int acks = valid[i] ? certificates.get(i).acks().size() : 0;
-      for (int end = claim + acks; claim < end; claim++) {
-        valid[i] &= holds[claim];
+    MultiScalar sum = new MultiScalar();
+    for (Schnorr.Equation equation : Schnorr.prepareAll(claims)) {
+      if (equation == null) {
+        return false;
       }
+      equation.addTo(sum);
     }
-    return valid;
+    return sum.isIdentity();
   }
 
   /** Returns the signer and checker of consensus votes for the holder of a key. */

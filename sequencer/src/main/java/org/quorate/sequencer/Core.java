@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.quorate.consensus.Application;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.Digest;
@@ -24,13 +24,13 @@ final class Core implements AutoCloseable {
   /**
    * Who this replica is, and its cryptography.
    *
-   * @param checker tells which certificates are valid
+   * @param checker tells whether certificates are all valid
    * @param journalBytes how far the journal grows before it is compacted
    */
   record Setup(
       Simplex.Config consensus,
       Hash manifestLeaf,
-      Function<List<Certificate>, boolean[]> checker,
+      Predicate<List<Certificate>> checker,
       Heads heads,
       long journalBytes) {}
 

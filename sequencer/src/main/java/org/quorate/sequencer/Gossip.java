@@ -5,8 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Timing;
 
@@ -21,11 +20,14 @@ final class Gossip {
   /** The most bytes resent at a time. Leaders drain a backlog from their own pools. */
   private static final int RESEND_BYTES = 64 << 10;
 
+  /** How long a forger's gossip is ignored, which bounds the checking that it can cause. */
+  private static final long DISTRUST_MS = 10_000;
+
   private final int self;
   private final int[] others;
   private final Membership members;
   private final Timing timing;
-  private final Function<List<Certificate>, boolean[]> checker;
+  private final Predicate<List<Certificate>> checker;
   private final Ledger ledger;
   private final Pool pool;
   private final Map<Certificate, Integer> unchecked = new LinkedHashMap<>();
@@ -87,29 +89,46 @@ final class Gossip {
   /** Checks the queue and the extra certificates in one batch, and tells if the extra are valid. */
   private boolean check(List<Certificate> extra, long now) {
     extra.forEach(unchecked::remove);
-    List<Certificate> all = new ArrayList<>(unchecked.keySet());
-    int queued = all.size();
-    all.addAll(extra);
     Arrays.fill(uncheckedBytes, 0);
+    List<Certificate> all = new ArrayList<>(unchecked.keySet());
+    all.addAll(extra);
     if (all.isEmpty()) {
       return true;
     }
     checkAt = now + timing.paceMs() / 2;
-    boolean[] valid = checker.apply(all);
-    int index = 0;
-    for (int from : unchecked.values()) {
-      Certificate certificate = all.get(index);
-      if (valid[index++]) {
-        keep(certificate, now);
-        if (from == self) {
-          unspread.add(certificate);
-        }
-      } else if (from != self) {
-        distrustedUntil[from] = now + timing.idleBeatMs();
+    boolean allValid = checker.test(all);
+    if (!allValid) {
+      dropForgers(now);
+    }
+    unchecked.forEach(
+        (certificate, from) -> {
+          keep(certificate, now);
+          if (from == self) {
+            unspread.add(certificate);
+          }
+        });
+    unchecked.clear();
+    return allValid || checker.test(extra);
+  }
+
+  /**
+   * An honest peer passes on only what it has checked, so one forgery condemns all that it sent.
+   */
+  private void dropForgers(long now) {
+    for (int peer : others) {
+      List<Certificate> sent =
+          unchecked.entrySet().stream()
+              .filter(entry -> entry.getValue() == peer)
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!sent.isEmpty() && !checker.test(sent)) {
+        sent.forEach(unchecked::remove);
+        distrustedUntil[peer] = now + DISTRUST_MS;
       }
     }
-    unchecked.clear();
-    return IntStream.range(queued, valid.length).allMatch(i -> valid[i]);
+    unchecked
+        .entrySet()
+        .removeIf(entry -> entry.getValue() == self && !checker.test(List.of(entry.getKey())));
   }
 
   private void keep(Certificate certificate, long now) {

@@ -97,7 +97,7 @@ public final class Sequencer implements AutoCloseable {
             new SecureRandom().nextLong(1, Long.MAX_VALUE));
     Hash manifest = Hash.of(config.manifestLeafHash());
     Core.Setup setup =
-        new Core.Setup(consensus, manifest, committee::verifyAll, config.heads(), JOURNAL_BYTES);
+        new Core.Setup(consensus, manifest, committee::verifiesAll, config.heads(), JOURNAL_BYTES);
     try {
       Core core = new Core(setup, disk);
       Sequencer sequencer = new Sequencer(config, core, outbox, onFatal);

@@ -90,9 +90,9 @@ class CodecTest {
     Certificate good = board.certify(1, LocalBoard.ballots(0, 2));
     Certificate moved = new Certificate(HEADER, good.acks());
     Certificate few = new Certificate(good.header(), good.acks().subList(0, 2));
-    assertArrayEquals(
-        new boolean[] {false, true, false, true},
-        board.committee.verifyAll(List.of(few, good, moved, good)));
+    assertTrue(board.committee.verifiesAll(List.of(good, good)));
+    assertFalse(board.committee.verifiesAll(List.of(good, moved)));
+    assertFalse(board.committee.verifiesAll(List.of(few, good)));
     assertTrue(board.committee.verifies(good));
     Committee other =
         new Committee(new byte[32], board.keys.stream().map(SigningKey::verifyingKey).toList());

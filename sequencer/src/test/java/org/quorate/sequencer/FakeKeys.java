@@ -31,17 +31,11 @@ record FakeKeys(int self) implements Signatures, Heads {
         IntStream.rangeClosed(1, signers).mapToObj(r -> new Ack(r, signature(r, digest))).toList());
   }
 
-  static boolean[] check(Membership members, List<Certificate> certificates) {
-    boolean[] valid = new boolean[certificates.size()];
-    for (int i = 0; i < valid.length; i++) {
-      Certificate certificate = certificates.get(i);
-      byte[] digest = certificate.digest().bytes();
-      valid[i] = members.isQuorum(certificate.signers());
-      for (Ack ack : certificate.acks()) {
-        valid[i] &= holds(ack.replica(), digest, ack.signature());
-      }
-    }
-    return valid;
+  static boolean isValid(Membership members, Certificate certificate) {
+    byte[] digest = certificate.digest().bytes();
+    return members.isQuorum(certificate.signers())
+        && certificate.acks().stream()
+            .allMatch(ack -> holds(ack.replica(), digest, ack.signature()));
   }
 
   /** Returns the replica that a signature claims to be from. */

@@ -88,7 +88,7 @@ final class SimNode {
         new Core.Setup(
             new Simplex.Config(replica, world.members, keys, world.timing, incarnation),
             LocalBoard.MANIFEST,
-            certificates -> FakeKeys.check(world.members, certificates),
+            all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
             keys,
             JOURNAL_BYTES);
     try {
