@@ -11,7 +11,7 @@ import org.quorate.wire.Network;
 import org.quorate.wire.Request;
 
 /** What a member asks of the board. Every call blocks her own thread. */
-record Board(Manifest manifest, Network network, ForkWatch forks, Counters counters) {
+record Board(Manifest manifest, Network network, ForkWatch forks, Pace posts, Counters counters) {
 
   /** Checks a replica's table entries; gives the clear slots, or empty if a path is wrong. */
   @FunctionalInterface
@@ -20,7 +20,7 @@ record Board(Manifest manifest, Network network, ForkWatch forks, Counters count
   }
 
   Board over(Network other) {
-    return new Board(manifest, other, forks, counters);
+    return new Board(manifest, other, forks, posts, counters);
   }
 
   Verdict post(int member, byte[] ballot, int replica) throws InterruptedException {
@@ -63,6 +63,6 @@ record Board(Manifest manifest, Network network, ForkWatch forks, Counters count
   }
 
   private Inquiry inquiry(int member, int replica, Request request) {
-    return new Inquiry(manifest.definition(), network, counters, member, replica, request);
+    return new Inquiry(this, member, replica, request);
   }
 }

@@ -73,6 +73,13 @@ final class Booth {
     return remember(Endpoints.server(definition, authority, member), refusal.body());
   }
 
+  /** Completes when this booth's connections have worked off what was queued for them before. */
+  CompletableFuture<Void> caughtUp() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    network.after(Duration.ZERO, () -> done.complete(null));
+    return done;
+  }
+
   /** One request, sent once. */
   CompletableFuture<Response> send(
       int authority, int member, String path, byte[] body, long timeoutNanos) {

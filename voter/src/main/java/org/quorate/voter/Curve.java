@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;
@@ -34,8 +35,8 @@ final class Curve implements AutoCloseable {
   /** The least time between batches under load. A voter pays it at each of her seven steps. */
   private static final Duration GATHER = Duration.ofMillis(1);
 
-  /** Voters whose first step is queued, per thread. It bounds how fast the queue can grow. */
-  private static final int ADMITTED_PER_THREAD = 32;
+  /** Voters let in per pass through the queues. Enough for 10,000 a second at 12 ms a pass. */
+  private static final int ADMITTED = 128;
 
   private record Job(Function<List<Object>, List<Object>> step, Object input) {}
 
@@ -70,7 +71,7 @@ final class Curve implements AutoCloseable {
   Curve(Manifest manifest, int threads, RandomGenerator choices) {
     this.choices = choices;
     voter = new Voter(manifest);
-    entrance = new Semaphore(threads * ADMITTED_PER_THREAD, true);
+    entrance = new Semaphore(ADMITTED, true);
     // The entrance bounds the queue: a voter has at most one step in it per sealer.
     batcher = new Batcher<>("voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work);
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
@@ -83,11 +84,16 @@ final class Curve implements AutoCloseable {
     finish = new Operation<>(voter::finish);
   }
 
-  /** Waits for her turn, first come first served, and derives her key. */
-  MemberKey admit(Credential credential) throws InterruptedException {
+  /**
+   * Waits for her turn, first come first served, and derives her key. She keeps her place at the
+   * entrance until she has been through both this queue and her booth's, so neither can grow long.
+   */
+  MemberKey admit(Credential credential, Supplier<CompletableFuture<Void>> boothQueue)
+      throws InterruptedException {
     entrance.acquire();
     try {
-      return Futures.await(derive.submit(credential));
+      return Futures.await(
+          derive.submit(credential).thenCombine(boothQueue.get(), (key, _) -> key));
     } finally {
       entrance.release();
     }
@@ -103,7 +109,7 @@ final class Curve implements AutoCloseable {
   }
 
   private static List<Object> work(List<Job> jobs) {
-    Map<Function<List<Object>, List<Object>>, List<Integer>> places = new IdentityHashMap<>();
+    var places = new IdentityHashMap<Function<List<Object>, List<Object>>, List<Integer>>();
     for (int i = 0; i < jobs.size(); i++) {
       places.computeIfAbsent(jobs.get(i).step(), _ -> new ArrayList<>()).add(i);
     }

@@ -50,26 +50,24 @@ final class Inquiry {
   private final Definition definition;
   private final Network network;
   private final Counters counters;
+  private final Pace posts;
   private final int member;
   private final Request request;
   private final Deque<Integer> turns = new ArrayDeque<>();
   private final int[] timesAsked;
+  private final long[] askedAt;
   private final Mailbox<Response> mail = new Mailbox<>();
 
-  Inquiry(
-      Definition definition,
-      Network network,
-      Counters counters,
-      int member,
-      int preferred,
-      Request request) {
-    this.definition = definition;
-    this.network = network;
-    this.counters = counters;
+  Inquiry(Board board, int member, int preferred, Request request) {
+    this.definition = board.manifest().definition();
+    this.network = board.network();
+    this.counters = board.counters();
+    this.posts = board.posts();
     this.member = member;
     this.request = request;
     int replicas = definition.replicas().size();
     timesAsked = new int[replicas + 1];
+    askedAt = new long[replicas + 1];
     List<Integer> others = new ArrayList<>(replicas);
     for (int r = 1; r <= replicas; r++) {
       if (r != preferred) {
@@ -93,7 +91,7 @@ final class Inquiry {
 
   private <T> Optional<T> run(Judge<T> judge, boolean once) throws InterruptedException {
     boolean post = request.method().equals("POST");
-    long silence = post ? Timing.NEXT_REPLICA_POST : Timing.NEXT_REPLICA_READ;
+    long silence = post ? posts.silence() : Timing.NEXT_REPLICA_READ;
     int failures = 0;
     long nextAsk = System.nanoTime();
     while (true) {
@@ -117,6 +115,9 @@ final class Inquiry {
       Response reply = letter.value();
       Ruling<T> ruling = reply == null ? new Ruling.Useless<>() : rule(judge, reply);
       if (ruling instanceof Ruling.Final<T>(T value)) {
+        if (post) {
+          posts.took(letter.arrived() - askedAt[letter.from()]);
+        }
         return Optional.of(value);
       }
       nextAsk = System.nanoTime();
@@ -141,6 +142,7 @@ final class Inquiry {
 
   private void ask(int replica, Duration timeout) {
     counters.count(Event.BOARD_REQUESTS);
+    askedAt[replica] = System.nanoTime();
     if (mail.expected() > 0) {
       counters.count(Event.BOARD_HEDGES);
     }

@@ -4,9 +4,10 @@ import org.quorate.protocol.Manifest;
 import org.quorate.wire.Network;
 
 /** What all of a client's voters share. None of it says how any node has behaved. */
-record Parts(Manifest manifest, Curve curve, Booth booth, Board board, Counters counters) {
+record Parts(
+    Manifest manifest, Curve curve, Booth booth, Board board, Pace opens, Counters counters) {
 
   Parts over(Network other) {
-    return new Parts(manifest, curve, booth.over(other), board.over(other), counters);
+    return new Parts(manifest, curve, booth.over(other), board.over(other), opens, counters);
   }
 }

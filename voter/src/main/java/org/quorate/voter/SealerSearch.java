@@ -1,12 +1,14 @@
 package org.quorate.voter;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.Voter.In;
 import org.quorate.protocol.VoterSession;
@@ -19,12 +21,13 @@ import org.quorate.wire.Response;
  * Step 1 for one member: finds a sealer that opens a session.
  *
  * <p>She tries sealers in random order. A silent one is not dropped: she asks the next as well and
- * takes whichever answers first, so being slow everywhere costs extra opens and never a restart.
+ * takes whichever answers first, so being slow everywhere costs extra opens and never a restart. At
+ * most t opens are in flight, since one of those is with an honest sealer.
  */
 final class SealerSearch {
 
   /** A session and its sealer's reply to the open request. */
-  record Opened(VoterSession session, Response reply) {}
+  record Opened(VoterSession session, Response reply, long began) {}
 
   /** A stale cached nonce costs one new signature, and a server's restart one more. */
   private static final int NONCE_RETRIES = 2;
@@ -43,32 +46,32 @@ final class SealerSearch {
 
   /** An open session, or empty when this round has no sealer left. */
   Optional<Opened> open() throws InterruptedException {
-    Iterator<Integer> sealers = suspicions.sealers().iterator();
+    Deque<Integer> sealers = new ArrayDeque<>(suspicions.sealers());
     Mailbox<Opened> mail = new Mailbox<>();
+    int threshold = parts.manifest().parameters().threshold();
+    BooleanSupplier mayAsk = () -> !sealers.isEmpty() && mail.expected() < threshold;
     long timeout = Timing.AUTHORITY_REQUEST * suspicions.patience();
     long nextStart = System.nanoTime();
-    while (sealers.hasNext() || mail.expected() > 0) {
-      if (sealers.hasNext() && System.nanoTime() - nextStart >= 0) {
-        int sealer = sealers.next();
+    while (!sealers.isEmpty() || mail.expected() > 0) {
+      long now = System.nanoTime();
+      if (mayAsk.getAsBoolean() && now - nextStart >= 0) {
+        int sealer = sealers.remove();
         mail.expect(
             sealer,
             parts
                 .booth()
                 .nonce(sealer, key.member())
                 .thenCompose(nonce -> request(sealer, nonce, timeout, NONCE_RETRIES)));
-        nextStart = System.nanoTime() + Timing.NEXT_SEALER * suspicions.patience();
+        nextStart =
+            now + Math.max(parts.opens().silence(), Timing.NEXT_SEALER * suspicions.patience());
       }
-      // With nobody left to ask, stallers may hold her only as long as an outage pause would.
-      long giveUp = System.nanoTime() + Timing.SLOWNESS_FACTOR * Timing.NEXT_SEALER;
-      Letter<Opened> letter = mail.next(sealers.hasNext() ? nextStart : later(nextStart, giveUp));
+      Letter<Opened> letter = mail.next(mayAsk.getAsBoolean() ? nextStart : now + timeout);
       if (letter == null) {
-        if (!sealers.hasNext()) {
-          break;
-        }
         continue;
       }
       Opened opened = letter.value();
       if (opened != null && opened.reply().status() == 200) {
+        parts.opens().took(letter.arrived() - opened.began());
         return Optional.of(opened);
       }
       suspicions.sealerFailed(letter.from());
@@ -89,10 +92,6 @@ final class SealerSearch {
             .orElse(Delay.TOO_FEW_AUTHORITIES);
     heard.clear();
     return delay;
-  }
-
-  private static long later(long a, long b) {
-    return a - b > 0 ? a : b;
   }
 
   private long pauseAfter(Response refusal) {
@@ -116,6 +115,7 @@ final class SealerSearch {
     parts.counters().count(Event.OPENS);
     VoterSession session = parts.curve().begin(key, sealer);
     Booth booth = parts.booth();
+    long began = System.nanoTime();
     return parts
         .curve()
         .open
@@ -129,6 +129,6 @@ final class SealerSearch {
                         booth.replaceNonce(sealer, key.member(), reply),
                         timeout,
                         retries - 1)
-                    : CompletableFuture.completedFuture(new Opened(session, reply)));
+                    : CompletableFuture.completedFuture(new Opened(session, reply, began)));
   }
 }

@@ -18,7 +18,7 @@ import org.quorate.protocol.Blame;
 final class Suspicions {
 
   /** The most by which rounds stretch time-outs, so that recovery after an outage stays quick. */
-  private static final int MAX_PATIENCE = 8;
+  private static final int MAX_PATIENCE = 4;
 
   private final int authorities;
   private final int maxStandby;

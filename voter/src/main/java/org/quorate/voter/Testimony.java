@@ -62,7 +62,10 @@ final class Testimony {
   Ruling<Optional<Verdict>> onLookUp(Response reply) {
     return switch (reply.status()) {
       case 200 -> new Ruling.Final<>(Optional.of(herBallot(reply)));
-      case 410 -> once(closed(reply).map(Optional::of));
+      case 410 -> {
+        Optional<Verdict> closed = closed(reply);
+        yield closed.isPresent() ? new Ruling.Final<>(closed) : new Ruling.Noted<>();
+      }
       case 404 -> ++sayNone < needed ? new Ruling.Noted<>() : new Ruling.Final<>(Optional.empty());
       default -> new Ruling.Useless<>();
     };

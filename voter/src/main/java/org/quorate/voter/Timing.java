@@ -25,7 +25,10 @@ final class Timing {
   /** Silence after which she also posts to another replica; longer than a change of leader. */
   static final long NEXT_REPLICA_POST = 800 * MS;
 
-  /** The same for reads, which need no consensus and are cheap to repeat. */
+  /** The longest silence before a hedge, however slow everything is. */
+  static final long MAX_SILENCE = 8_000 * MS;
+
+  /** Silence before a hedge for reads, which need no consensus and are cheap to repeat. */
   static final long NEXT_REPLICA_READ = 300 * MS;
 
   /** A replica holds a post for 10 s before it says 503. */

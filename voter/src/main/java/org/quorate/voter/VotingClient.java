@@ -58,9 +58,21 @@ public final class VotingClient implements AutoCloseable {
   private static Parts assemble(
       Manifest manifest, Network network, int threads, RandomGenerator choices) {
     Counters counters = new Counters();
-    Board board = new Board(manifest, network, new ForkWatch(manifest, network), counters);
+    Board board =
+        new Board(
+            manifest,
+            network,
+            new ForkWatch(manifest, network),
+            new Pace(Timing.NEXT_REPLICA_POST),
+            counters);
     Booth booth = new Booth(manifest.definition(), network);
-    return new Parts(manifest, new Curve(manifest, threads, choices), booth, board, counters);
+    return new Parts(
+        manifest,
+        new Curve(manifest, threads, choices),
+        booth,
+        board,
+        new Pace(Timing.NEXT_SEALER),
+        counters);
   }
 
   /** This same client, with its voters' requests going through other connections. */
@@ -161,7 +173,7 @@ public final class VotingClient implements AutoCloseable {
   }
 
   private BallotMaker maker(Credential credential) throws InterruptedException {
-    return new BallotMaker(parts, parts.curve().admit(credential));
+    return new BallotMaker(parts, parts.curve().admit(credential, parts.booth()::caughtUp));
   }
 
   private boolean[] checked(boolean[] answers) {
@@ -180,7 +192,8 @@ public final class VotingClient implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback only cleans up.
+  // The callback only cleans up, and futures are told apart by identity.
+  @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
   private <T> CompletableFuture<T> start(Callable<T> voter) {
     CompletableFuture<T> result = new CompletableFuture<>();
     running.add(result);

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -100,6 +101,44 @@ class BoothTest extends ClientFixture {
   }
 
   @Test
+  void slowSealersGetFourOpensAndALateReplyIsStillUsed() throws InterruptedException {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    CountDownLatch four = new CountDownLatch(4);
+    cluster.conduct =
+        (call, honest) -> {
+          if (!call.is("/open")) {
+            return honest.get().now();
+          }
+          four.countDown();
+          return release.thenApply(_ -> honest.get());
+        };
+    CompletableFuture<Verdict> vote = vote(0);
+    four.await();
+    Thread.sleep(Duration.ofNanos(3 * Timing.NEXT_SEALER));
+    release.complete(null);
+    assertInstanceOf(Verdict.Receipt.class, vote.join());
+    assertEquals(4, client.counters().get("opens"));
+  }
+
+  @Test
+  void hedgesWaitLongerOnlyWhileMostExchangesAreSlow() {
+    Pace pace = new Pace(Timing.NEXT_SEALER);
+    long second = Duration.ofSeconds(1).toNanos();
+    for (int i = 0; i < 700; i++) {
+      pace.took(i % 7 < 3 ? 60 * second : second / 100);
+    }
+    assertEquals(Timing.NEXT_SEALER, pace.silence());
+    for (int i = 0; i < 100; i++) {
+      pace.took(second);
+    }
+    assertTrue(pace.silence() > 3 * second);
+    for (int i = 0; i < 100; i++) {
+      pace.took(second / 100);
+    }
+    assertEquals(Timing.NEXT_SEALER, pace.silence());
+  }
+
+  @Test
   void oneBusyReplyAtEachStepIsNoFailure() {
     Set<String> shed = ConcurrentHashMap.newKeySet();
     cluster.conduct =
@@ -155,7 +194,7 @@ class BoothTest extends ClientFixture {
     var prepared =
         client.prepare(
             election.credentials.get(0),
-            CompletableFuture.completedFuture(TestElection.ANSWERS),
+            CompletableFuture.completedFuture(TestElection.answers()),
             told::complete);
     assertEquals(Delay.TOO_FEW_AUTHORITIES, told.join());
     assertFalse(prepared.isDone());

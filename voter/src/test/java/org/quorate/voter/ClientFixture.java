@@ -19,7 +19,7 @@ public abstract class ClientFixture {
   }
 
   protected CompletableFuture<Verdict> vote(int member) {
-    return client.vote(election.credentials.get(member), TestElection.ANSWERS, 1);
+    return client.vote(election.credentials.get(member), TestElection.answers(), 1);
   }
 
   protected Verdict.Receipt cast(int member) {
@@ -27,7 +27,7 @@ public abstract class ClientFixture {
   }
 
   protected byte[] prepare(int member) {
-    var prepared = client.prepare(election.credentials.get(member), TestElection.ANSWERS).join();
+    var prepared = client.prepare(election.credentials.get(member), TestElection.answers()).join();
     return assertInstanceOf(Prepared.Ballot.class, prepared).bytes();
   }
 }

@@ -49,7 +49,7 @@ public final class FakeBoard {
   }
 
   synchronized Response handle(Request request) {
-    String[] path = request.path().substring(1).split("/");
+    String[] path = request.path().substring(1).split("/", -1);
     return switch (path[0]) {
       case "ballots" -> post(request.body());
       case "members" -> {

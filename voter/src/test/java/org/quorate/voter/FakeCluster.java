@@ -73,9 +73,8 @@ public final class FakeCluster implements Network {
             call.toAuthority()
                 ? authorities.get(call.node() - 1).handle(request)
                 : board.handle(request);
-    return CompletableFuture.supplyAsync(
-            () -> conduct.answer(call, honest), Thread::startVirtualThread)
-        .thenCompose(reply -> reply)
+    return CompletableFuture.completedFuture(call)
+        .thenComposeAsync(_ -> conduct.answer(call, honest), Thread::startVirtualThread)
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 

@@ -130,7 +130,7 @@ class PostingTest extends ClientFixture {
   @Test
   void nothingIsPostedUnlessItWasSaved() {
     SaveHook fullDisk = _ -> CompletableFuture.failedFuture(new IOException("disk full"));
-    var vote = client.vote(election.credentials.get(0), TestElection.ANSWERS, 1, fullDisk);
+    var vote = client.vote(election.credentials.get(0), TestElection.answers(), 1, fullDisk);
     assertThrows(CompletionException.class, vote::join);
     assertEquals(0, cluster.distinctBallots());
   }

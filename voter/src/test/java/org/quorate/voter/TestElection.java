@@ -29,7 +29,7 @@ public final class TestElection implements PublicFiles {
   public static final int MEMBERS = 160;
   public static final int WRONG_ENTRY = MEMBERS - 1;
   public static final int UNDECODABLE_ENTRY = MEMBERS - 2;
-  public static final boolean[] ANSWERS = {true, false, true};
+
   public static final TestElection SHARED = new TestElection();
 
   public final Manifest manifest;
@@ -98,6 +98,10 @@ public final class TestElection implements PublicFiles {
       signers.add(
           new HeadSigner(manifest.policy(), r, noteKeys.get(2 * r - 2), noteKeys.get(2 * r - 1)));
     }
+  }
+
+  public static boolean[] answers() {
+    return new boolean[] {true, false, true};
   }
 
   @Override

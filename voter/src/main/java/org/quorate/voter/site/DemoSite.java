@@ -3,6 +3,7 @@ package org.quorate.voter.site;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public final class DemoSite implements AutoCloseable {
     this.files = Site.relayed(manifest, RELAY).files();
     this.network = network;
     Site.nodes(manifest.definition()).forEach(node -> nodes.put(node.address(), node));
-    server = HttpServer.create(new InetSocketAddress(LOOPBACK, port), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port), 0);
     server.setExecutor(threads);
     server.createContext("/", this::handle);
   }

@@ -27,11 +27,11 @@ public final class Dialogue {
 
   /** On this process's standard input. At a terminal the code is not echoed. */
   public static Dialogue standard(PrintWriter prompts) {
-    Console console = System.console();
+
     return new Dialogue(
         new BufferedReader(new InputStreamReader(System.in, Charset.defaultCharset())),
         prompts,
-        console != null && console.isTerminal() ? console : null);
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).orElse(null));
   }
 
   /** Reads answers such as {@code yes,no,y,n} or {@code 1010}. */

@@ -83,7 +83,7 @@ class TerminalTest extends ClientFixture {
         };
     assertThrows(
         CancellationException.class,
-        () -> session(client, "").run(code, TestElection.ANSWERS, folder));
+        () -> session(client, "").run(code, TestElection.answers(), folder));
     assertEquals(0, cluster.board.ballots());
 
     cluster.conduct = FakeCluster.HONEST;
@@ -108,7 +108,7 @@ class TerminalTest extends ClientFixture {
     var early =
         assertThrows(
             IllegalStateException.class,
-            () -> session(client, "").run(code, TestElection.ANSWERS, folder));
+            () -> session(client, "").run(code, TestElection.answers(), folder));
     assertTrue(early.getMessage().startsWith("voting opens on 1 January 2020"), early.getMessage());
   }
 
@@ -133,7 +133,7 @@ class TerminalTest extends ClientFixture {
   @Test
   void answersAreReadInEachForm() {
     for (String form : new String[] {"101", "yNy", "yes,no,yes", "Yes, no  1"}) {
-      assertArrayEquals(TestElection.ANSWERS, Dialogue.parseAnswers(form, 3));
+      assertArrayEquals(TestElection.answers(), Dialogue.parseAnswers(form, 3));
     }
     for (String wrong : new String[] {"10", "yes,no,perhaps", "yes,,no", "yes,no,yes,", ""}) {
       assertThrows(IllegalArgumentException.class, () -> Dialogue.parseAnswers(wrong, 3));
