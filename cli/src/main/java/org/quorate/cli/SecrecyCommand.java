@@ -1,6 +1,158 @@
 package org.quorate.cli;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.group.Entropy;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.PublicFiles;
+import org.quorate.protocol.Sharing;
+import org.quorate.protocol.lab.Answers;
+import org.quorate.protocol.lab.Coalition;
+import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.reader.HeadTracker;
+import org.quorate.reader.PublicRecord;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
-@Command(name = "secrecy")
-final class SecrecyCommand {}
+@Command(
+    name = "secrecy",
+    description = {
+      "Show that too few authorities learn nothing of a ballot, even with all their secrets.",
+      "For each set of answers it builds a way in which the ballot could have been made, and checks"
+          + " that against the ballot and the secrets. Exits with 0 if every set fits.",
+      "It uses an election in memory, unless given a record."
+    },
+    footer = {
+      "%nExamples:",
+      "  quorate secrecy",
+      "  quorate secrecy --colluders 1,2,3,4     the control: four can read the ballot",
+      "  quorate secrecy --record board --position 17 --keys a1.keys,a2.keys,a3.keys"
+    })
+final class SecrecyCommand implements Callable<Integer> {
+  private static final int RANDOM_CLAIMS = 3;
+
+  static final class Recorded {
+    @Option(
+        names = "--record",
+        required = true,
+        paramLabel = "DIR",
+        description = "A public record.")
+    Path folder;
+
+    @Option(
+        names = "--position",
+        required = true,
+        paramLabel = "N",
+        description = "A ballot's position in it.")
+    long position;
+
+    @Option(
+        names = "--keys",
+        required = true,
+        split = ",",
+        paramLabel = "FILE",
+        description = "The colluding authorities' key files.")
+    List<Path> keys;
+  }
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--claim",
+      paramLabel = "DIGITS",
+      description = "Answers to explain; may be repeated. Default: all no, all yes, some random.")
+  List<String> claims = new ArrayList<>();
+
+  @Option(
+      names = "--colluders",
+      split = ",",
+      paramLabel = "N",
+      defaultValue = "1,2,3",
+      description = "In memory only: who pools their secrets. Default: ${DEFAULT-VALUE}.")
+  Set<Integer> colluders;
+
+  @ArgGroup(exclusive = false)
+  @Nullable Recorded recorded;
+
+  @Override
+  public Integer call() throws IOException {
+    return recorded == null ? inMemory() : onRecord(recorded);
+  }
+
+  private int inMemory() {
+    Rehearsal election = Rehearsal.create(1);
+    Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
+    colluders.forEach(j -> secrets.put(j, election.secrets(j)));
+    boolean[] real = Answers.random(election.manifest().parameters().questions(), Entropy.secure());
+    spec.commandLine().getOut().println("A member votes " + Answers.format(real) + ".");
+    return explain(election.manifest(), election, secrets, election.ballot(0, real));
+  }
+
+  private int onRecord(Recorded where) throws IOException {
+    ElectionFolder election = ElectionFolder.open(where.folder);
+    Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
+    for (Path file : where.keys) {
+      AuthorityKeyring keys = AuthorityKeyring.read(file);
+      secrets.put(keys.numberIn(election.definition()), keys.secrets());
+    }
+    try (PublicRecord record = PublicRecord.folder(where.folder)) {
+      HeadTracker heads = new HeadTracker(record, election.manifest(), _ -> {});
+      return explain(election.manifest(), election, secrets, heads.refresh().entry(where.position));
+    }
+  }
+
+  private int explain(
+      Manifest manifest, PublicFiles files, Map<Integer, AuthoritySecrets> secrets, byte[] entry) {
+    Coalition coalition =
+        new Coalition(
+            manifest,
+            secrets,
+            new BallotVerifier(manifest, files).verify(List.of(entry)).getFirst().value());
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "The colluders hold the shares of authorities %s. It takes %d to read a ballot.%n",
+        coalition.sharesHeld(), manifest.parameters().threshold());
+    boolean allFit = true;
+    for (boolean[] claim : claims(manifest.parameters().questions())) {
+      Optional<String> objection = coalition.objection(coalition.explain(Sharing.bits(claim)));
+      allFit &= objection.isEmpty();
+      String verdict = objection.map(cause -> "ruled out: " + cause).orElse("fits all they know");
+      out.println("  " + Answers.format(claim) + "  " + verdict);
+    }
+    Optional<boolean[]> read = coalition.read();
+    read.ifPresent(
+        answers -> out.println("They read the ballot: " + Answers.format(answers) + "."));
+    out.flush();
+    return allFit && read.isEmpty() ? 0 : 1;
+  }
+
+  private List<boolean[]> claims(int questions) {
+    if (!claims.isEmpty()) {
+      return claims.stream().map(claim -> Answers.parse(claim, questions)).toList();
+    }
+    boolean[] allYes = new boolean[questions];
+    Arrays.fill(allYes, true);
+    List<boolean[]> all = new ArrayList<>(List.of(new boolean[questions], allYes));
+    for (int i = 0; i < RANDOM_CLAIMS; i++) {
+      all.add(Answers.random(questions, Entropy.secure()));
+    }
+    return all;
+  }
+}

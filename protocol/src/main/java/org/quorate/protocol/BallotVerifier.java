@@ -89,7 +89,7 @@ public final class BallotVerifier {
         new Proof(
             manifest,
             ballot,
-            Challenge.of(manifest, ballot.name(), ballot.slots(), ballot.first()),
+            Challenge.of(manifest, ballot),
             points.subList(2, 2 + FirstMove.POINTS),
             points.subList(2 + FirstMove.POINTS, points.size()));
     return new Decoded(parsed.entry, points.getFirst(), proof);

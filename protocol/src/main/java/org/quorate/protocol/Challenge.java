@@ -10,7 +10,11 @@ import org.quorate.group.Schnorr;
  * @param digest the hash of the election id, session, slots and first move
  * @param weights w, one per authority
  */
-record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
+public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
+  public static Challenge of(Manifest manifest, Ballot ballot) {
+    return of(manifest, ballot.name(), ballot.slots(), ballot.first());
+  }
+
   static Challenge of(Manifest manifest, SessionName name, List<Slot> slots, FirstMove first) {
     Writer input = name.write(Label.CHALLENGE.begin().raw(manifest.idBytes()));
     byte[] digest = Hashes.hash(Slot.writeAll(input, slots, false).raw(first.points()));

@@ -13,7 +13,7 @@ import org.quorate.group.Sums;
  * The commitment bases. Each is the hash of a fixed label to the group, so nobody knows a relation
  * between them, and no party to an election has a say in them.
  */
-final class Generators {
+public final class Generators {
   private record Name(char letter, int authority, int index) {}
 
   /** Shared by all elections in a process, since a base's table is costly to build. */
@@ -39,8 +39,18 @@ final class Generators {
   }
 
   /** Adds Com(m; r). */
-  Sums.Sum com(Sums.Sum sum, List<Scalar> m, Scalar r) {
+  public Sums.Sum com(Sums.Sum sum, List<Scalar> m, Scalar r) {
     return dot(sum, m, g).add(r, h);
+  }
+
+  /** Adds the vector commitment of the bit proof: sum x_q K_q + sum y_q U_q. */
+  public Sums.Sum digits(Sums.Sum sum, List<Scalar> x, List<Scalar> y) {
+    return dot(dot(sum, x, k), y, u);
+  }
+
+  /** Adds r H. */
+  public Sums.Sum blind(Sums.Sum sum, Scalar r) {
+    return sum.add(r, h);
   }
 
   /** Adds Bind(y; tau). */

@@ -205,7 +205,7 @@ public final class Manifest {
     return definitionHash;
   }
 
-  Generators generators() {
+  public Generators generators() {
     return generators;
   }
 

@@ -9,7 +9,7 @@ import org.quorate.group.Scalar;
  * What hides one authority's share of one ballot: a value for each lane, and a blinding factor.
  * This is the one place where masks are derived.
  */
-public record Mask(List<Scalar> values, Scalar blinding) {
+record Mask(List<Scalar> values, Scalar blinding) {
   /** A clear slot's mask. */
   static Mask zero(Parameters parameters) {
     return new Mask(Collections.nCopies(parameters.lanes(), Scalar.ZERO), Scalar.ZERO);
@@ -45,11 +45,6 @@ public record Mask(List<Scalar> values, Scalar blinding) {
 
   Mask plus(Mask other) {
     return new Mask(Sharing.plus(values, other.values), blinding.add(other.blinding));
-  }
-
-  @Override
-  public String toString() {
-    return "Mask[hidden]";
   }
 
   private static Mask expand(Writer input, Parameters parameters) {

@@ -58,7 +58,8 @@ public final class MemberKey {
     return "MemberKey[hidden]";
   }
 
-  SigningKey signing() {
+  /** p_i, which is as secret as the credential. */
+  public SigningKey signing() {
     return key;
   }
 }

@@ -1,9 +1,10 @@
 package org.quorate.protocol;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -80,12 +81,12 @@ public final class PublicSums {
   /** Returns each question's count, from right openings of t different authorities. */
   List<Long> count(List<Opening> right) {
     Sharing sharing = new Sharing(parameters);
-    List<Scalar> unmasked = new ArrayList<>();
+    Map<Integer, List<Scalar>> unmasked = new TreeMap<>();
     for (Opening opening : right) {
-      unmasked.addAll(Sharing.minus(sharing.of(opening.authority(), shares), opening.masks()));
+      int j = opening.authority();
+      unmasked.put(j, Sharing.minus(sharing.of(j, shares), opening.masks()));
     }
-    List<Scalar> weights = Sharing.lagrange(right.stream().map(Opening::authority).toList(), 0);
-    return sharing.unpack(sharing.combine(weights, unmasked));
+    return sharing.unpack(sharing.at(0, unmasked));
   }
 
   Parameters parameters() {

@@ -52,7 +52,9 @@ public final class Sealer {
     this(manifest, authority, secrets, Entropy.secure());
   }
 
-  /** Draws from the given generator, which must be secure and thread-safe for a real election. */
+  /**
+   * Draws each session's k and then its seed from a generator, which must be secure for real use.
+   */
   public Sealer(
       Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
     this.manifest = manifest;
@@ -138,8 +140,7 @@ public final class Sealer {
     Sharing sharing = manifest.sharing();
     bases.bind(sums.get().add(first.get(0)), sharing.shareZero(blinding.delta()), blinding.tau());
     Generators.dot(sums.get().add(first.get(1)), b, bases.u).add(blinding.xi(), bases.h);
-    Sums.Sum y = Generators.dot(sums.get().add(first.get(2)), b, bases.k);
-    Generators.dot(y, minusSquares, bases.u).add(blinding.eta(), bases.h);
+    bases.digits(sums.get().add(first.get(2)), b, minusSquares).add(blinding.eta(), bases.h);
     bases.com(sums.get().add(first.get(3)), sharing.pack(b), blinding.zeta());
     sums.get().add(blinding.nu(), bases.h);
   }

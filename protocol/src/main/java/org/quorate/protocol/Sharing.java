@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.quorate.group.Scalar;
 
@@ -70,7 +71,7 @@ public final class Sharing {
   }
 
   /** Reads each question's count out of the lanes' sums, which are public by then. */
-  List<Long> unpack(List<Scalar> packed) {
+  public List<Long> unpack(List<Scalar> packed) {
     int bits = parameters.digitBits();
     List<Long> counts = new ArrayList<>();
     for (int q = 0; q < parameters.questions(); q++) {
@@ -105,6 +106,21 @@ public final class Sharing {
   /** Returns the shares of zero, which change a sharing and not what it shares. */
   List<Scalar> shareZero(List<Scalar> coefficients) {
     return share(Collections.nCopies(lanes, Scalar.ZERO), coefficients);
+  }
+
+  /** Returns all shares of the polynomials with these values at t points, 0 being the constant. */
+  public List<Scalar> through(Map<Integer, List<Scalar>> known) {
+    List<Scalar> shares = new ArrayList<>();
+    for (int j = 1; j <= parameters.authorities(); j++) {
+      shares.addAll(at(j, known));
+    }
+    return shares;
+  }
+
+  /** Returns each lane's value at x, from its values at t points. */
+  public List<Scalar> at(int x, Map<Integer, List<Scalar>> known) {
+    List<Integer> points = List.copyOf(known.keySet());
+    return combine(lagrange(points, x), known.values().stream().flatMap(List::stream).toList());
   }
 
   /** Returns authority j's part of a list of shares. */
@@ -143,7 +159,7 @@ public final class Sharing {
   }
 
   /** Returns the weights that give a polynomial's value at {@code at} from those at the points. */
-  static List<Scalar> lagrange(List<Integer> points, int at) {
+  private static List<Scalar> lagrange(List<Integer> points, int at) {
     List<Scalar> weights = new ArrayList<>(points.size());
     for (int j : points) {
       Scalar above = Scalar.ONE;

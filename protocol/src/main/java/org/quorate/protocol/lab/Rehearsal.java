@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,6 +137,7 @@ public final class Rehearsal implements PublicFiles {
   }
 
   public AuthoritySecrets secrets(int authority) {
+    var _ = manifest.definition().authority(authority);
     return secrets.get(authority - 1);
   }
 
@@ -210,6 +213,15 @@ public final class Rehearsal implements PublicFiles {
       openings.add(own.open(sums, closeSize, closeRoot).sign(manifest, secrets(j)));
     }
     return openings;
+  }
+
+  /** Returns the answers that a valid ballot holds, as all authorities together can. */
+  public boolean[] read(byte[] ballot) {
+    Map<Integer, AuthoritySecrets> all = new TreeMap<>();
+    secrets.forEach(own -> all.put(all.size() + 1, own));
+    VerifiedBallot verified =
+        new BallotVerifier(manifest, this).verify(List.of(ballot)).getFirst().value();
+    return new Coalition(manifest, all, verified).read().orElseThrow();
   }
 
   LocalBooth booth() {
