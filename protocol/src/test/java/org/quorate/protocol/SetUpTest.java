@@ -1,0 +1,225 @@
+package org.quorate.protocol;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.protocol.Fixtures.ELECTION;
+import static org.quorate.protocol.Fixtures.MANIFEST;
+import static org.quorate.protocol.Fixtures.STANDARD;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.quorate.group.FixedBase;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.SigningKey;
+import org.quorate.protocol.lab.Rehearsal;
+
+class SetUpTest {
+  private static final Definition DEFINITION = MANIFEST.definition();
+
+  @Test
+  void aRollOf4point2MillionPacks18AnswersInTwoLanes() {
+    Parameters parameters = Rehearsal.standard(4_200_000);
+    assertEquals(23, parameters.digitBits());
+    assertEquals(10, parameters.answersPerLane());
+    assertEquals(2, parameters.lanes());
+    assertEquals(4, Rehearsal.standard(8).digitBits());
+  }
+
+  @Test
+  void impossibleParametersAreRefused() {
+    refused(() -> new Parameters(7, 1, 18, 1, 10));
+    refused(() -> new Parameters(7, 8, 18, 1, 10));
+    refused(() -> new Parameters(7, 4, 0, 1, 10));
+    refused(() -> new Parameters(7, 4, 18, 1, 0));
+    refused(() -> new Parameters(7, 4, 18, 11, 4_200_000));
+    refused(() -> new Parameters(32, 4, 256, 1, 10));
+  }
+
+  @Test
+  void oneAuthorityOrReplicaCannotBeListedTwice() {
+    List<Definition.Authority> authorities = new ArrayList<>(DEFINITION.authorities());
+    authorities.set(6, authorities.getFirst());
+    refused(() -> definition(null, authorities, DEFINITION.replicas()));
+    List<Definition.Replica> replicas = new ArrayList<>(DEFINITION.replicas());
+    replicas.set(3, replicas.getFirst());
+    refused(() -> definition(null, DEFINITION.authorities(), replicas));
+  }
+
+  @Test
+  void aManifestWithAnotherIdIsRefusedThoughItIsValidlySigned() {
+    assertEquals(MANIFEST.origin(), Manifest.decode(MANIFEST.encode(), MANIFEST.id()).origin());
+    byte[] other = Rehearsal.create(STANDARD, new Random(2)).manifest().encode();
+    refused(() -> Manifest.decode(other, MANIFEST.id()));
+  }
+
+  @Test
+  void aManifestNeedsEverySignatureOverEveryByte() {
+    byte[] entry = MANIFEST.encode();
+    for (int at = 0; at < entry.length; at += 7) {
+      byte[] changed = Fixtures.flipped(entry, at);
+      refused(() -> Manifest.decode(changed));
+    }
+  }
+
+  @Test
+  void aCodeSurvivesCaseSpacesDashesAndLookalikes() {
+    Credential credential = ELECTION.credential(33);
+    String code = credential.code();
+    assertTrue(code.matches("([0-9A-HJKMNP-TV-Z]{5}-){7}[0-9A-HJKMNP-TV-Z]{5}"));
+    for (String typed :
+        List.of(
+            code.toLowerCase(Locale.ROOT),
+            code.replace("-", ""),
+            " " + code.replace("-", " \u2013\u00a0") + "\n",
+            code.replace('0', 'O').replace('1', 'l'))) {
+      Credential parsed = Credential.parse(DEFINITION, typed);
+      assertEquals(33, parsed.member());
+      assertArrayEquals(credential.secret(), parsed.secret());
+    }
+  }
+
+  @Test
+  void everySlipOfOneLetterIsCaught() {
+    String code = ELECTION.credential(33).code().replace("-", "");
+    for (int at = 0; at < code.length(); at++) {
+      for (char letter : "0123456789ABCDEFGHJKMNPQRSTUVWXYZ".toCharArray()) {
+        String typed = code.substring(0, at) + letter + code.substring(at + 1);
+        if (!typed.equals(code)) {
+          refused(() -> Credential.parse(DEFINITION, typed));
+        }
+      }
+    }
+    refused(() -> Credential.parse(DEFINITION, code.substring(1)));
+    Definition other = Rehearsal.create(STANDARD, new Random(2)).manifest().definition();
+    refused(() -> Credential.parse(other, code));
+  }
+
+  @Test
+  void anAuthorityAndItsMembersDeriveTheSameTable() {
+    byte[] tail = Arrays.copyOfRange(ELECTION.roll(), 32 * 10, 32 * 40);
+    assertArrayEquals(
+        Arrays.copyOfRange(ELECTION.table(3), 32 * 10, 32 * 40),
+        StandbyTable.entries(DEFINITION, 3, ELECTION.secrets(3), 10, tail));
+    refused(() -> StandbyTable.entries(DEFINITION, 3, ELECTION.secrets(4), 10, tail));
+  }
+
+  @Test
+  void aTablesSignatureNamesItsAuthorityAndRoll() {
+    byte[] roll = MANIFEST.rollRoot();
+    byte[] table = MANIFEST.tableRoot(3);
+    byte[] signature = StandbyTable.sign(DEFINITION, 3, ELECTION.secrets(3), roll, table);
+    StandbyTable.verify(DEFINITION, 3, roll, table, signature);
+    refused(() -> StandbyTable.verify(DEFINITION, 4, roll, table, signature));
+    refused(() -> StandbyTable.verify(DEFINITION, 3, table, table, signature));
+  }
+
+  @Test
+  void aRollKeyMustBeAPointOtherThanTheIdentity() {
+    byte[] roll = ELECTION.roll();
+    Roll.check(roll, 0);
+    for (byte filler : new byte[] {0, -1}) {
+      Arrays.fill(roll, 32 * 3, 32 * 4, filler);
+      String message = refused(() -> Roll.check(roll, 100));
+      assertTrue(message.contains("member 103"), message);
+    }
+  }
+
+  @Test
+  void aRollProofIsBoundToItsMember() {
+    RollProof proof = RollProof.decode(ELECTION.rollProof(9).encode());
+    proof.verify(MANIFEST, 9);
+    refused(() -> proof.verify(MANIFEST, 8));
+    refused(() -> new RollProof(8, proof.key(), proof.path()).verify(MANIFEST, 8));
+  }
+
+  /** Nobody chose them, so nobody holds a trapdoor. */
+  @Test
+  void generatorsAreDistinctHashesOfFixedLabels() throws Exception {
+    Generators bases = MANIFEST.generators();
+    MessageDigest sha512 = MessageDigest.getInstance("SHA-512");
+    assertEquals(
+        Point.fromUniformBytes(sha512.digest("\023quorate/1/generatorH\0\0\0".getBytes(US_ASCII))),
+        bases.h.point());
+    assertEquals(
+        Point.fromUniformBytes(sha512.digest("\023quorate/1/generatorJ\7\0\1".getBytes(US_ASCII))),
+        bases.j.getLast().point());
+    List<FixedBase> fixed = List.of(FixedBase.BASE, bases.h);
+    assertEquals(
+        2 + 2 + 18 + 18 + 14,
+        Stream.of(fixed, bases.g, bases.k, bases.u, bases.j)
+            .flatMap(List::stream)
+            .map(FixedBase::point)
+            .distinct()
+            .count());
+  }
+
+  @Test
+  void onlyTheNamedOfficerCanOrderAClose() {
+    SigningKey officer = SigningKey.of(Scalar.of(77));
+    Definition definition =
+        definition(
+            officer.verifyingKey().encode(), DEFINITION.authorities(), DEFINITION.replicas());
+    List<AuthoritySecrets> secrets =
+        IntStream.rangeClosed(1, 7).mapToObj(ELECTION::secrets).toList();
+    Manifest manifest = Rehearsal.of(definition, secrets).manifest();
+    Close order = Close.ordered(manifest, officer);
+    assertTrue(Close.decode(manifest, order.encode(manifest)).byOfficer());
+    assertFalse(Close.decode(manifest, Close.scheduled().encode(manifest)).byOfficer());
+
+    byte[] impostor = SigningKey.of(Scalar.of(78)).sign(Label.CLOSE.text(), manifest.id());
+    refused(() -> Close.decode(manifest, new Close(impostor).encode(manifest)));
+    refused(() -> Close.ordered(MANIFEST, officer));
+    refused(() -> Close.decode(MANIFEST, Close.scheduled().encode(manifest)));
+    Manifest next = Rehearsal.of(definition, secrets).manifest();
+    refused(() -> Close.decode(next, order.encode(next)));
+  }
+
+  @Test
+  void erasedSecretsCanSignAndNothingElse() {
+    AuthoritySecrets secrets = AuthoritySecrets.decode(ELECTION.secrets(1).encode());
+    var _ = new MaskIssuer(MANIFEST, 1, secrets);
+    AuthoritySecrets erased = AuthoritySecrets.decode(secrets.erased().encode());
+    assertTrue(erased.isErased());
+    assertEquals(2 + 32 + 1, erased.encode().length);
+    assertThrows(IllegalStateException.class, () -> new PrivateSums(MANIFEST, 1, erased));
+  }
+
+  private static Definition definition(
+      byte @Nullable [] officer,
+      List<Definition.Authority> authorities,
+      List<Definition.Replica> replicas) {
+    Definition d = DEFINITION;
+    return new Definition(
+        d.title(),
+        d.questions(),
+        d.threshold(),
+        d.answersPerLane(),
+        d.members(),
+        d.opens(),
+        d.closes(),
+        d.zone(),
+        d.grace(),
+        d.salt(),
+        officer,
+        authorities,
+        replicas);
+  }
+
+  private static String refused(Executable executable) {
+    return assertThrows(IllegalArgumentException.class, executable).getMessage();
+  }
+}
