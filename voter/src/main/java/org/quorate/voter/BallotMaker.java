@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.quorate.protocol.Credential;
 import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.Parameters;
 import org.quorate.voter.Counters.Event;
@@ -12,13 +13,16 @@ import org.quorate.voter.Counters.Event;
 /** One member's way through the booth: attempts within rounds, for as long as it takes. */
 final class BallotMaker {
   private final Parts parts;
+  private final Credential credential;
   private final MemberKey key;
   private final Suspicions suspicions;
   private final SealerSearch search;
 
-  BallotMaker(Parts parts, MemberKey key) {
+  /** Waits for her turn to enter the booth. */
+  BallotMaker(Parts parts, Credential credential) throws InterruptedException {
     this.parts = parts;
-    this.key = key;
+    this.credential = credential;
+    this.key = enter();
     Parameters parameters = parts.manifest().parameters();
     this.suspicions = new Suspicions(parameters.authorities(), parameters.threshold());
     this.search = new SealerSearch(parts, key, suspicions);
@@ -43,7 +47,13 @@ final class BallotMaker {
       observer.delayed(search.takeDelay());
       suspicions.newRound();
       TimeUnit.NANOSECONDS.sleep(resume - System.nanoTime());
+      // She queues again, so that the backlog of an outage waits here and not on the wire.
+      var _ = enter();
     }
+  }
+
+  private MemberKey enter() throws InterruptedException {
+    return parts.curve().admit(credential, parts.booth()::caughtUp);
   }
 
   void abandon() throws InterruptedException {

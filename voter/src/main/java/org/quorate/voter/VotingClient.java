@@ -173,7 +173,7 @@ public final class VotingClient implements AutoCloseable {
   }
 
   private BallotMaker maker(Credential credential) throws InterruptedException {
-    return new BallotMaker(parts, parts.curve().admit(credential, parts.booth()::caughtUp));
+    return new BallotMaker(parts, credential);
   }
 
   private boolean[] checked(boolean[] answers) {
