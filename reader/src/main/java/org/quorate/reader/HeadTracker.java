@@ -2,6 +2,7 @@ package org.quorate.reader;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -179,6 +180,9 @@ public final class HeadTracker {
       head = policy.open(source.read("checkpoint", SignedHead.MAX_BYTES));
     } catch (IllegalArgumentException e) {
       throw new BadRecordException("checkpoint: " + e.getMessage());
+    } catch (NoSuchFileException e) {
+      throw new BadRecordException(
+          "there is no checkpoint in " + source + "; for an election's own folder, add --replicas");
     }
     compare(head, source);
     return head;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Network;
@@ -37,7 +38,8 @@ public record NodeSource(String name, Endpoint endpoint, Network network) implem
     } catch (InterruptedException e) {
       throw Waiting.interrupted();
     } catch (ExecutionException e) {
-      throw new IOException("cannot reach " + this + ": " + e.getCause(), e);
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IOException("cannot reach " + name + ": " + cause.getMessage(), cause);
     }
   }
 

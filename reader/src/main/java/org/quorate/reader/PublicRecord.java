@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
@@ -153,7 +154,7 @@ public final class PublicRecord implements AutoCloseable {
         throw new InterruptedIOException("the record has been closed");
       }
     }
-    throw worse(failure, new IOException("no source answered"));
+    throw allFailed(Objects.requireNonNull(failure));
   }
 
   /** As {@link #ask}, but one source at a time on this thread: for long downloads. */
@@ -167,7 +168,7 @@ public final class PublicRecord implements AutoCloseable {
         failure = worse(failure, e);
       }
     }
-    throw worse(failure, new IOException("no source answered"));
+    throw allFailed(Objects.requireNonNull(failure));
   }
 
   /** Threads for this record's readers. They are interrupted when it is closed. */
@@ -219,6 +220,15 @@ public final class PublicRecord implements AutoCloseable {
   private long patienceNanos() {
     return Math.clamp(
         LATE_FACTOR * usualNanos.get(), LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+  }
+
+  private IOException allFailed(IOException failure) {
+    return sources.size() == 1 || failure instanceof BadRecordException
+        ? failure
+        : new IOException(
+            "none of %d sources answered, for example: %s"
+                .formatted(sources.size(), failure.getMessage()),
+            failure);
   }
 
   private static IOException worse(@Nullable IOException first, IOException next) {
