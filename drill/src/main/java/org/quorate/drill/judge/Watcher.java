@@ -8,11 +8,13 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.quorate.audit.EvidenceFile;
 import org.quorate.audit.Monitor;
 import org.quorate.drill.Background;
 import org.quorate.drill.history.SeenHead;
 import org.quorate.protocol.Manifest;
+import org.quorate.tlog.ForkEvidence;
 import org.quorate.wire.Network;
 
 /** Follows the election as an outsider: compares heads, and looks for an early result. */
@@ -80,11 +82,15 @@ final class Watcher implements AutoCloseable {
     return Set.copyOf(openedEarly);
   }
 
-  /** The replicas that the monitor's evidence names, after checking each file offline. */
+  /** Who signed two heads, or a lone false one, by the monitor's files as checked offline. */
   Set<Integer> accused() throws IOException {
     Set<Integer> accused = new TreeSet<>();
     for (Path file : monitor.evidence()) {
-      accused.addAll(EvidenceFile.check(file).evidence().doubleSigners());
+      ForkEvidence evidence = EvidenceFile.check(file).evidence();
+      accused.addAll(evidence.doubleSigners());
+      Stream.of(evidence.smaller(), evidence.larger())
+          .filter(head -> !head.certified())
+          .forEach(head -> accused.addAll(head.signers()));
     }
     return accused;
   }

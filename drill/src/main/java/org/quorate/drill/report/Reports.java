@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.drill.DrillJson;
 import org.quorate.drill.check.Checker;
@@ -133,11 +134,14 @@ public final class Reports {
     double backMs = span.toS() * 1000;
     List<Attempt> later = voters.stream().filter(a -> a.endedMs() >= backMs).toList();
     List<Attempt> backlog = later.stream().filter(a -> a.arrivedMs() < backMs).toList();
+    // Only those who came after it began: an earlier ballot may have been on the board already.
+    Stream<Attempt> served =
+        later.stream().filter(a -> a.hasReceipt() && a.arrivedMs() >= span.fromS() * 1000);
     return new Outage(
         round(span.fromS()),
         round(span.toS()),
         backlog.size(),
-        since(backMs, later.stream().filter(Attempt::hasReceipt).mapToInt(Attempt::endedMs).min()),
+        since(backMs, served.mapToInt(Attempt::endedMs).min()),
         since(backMs, backlog.stream().mapToInt(Attempt::endedMs).max()));
   }
 
