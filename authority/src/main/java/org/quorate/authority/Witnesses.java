@@ -58,9 +58,18 @@ final class Witnesses {
 
   /** Offers the tracker every head heard so far; throws if one cannot be compared yet. */
   void settle() throws IOException {
+    IOException failure = null;
     for (SignedHead head : List.copyOf(unsettled.values())) {
-      heads.offer(head);
-      unsettled.remove(head.head());
+      try {
+        heads.offer(head);
+        unsettled.remove(head.head());
+      } catch (IOException e) {
+        failure = e; // Another head may still prove a fork.
+      }
+    }
+    if (failure != null) {
+      throw new IOException(
+          "another authority shows a certified head that no replica explains yet", failure);
     }
   }
 
