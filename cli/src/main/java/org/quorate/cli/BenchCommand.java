@@ -60,6 +60,9 @@ final class BenchCommand implements Runnable {
       description = "Ballots with a bad proof in each verified batch. Default: none.")
   int spoiled;
 
+  @Option(names = "--outsider", description = "The spoiled ballots come from someone with no code.")
+  boolean outsider;
+
   @Option(
       names = "--seconds",
       paramLabel = "N",
@@ -68,7 +71,7 @@ final class BenchCommand implements Runnable {
 
   @Override
   public void run() {
-    Bench bench = new Bench(answersPerLane, batch, spoiled);
+    Bench bench = new Bench(answersPerLane, batch, spoiled, outsider);
     Group.warmUp();
     PrintWriter err = spec.commandLine().getErr();
     err.printf("Measuring the %s back end for about %d s%n", Group.backend(), 2L * seconds);

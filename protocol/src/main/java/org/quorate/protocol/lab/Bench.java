@@ -13,6 +13,7 @@ import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
 import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.Parameters;
 import org.quorate.protocol.Result;
@@ -43,14 +44,16 @@ public final class Bench {
   private final BallotVerifier verifier;
   private final List<Credential> credentials;
   private final int spoiled;
+  private final boolean byOutsider;
 
   /**
    * Sets up an election of 18 questions with 7 authorities.
    *
    * @param batch how many ballots each step handles in one call
-   * @param spoiled how many of each verified batch have a valid signature and a bad proof
+   * @param spoiled how many of each verified batch have a bad proof
+   * @param byOutsider whether those lack the member's signature too
    */
-  public Bench(int answersPerLane, int batch, int spoiled) {
+  public Bench(int answersPerLane, int batch, int spoiled, boolean byOutsider) {
     if (batch < 1 || batch > MAX_BATCH || spoiled < 0 || spoiled > batch) {
       throw new IllegalArgumentException(
           "the batch must be from 1 to " + MAX_BATCH + ", and hold all the spoiled ballots");
@@ -68,6 +71,7 @@ public final class Bench {
     verifier = new BallotVerifier(election.manifest(), election);
     credentials = IntStream.range(0, batch).mapToObj(election::credential).toList();
     this.spoiled = spoiled;
+    this.byOutsider = byOutsider;
   }
 
   /** Casts and verifies batches for about this long. The first call serves to warm the code. */
@@ -112,12 +116,15 @@ public final class Bench {
 
   /** Spreads the bad ballots evenly, which is the costliest place for them. */
   private List<byte[]> spoil(List<byte[]> good) {
+    Definition definition = election.manifest().definition();
+    MemberKey outsider =
+        MemberKey.derive(definition, Credential.generate(definition, 0, 1)).getFirst();
     List<byte[]> ballots = new ArrayList<>(good);
     for (int i = 0; i < spoiled; i++) {
       int member = i * good.size() / spoiled;
       Ballot ballot = Ballot.decode(election.manifest().parameters(), good.get(member));
-      ballots.set(
-          member, ballot.withTau(Scalar.random()).sign(election.manifest(), election.key(member)));
+      MemberKey signer = byOutsider ? outsider : election.key(member);
+      ballots.set(member, ballot.withTau(Scalar.random()).sign(election.manifest(), signer));
     }
     return ballots;
   }
