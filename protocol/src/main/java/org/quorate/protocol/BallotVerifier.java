@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
-import org.quorate.group.VerifyingKey;
 
 /**
  * Public verification. A ballot's verdict does not depend on its neighbours, except with chance
@@ -20,11 +19,9 @@ public final class BallotVerifier {
    */
   private static final int MAX_BALLOTS_AT_ONCE = 256;
 
-  private record Parsed(byte[] entry, Ballot ballot) {}
+  private record Decoded(Point memberKey, Proof proof) {}
 
-  private record Decoded(byte[] entry, Point memberKey, Proof proof) {}
-
-  /** The signatures are the member's, the seal, and then each fresh slot's. */
+  /** The signatures are the seal, and then each fresh slot's. */
   private record Prepared(Point memberKey, Proof proof, List<Schnorr.Equation> signatures) {
     void addAll(MultiScalar sum) {
       signatures.forEach(signature -> signature.addTo(sum));
@@ -40,15 +37,23 @@ public final class BallotVerifier {
     this.files = files;
   }
 
-  /** Returns a verdict for each entry, in order. A refusal's cause names the check that failed. */
+  /**
+   * Returns a verdict for each entry, in order. A refusal's cause names the check that failed. One
+   * of kind {@link Refusal#UNAUTHENTICATED} was cheap to find, and may come from anyone.
+   */
   public List<Result<VerifiedBallot>> verify(List<byte[]> entries) {
     List<Result<VerifiedBallot>> verdicts = new ArrayList<>(entries.size());
     for (int from = 0; from < entries.size(); from += MAX_BALLOTS_AT_ONCE) {
       int to = Math.min(entries.size(), from + MAX_BALLOTS_AT_ONCE);
+      // Her signature goes first and alone, so that a flood from outsiders costs no more than that.
       verdicts.addAll(
-          Batch.of(entries.subList(from, to))
-              .each(this::parse)
-              .decode(this::points, this::decoded)
+          Signed.check(
+                  manifest,
+                  files,
+                  Label.BALLOT,
+                  Batch.of(entries.subList(from, to)).each(this::parse),
+                  () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
+              .decode(BallotVerifier::points, this::decoded)
               .pooled(this::claims, Signed::prepare, BallotVerifier::prepared)
               .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
               .each(b -> new VerifiedBallot(b.proof.ballot(), b.proof.commitments(), b.memberKey))
@@ -57,7 +62,7 @@ public final class BallotVerifier {
     return verdicts;
   }
 
-  private Parsed parse(byte[] entry) {
+  private Signed.Message<Ballot> parse(byte[] entry) {
     Ballot ballot = Ballot.decode(manifest.parameters(), entry);
     for (int j = 1; j <= ballot.slots().size(); j++) {
       Slot slot = ballot.slots().get(j - 1);
@@ -66,40 +71,37 @@ public final class BallotVerifier {
         throw Refusal.INVALID.because("standby slot " + j + " is not the table's entry");
       }
     }
-    return new Parsed(entry, ballot);
+    return new Signed.Message<>(ballot.member(), entry, ballot);
   }
 
-  /** P_i, E, the first move, and each C_j. */
-  private List<byte[]> points(Parsed parsed) {
-    Ballot ballot = parsed.ballot;
-    List<byte[]> points = new ArrayList<>(2 + FirstMove.POINTS + ballot.slots().size());
-    points.add(files.rollKey(ballot.member()));
+  /** E, the first move, and each C_j. */
+  private static List<byte[]> points(Signed.Checked<Ballot> signed) {
+    Ballot ballot = signed.item();
+    List<byte[]> points = new ArrayList<>(1 + FirstMove.POINTS + ballot.slots().size());
     points.add(ballot.session());
     points.addAll(ballot.first().points());
     ballot.slots().forEach(slot -> points.add(slot.commitment()));
     return points;
   }
 
-  private Decoded decoded(Parsed parsed, List<Point> points) {
-    Ballot ballot = parsed.ballot;
-    if (points.get(0).isIdentity() || points.get(1).isIdentity()) {
-      throw Refusal.INVALID.because("the member's key or the session id is the identity");
+  private Decoded decoded(Signed.Checked<Ballot> signed, List<Point> points) {
+    Ballot ballot = signed.item();
+    if (points.getFirst().isIdentity()) {
+      throw Refusal.INVALID.because("the session id is the identity");
     }
     Proof proof =
         new Proof(
             manifest,
             ballot,
             Challenge.of(manifest, ballot),
-            points.subList(2, 2 + FirstMove.POINTS),
-            points.subList(2 + FirstMove.POINTS, points.size()));
-    return new Decoded(parsed.entry, points.getFirst(), proof);
+            points.subList(1, 1 + FirstMove.POINTS),
+            points.subList(1 + FirstMove.POINTS, points.size()));
+    return new Decoded(signed.key().point(), proof);
   }
 
   private List<Schnorr.Claim> claims(Decoded decoded) {
     Ballot ballot = decoded.proof.ballot();
-    List<Schnorr.Claim> claims = new ArrayList<>(2 + ballot.slots().size());
-    VerifyingKey member = VerifyingKey.of(decoded.memberKey);
-    claims.add(Signed.claim(manifest, Label.BALLOT, member, decoded.entry));
+    List<Schnorr.Claim> claims = new ArrayList<>(1 + ballot.slots().size());
     claims.add(decoded.proof.challenge().sealClaim(manifest, ballot));
     for (int j = 1; j <= ballot.slots().size(); j++) {
       Slot slot = ballot.slots().get(j - 1);
@@ -115,18 +117,13 @@ public final class BallotVerifier {
         decoded.memberKey, decoded.proof, signatures.stream().map(Result::value).toList());
   }
 
-  /**
-   * Names the first failed check of a ballot known to be bad. What anyone can spoil comes first.
-   */
+  /** Names the first failed check of a ballot known to be bad. */
   private static String diagnose(Prepared ballot) {
     List<Schnorr.Equation> signatures = ballot.signatures;
-    if (fails(signatures.get(0)::addTo)) {
-      return "the member's signature is wrong";
-    }
-    if (fails(signatures.get(1)::addTo)) {
+    if (fails(signatures.getFirst()::addTo)) {
       return "the seal is wrong";
     }
-    if (fails(sum -> signatures.subList(2, signatures.size()).forEach(s -> s.addTo(sum)))) {
+    if (fails(sum -> signatures.subList(1, signatures.size()).forEach(s -> s.addTo(sum)))) {
       return "an authority's signature on a fresh slot is wrong";
     }
     if (fails(ballot.proof::addBinding)) {

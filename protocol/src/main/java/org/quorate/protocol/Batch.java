@@ -7,10 +7,12 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Bisection;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
+import org.quorate.group.Schnorr;
 import org.quorate.group.Sums;
 
 /**
@@ -135,32 +137,35 @@ final class Batch<T> {
    * {@code equations} must give every equation a fresh random coefficient of its own.
    */
   Batch<T> check(BiConsumer<T, MultiScalar> equations, Function<T, Refusal.Refused> refusal) {
+    return keep(
+        left ->
+            Bisection.check(
+                left.size(),
+                (from, to) -> {
+                  MultiScalar sum = new MultiScalar();
+                  left.subList(from, to).forEach(item -> equations.accept(item, sum));
+                  return sum.isIdentity();
+                }),
+        refusal);
+  }
+
+  /** Checks one signature for each item, and refuses those that fail. */
+  Batch<T> verify(Function<T, Schnorr.Claim> claim, Supplier<Refusal.Refused> refusal) {
+    return keep(left -> Schnorr.verifyAll(left.stream().map(claim).toList()), _ -> refusal.get());
+  }
+
+  private Batch<T> keep(Function<List<T>, boolean[]> test, Function<T, Refusal.Refused> refusal) {
     return together(
         left -> {
-          boolean[] holds =
-              Bisection.check(
-                  left.size(),
-                  (from, to) -> {
-                    MultiScalar sum = new MultiScalar();
-                    left.subList(from, to).forEach(item -> equations.accept(item, sum));
-                    return sum.isIdentity();
-                  });
-          return boxed(holds);
+          boolean[] passed = test.apply(left);
+          return IntStream.range(0, passed.length).mapToObj(i -> passed[i]).toList();
         },
-        (item, holds) -> {
-          if (!holds) {
+        (item, passed) -> {
+          if (!passed) {
             throw refusal.apply(item);
           }
           return item;
         });
-  }
-
-  static List<Boolean> boxed(boolean[] flags) {
-    List<Boolean> list = new ArrayList<>(flags.length);
-    for (boolean flag : flags) {
-      list.add(flag);
-    }
-    return list;
   }
 
   private static <O> List<List<O>> slices(List<O> all, int[] ends) {

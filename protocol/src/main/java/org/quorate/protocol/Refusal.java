@@ -4,7 +4,7 @@ package org.quorate.protocol;
 public enum Refusal {
   /** The bytes do not decode. */
   MALFORMED,
-  /** The request is not this member's, or is meant for another authority. */
+  /** The request or ballot is not this member's, or is meant for another authority. */
   UNAUTHENTICATED,
   /** The request repeats or skips a step, or names another session. Nothing has changed. */
   WRONG_STEP,

@@ -3,6 +3,7 @@ package org.quorate.protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.quorate.group.Schnorr;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
@@ -11,6 +12,12 @@ import org.quorate.group.VerifyingKey;
 final class Signed {
   /** A message that is yet to be signed. */
   record Draft(MemberKey key, byte[] bytes) {}
+
+  /** A message from a member of the roll, and what it decoded to. */
+  record Message<T>(int member, byte[] bytes, T content) {}
+
+  /** Something of a member's, with her key. */
+  record Checked<T>(T item, VerifyingKey key) {}
 
   private Signed() {}
 
@@ -30,14 +37,32 @@ final class Signed {
     return messages;
   }
 
-  /** That a message, which has been decoded, is signed by this key. */
-  static Schnorr.Claim claim(Manifest manifest, Label label, VerifyingKey key, byte[] message) {
-    int length = message.length - Sizes.SIGNATURE;
-    return new Schnorr.Claim(
-        key,
-        label.text(),
-        manifest.statement(message, length),
-        Arrays.copyOfRange(message, length, message.length));
+  /**
+   * Keeps the items whose messages are signed by their members, and hands each its member's key. It
+   * costs two points an item, so it goes before any dearer check.
+   */
+  static <T> Batch<Checked<T>> check(
+      Manifest manifest,
+      PublicFiles files,
+      Label label,
+      Batch<Message<T>> messages,
+      Supplier<Refusal.Refused> refusal) {
+    return messages
+        .decode(
+            message -> List.of(files.rollKey(message.member)),
+            (message, key) -> new Checked<>(message, VerifyingKey.of(key.getFirst())))
+        .verify(
+            checked -> {
+              byte[] bytes = checked.item.bytes;
+              int length = bytes.length - Sizes.SIGNATURE;
+              return new Schnorr.Claim(
+                  checked.key,
+                  label.text(),
+                  manifest.statement(bytes, length),
+                  Arrays.copyOfRange(bytes, length, bytes.length));
+            },
+            refusal)
+        .each(checked -> new Checked<>(checked.item.content, checked.key));
   }
 
   /** Hashes the claims and decodes their points, and refuses each one that is malformed. */

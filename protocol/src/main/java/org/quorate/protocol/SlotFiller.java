@@ -61,14 +61,7 @@ final class SlotFiller {
         .decode(
             parsed -> List.of(parsed.reply.commitment()),
             (parsed, points) -> new Decoded(parsed.offer, parsed.reply, points.getFirst()))
-        .together(
-            all -> Batch.boxed(Schnorr.verifyAll(all.stream().map(this::claim).toList())),
-            (decoded, signed) -> {
-              if (!signed) {
-                throw Refusal.INVALID.because("its signature on the slot is wrong");
-              }
-              return decoded;
-            })
+        .verify(this::claim, () -> Refusal.INVALID.because("its signature on the slot is wrong"))
         .combine(
             (d, sums) ->
                 bases.com(
