@@ -41,13 +41,13 @@ would give up on steps that take seconds, and the work would be lost.
 The on/off rule looked enough on paper. But most of a session's cost arrives after its open, so each
 gap let in a crowd before the delay could show it. A window clocks itself: an open gets in when an earlier one
 leaves. Shedding starts only after 100 ms of standing delay, so that one pause for garbage
-collection refuses nobody.
+collection refuses nobody. The on/off rule waited 250 ms, which may account for part of its longer tail.
 
 ## What the server cannot see
 
 An early drill on a starved machine made 1,006,100 open requests for 47,661 ballots, and opens took 76% of
-the sampled booth time. Clients saw only 9,185 busy replies. The servers' queues were mostly short; the clients' time-outs
-counted their own queueing, so they opened at one sealer after another. No rule at the server fixes that.
+one authority's sampled booth time. Clients saw only 9,185 busy replies. Their time-outs counted their own
+queueing, so they opened at one sealer after another. The server cannot see that queue, and the fix went into the client.
 
 Shedding opens when the board lags was considered and not built or measured. A finished ballot costs an
 authority nothing more, and the replicas refuse for themselves.
