@@ -1,5 +1,6 @@
 package org.quorate.board;
 
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,7 @@ final class Spreader implements AutoCloseable {
   private final Queue<Flight> flights = new ConcurrentLinkedQueue<>();
   private final AtomicInteger batches = new AtomicInteger();
   private final Batcher<Schnorr.Claim[], boolean[]> ackChecker;
+  private final Timer certified;
   private volatile boolean stalled;
 
   /** {@code worker} counts from 0. */
@@ -68,6 +70,10 @@ final class Spreader implements AutoCloseable {
     this.log = log;
     this.vault = vault;
     this.ordering = ordering;
+    this.certified =
+        replica
+            .metrics()
+            .timer("quorate.batch.certify", "From spreading a batch to its certificate");
     this.ackChecker =
         new Batcher<>("check-acks", 1, 64, Integer.MAX_VALUE, Duration.ZERO, Spreader::check);
   }
@@ -223,6 +229,7 @@ final class Spreader implements AutoCloseable {
       }
       if (good.size() == replica.committee().quorum()) {
         certificate = new Certificate(batch.header(), good);
+        certified.record(Duration.ofNanos(System.nanoTime() - startedAt));
         submit(certificate);
       } else {
         checkIfEnough();

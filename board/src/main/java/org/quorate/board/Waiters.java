@@ -1,5 +1,6 @@
 package org.quorate.board;
 
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.quorate.tlog.SignedHead;
+import org.quorate.wire.Metrics;
 import org.quorate.wire.Overloaded;
 
 /** Requests that wait for a certified head to cover the entry that decides them. */
@@ -20,9 +22,12 @@ final class Waiters {
 
   private final LogIndex log;
   private final Queue<Waiter> waiting = new ConcurrentLinkedQueue<>();
+  private final Timer waited;
   private final AtomicInteger count = new AtomicInteger();
 
-  Waiters(LogIndex log) {
+  Waiters(LogIndex log, Metrics metrics) {
+    waited =
+        metrics.timer("quorate.receipt.wait", "From a verified entry to the head that decides it");
     this.log = log;
   }
 
@@ -43,7 +48,9 @@ final class Waiters {
   /** Call after each new head, and at least once a second, from one thread. */
   void wake() {
     for (var each = waiting.iterator(); each.hasNext(); ) {
-      if (settle(each.next())) {
+      Waiter waiter = each.next();
+      if (settle(waiter)) {
+        waited.record(Duration.ofNanos(System.nanoTime() - waiter.since()));
         each.remove();
         count.decrementAndGet();
       }

@@ -53,7 +53,7 @@ final class Worker implements Closeable {
     acknowledger = new Acknowledger(replica, admission, vault);
     spreader = new Spreader(replica, index, log, vault, ordering);
     archive = new Archive(replica.manifest().encode(), log, store, fetcher);
-    waiters = new Waiters(log);
+    waiters = new Waiters(log, replica.metrics());
     intake = new Intake(replica, log, admission, spreader, waiters, archive);
     follower = new Follower(replica.manifest().policy(), ordering, log, waiters);
     repair =

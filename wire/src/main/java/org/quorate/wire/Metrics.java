@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A node's Prometheus metrics, starting with {@code process_cpu_seconds_total} and its memory. */
@@ -48,6 +50,15 @@ public final class Metrics {
 
   public Counter counter(String name, String help, String... tags) {
     return Counter.builder(name).description(help).tags(tags).register(registry);
+  }
+
+  /** A duration with buckets from 5 ms to 5 s. */
+  public Timer timer(String name, String help) {
+    Duration[] buckets =
+        IntStream.of(5, 10, 25, 50, 100, 250, 1000, 5000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+    return Timer.builder(name).description(help).serviceLevelObjectives(buckets).register(registry);
   }
 
   public void gauge(String name, String help, Supplier<Number> value) {
