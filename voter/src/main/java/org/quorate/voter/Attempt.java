@@ -31,6 +31,7 @@ final class Attempt {
   private final Parts parts;
   private final Curve curve;
   private final Suspicions suspicions;
+  private final Window.Pass pass;
   private final VoterSession session;
   private final byte[] openReply;
 
@@ -40,7 +41,8 @@ final class Attempt {
   private int standbySlots;
   private int clearSlots;
 
-  Attempt(Parts parts, Suspicions suspicions, SealerSearch.Opened opened) {
+  Attempt(Parts parts, Suspicions suspicions, Window.Pass pass, SealerSearch.Opened opened) {
+    this.pass = pass;
     this.parts = parts;
     this.curve = parts.curve();
     this.suspicions = suspicions;
@@ -140,6 +142,7 @@ final class Attempt {
       masks.put(letter.from(), reply.body());
       if (masks.size() == enough) {
         pace = letter.arrived() - start;
+        pass.leaveWithMasks(pace);
         deadline = letter.arrived() + Math.max(leastWait, Timing.SLOWNESS_FACTOR * pace);
       }
     }

@@ -13,29 +13,27 @@ import org.quorate.voter.Counters.Event;
 /** One member's way through the booth: attempts within rounds, for as long as it takes. */
 final class BallotMaker {
   private final Parts parts;
-  private final Credential credential;
+  private final Window.Pass pass;
   private final MemberKey key;
   private final Suspicions suspicions;
   private final SealerSearch search;
 
-  /** Waits for her turn to enter the booth. */
+  /** Waits until this process has the CPU for another voter. */
   BallotMaker(Parts parts, Credential credential) throws InterruptedException {
     this.parts = parts;
-    this.credential = credential;
-    this.key = enter();
+    this.key = parts.curve().admit(credential);
+    this.pass = parts.booth().pass();
     Parameters parameters = parts.manifest().parameters();
     this.suspicions = new Suspicions(parameters.authorities(), parameters.threshold());
-    this.search = new SealerSearch(parts, key, suspicions);
+    this.search = new SealerSearch(parts, key, suspicions, pass);
   }
 
   /** Returns the first ballot that she finishes, so she never holds two. */
   Prepared make(Future<boolean[]> answers, Observer observer) throws InterruptedException {
     for (int round = 1; ; round++) {
-      for (var opened = search.open(); opened.isPresent(); opened = search.open()) {
-        Optional<byte[]> ballot = new Attempt(parts, suspicions, opened.get()).run(answers);
-        if (ballot.isPresent()) {
-          return new Prepared.Ballot(ballot.get());
-        }
+      Optional<byte[]> ballot = round(answers);
+      if (ballot.isPresent()) {
+        return new Prepared.Ballot(ballot.get());
       }
       parts.counters().count(Event.ROUNDS_FAILED);
       long resume = System.nanoTime() + Timing.afterFailure(round, Duration.ZERO);
@@ -47,20 +45,32 @@ final class BallotMaker {
       observer.delayed(search.takeDelay());
       suspicions.newRound();
       TimeUnit.NANOSECONDS.sleep(resume - System.nanoTime());
-      // She queues again, so that the backlog of an outage waits here and not on the wire.
-      var _ = enter();
     }
   }
 
-  private MemberKey enter() throws InterruptedException {
-    return parts.curve().admit(credential, parts.booth()::caughtUp);
+  void abandon() throws InterruptedException {
+    try {
+      Optional<SealerSearch.Opened> opened = search.open();
+      if (opened.isPresent()) {
+        new Attempt(parts, suspicions, pass, opened.get())
+            .abandon(ThreadLocalRandom.current().nextBoolean());
+      }
+    } finally {
+      pass.leave();
+    }
   }
 
-  void abandon() throws InterruptedException {
-    Optional<SealerSearch.Opened> opened = search.open();
-    if (opened.isPresent()) {
-      new Attempt(parts, suspicions, opened.get())
-          .abandon(ThreadLocalRandom.current().nextBoolean());
+  private Optional<byte[]> round(Future<boolean[]> answers) throws InterruptedException {
+    try {
+      for (var opened = search.open(); opened.isPresent(); opened = search.open()) {
+        Optional<byte[]> ballot = new Attempt(parts, suspicions, pass, opened.get()).run(answers);
+        if (ballot.isPresent()) {
+          return ballot;
+        }
+      }
+      return Optional.empty();
+    } finally {
+      pass.leave();
     }
   }
 }

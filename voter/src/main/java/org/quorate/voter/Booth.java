@@ -31,6 +31,7 @@ final class Booth {
 
   private final Definition definition;
   private final Network network;
+  private final Window window = new Window();
   private final Map<Endpoint, Nonce> nonces;
   private final Map<Endpoint, CompletableFuture<byte[]>> fetching;
 
@@ -73,11 +74,8 @@ final class Booth {
     return remember(Endpoints.server(definition, authority, member), refusal.body());
   }
 
-  /** Completes when this booth's connections have worked off what was queued for them before. */
-  CompletableFuture<Void> caughtUp() {
-    CompletableFuture<Void> done = new CompletableFuture<>();
-    network.after(Duration.ZERO, () -> done.complete(null));
-    return done;
+  Window.Pass pass() {
+    return window.pass();
   }
 
   /** One request, sent once. */

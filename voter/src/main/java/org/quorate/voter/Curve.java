@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;
@@ -35,7 +34,7 @@ final class Curve implements AutoCloseable {
   /** The least time between batches under load. A voter pays it at each of her seven steps. */
   private static final Duration GATHER = Duration.ofMillis(1);
 
-  /** Voters let in per pass through the queues. Enough for 10,000 a second at 12 ms a pass. */
+  /** Voters let in per pass through the queue. Enough for 10,000 a second at 12 ms a pass. */
   private static final int ADMITTED = 128;
 
   private record Job(Function<List<Object>, List<Object>> step, Object input) {}
@@ -84,16 +83,11 @@ final class Curve implements AutoCloseable {
     finish = new Operation<>(voter::finish);
   }
 
-  /**
-   * Waits for her turn, first come first served, and derives her key. She keeps her place at the
-   * entrance until she has been through both this queue and her booth's, so neither can grow long.
-   */
-  MemberKey admit(Credential credential, Supplier<CompletableFuture<Void>> boothQueue)
-      throws InterruptedException {
+  /** Waits for her turn, first come first served, and derives her key. */
+  MemberKey admit(Credential credential) throws InterruptedException {
     entrance.acquire();
     try {
-      return Futures.await(
-          derive.submit(credential).thenCombine(boothQueue.get(), (key, _) -> key));
+      return Futures.await(derive.submit(credential));
     } finally {
       entrance.release();
     }

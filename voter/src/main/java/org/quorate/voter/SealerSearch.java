@@ -35,10 +35,12 @@ final class SealerSearch {
   private final Parts parts;
   private final MemberKey key;
   private final Suspicions suspicions;
+  private final Window.Pass pass;
   private final Map<Delay, Integer> heard = new EnumMap<>(Delay.class);
   private int busyReplies;
 
-  SealerSearch(Parts parts, MemberKey key, Suspicions suspicions) {
+  SealerSearch(Parts parts, MemberKey key, Suspicions suspicions, Window.Pass pass) {
+    this.pass = pass;
     this.parts = parts;
     this.key = key;
     this.suspicions = suspicions;
@@ -55,6 +57,8 @@ final class SealerSearch {
     while (!sealers.isEmpty() || mail.expected() > 0) {
       long now = System.nanoTime();
       if (mayAsk.getAsBoolean() && now - nextStart >= 0) {
+        pass.enter();
+        now = System.nanoTime();
         int sealer = sealers.remove();
         mail.expect(
             sealer,
@@ -75,7 +79,11 @@ final class SealerSearch {
         return Optional.of(opened);
       }
       suspicions.sealerFailed(letter.from());
-      nextStart = System.nanoTime() + (opened == null ? 0 : pauseAfter(opened.reply()));
+      long pause = opened == null ? 0 : pauseAfter(opened.reply());
+      nextStart = System.nanoTime() + pause;
+      if (pause > 0 && mail.expected() == 0) {
+        pass.leave();
+      }
     }
     TimeUnit.NANOSECONDS.sleep(nextStart - System.nanoTime());
     return Optional.empty();

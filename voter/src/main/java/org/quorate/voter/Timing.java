@@ -25,6 +25,9 @@ final class Timing {
   /** Silence after which she also posts to another replica; longer than a change of leader. */
   static final long NEXT_REPLICA_POST = 800 * MS;
 
+  /** Masks that take longer than this were queued somewhere: it is beyond any round trip. */
+  static final long CONGESTED = 400 * MS;
+
   /** The longest silence before a hedge, however slow everything is. */
   static final long MAX_SILENCE = 8_000 * MS;
 
