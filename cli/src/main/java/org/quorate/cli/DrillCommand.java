@@ -61,6 +61,9 @@ final class DrillCommand implements Callable<Integer> {
   @Option(names = "--connection-per-voter", description = CONNECTION_PER_VOTER)
   private boolean connectionPerVoter;
 
+  @Option(names = "--cold", description = "Do not warm the JVMs up before a fast workload.")
+  private boolean cold;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file == null || out == null) {
@@ -68,7 +71,12 @@ final class DrillCommand implements Callable<Integer> {
     }
     Workload workload = WorkloadFile.read(file);
     return show(
-        LocalDrill.run(workload, workload.questionTexts(), out, connectionPerVoter, System.err),
+        LocalDrill.run(
+            workload,
+            workload.questionTexts(),
+            out,
+            new LocalDrill.Options(connectionPerVoter, cold),
+            System.err),
         out);
   }
 

@@ -76,7 +76,8 @@ public final class Demo {
   public static boolean run(@Nullable Path keep, PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
     Path folder = keep != null ? keep : Files.createTempDirectory("quorate-demo-");
-    Report report = LocalDrill.run(WORKLOAD, QUESTIONS, folder, false, progress);
+    Report report =
+        LocalDrill.run(WORKLOAD, QUESTIONS, folder, new LocalDrill.Options(false, true), progress);
     List<Long> yes = report.yes();
     if (!report.ok() || yes == null) {
       out.println(Summary.render(report) + "The logs and the report are in " + folder);

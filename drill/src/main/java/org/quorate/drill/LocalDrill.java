@@ -5,6 +5,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.drill.cluster.Cluster;
 import org.quorate.drill.cluster.FaultPlayer;
@@ -26,6 +27,13 @@ public final class LocalDrill {
   /** Time for the threads that play the load and the faults to start. */
   private static final long LEAD_MS = 300;
 
+  /**
+   * How to play.
+   *
+   * @param cold whether to start the load on JVMs that have done nothing yet
+   */
+  public record Options(boolean connectionPerVoter, boolean cold) {}
+
   private LocalDrill() {}
 
   /**
@@ -33,21 +41,30 @@ public final class LocalDrill {
    * meanwhile, and stay there if a promise is broken.
    */
   public static Report run(
-      Workload workload,
-      List<String> questions,
-      Path out,
-      boolean connectionPerVoter,
-      PrintStream progress)
+      Workload workload, List<String> questions, Path out, Options options, PrintStream progress)
       throws IOException, InterruptedException {
     Path work = out.resolve("cluster");
+    Optional<Workload> warmUp = options.cold() ? Optional.empty() : WarmUp.before(workload);
     try (OutputFolder _ = OutputFolder.claim(out)) {
-      progress.printf("Setting up an election for %d members%n", workload.members());
+      progress.printf(
+          "Setting up %d members, %d authorities and %d replicas%n",
+          workload.members(), Workload.AUTHORITIES, workload.replicas());
       Report report;
       try (LocalRig rig =
-          LocalRig.start(workload, questions, work, out.resolve("logs"), Progress.NONE)) {
-        progress.printf(
-            "Starting %d authorities and %d replicas%n", Workload.AUTHORITIES, workload.replicas());
-        report = play(workload, rig, out, connectionPerVoter, progress::println);
+          LocalRig.start(
+              warmUp.orElse(workload),
+              questions,
+              warmUp.isPresent() ? work.resolve("warm-up") : work,
+              out.resolve("logs"),
+              Progress.NONE)) {
+        List<String> notes = List.of();
+        if (warmUp.isPresent()) {
+          progress.println("Warming up the JVMs on a throwaway election");
+          WarmUp.play(warmUp.get(), rig, options.connectionPerVoter());
+          rig.moveOn(workload, questions, work, Progress.to(progress));
+          notes = List.of("The JVMs had first played a throwaway election.");
+        }
+        report = play(workload, rig, out, options.connectionPerVoter(), notes, progress::println);
       }
       if (report.ok()) {
         Folders.delete(work);
@@ -58,17 +75,14 @@ public final class LocalDrill {
 
   /** Plays the workload on a rig that has been started and has not been voted on. */
   static Report play(
-      Workload workload, LocalRig rig, Path out, boolean connectionPerVoter, Consumer<String> lines)
+      Workload workload,
+      LocalRig rig,
+      Path out,
+      boolean connectionPerVoter,
+      List<String> notes,
+      Consumer<String> lines)
       throws IOException, InterruptedException {
-    try (LoadGenerator generator =
-        new LoadGenerator(
-            workload,
-            rig.manifest(),
-            rig.election().credentials()::credential,
-            new LoadGenerator.Options(1, 1, connectionPerVoter))) {
-      generator.warmUp();
-      rig.awaitReady();
-      generator.connect();
+    try (LoadGenerator generator = rig.readyGenerator(workload, connectionPerVoter)) {
       UsageMeter meter = new UsageMeter();
       meter.add(rig.cluster().samples());
       meter.loadBegins();
@@ -82,7 +96,7 @@ public final class LocalDrill {
               new Background<>("load", () -> generator.run(clock, say))) {
         var officerKey = rig.election().officerKeys().signing();
         return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
-            .run(new ThisMachine(rig.cluster(), load, faults, meter), out);
+            .run(new ThisMachine(rig.cluster(), load, faults, meter), out, notes);
       }
     }
   }

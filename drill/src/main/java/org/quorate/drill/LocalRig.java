@@ -9,25 +9,35 @@ import org.quorate.drill.cluster.Cluster;
 import org.quorate.drill.cluster.Layout;
 import org.quorate.drill.cluster.PortBlock;
 import org.quorate.drill.judge.Probe;
+import org.quorate.drill.load.LoadGenerator;
 import org.quorate.drill.workload.Workload;
 import org.quorate.election.LocalElection;
 import org.quorate.election.Progress;
 import org.quorate.protocol.Manifest;
 import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
 
 /** A fresh election with all its nodes running on this machine, and a network to ask them by. */
-public record LocalRig(
-    LocalElection election,
-    Manifest manifest,
-    Cluster cluster,
-    HttpNetwork network,
-    PortBlock ports)
-    implements AutoCloseable {
-
+public final class LocalRig implements AutoCloseable {
   /** Twenty JVMs that warm up on two cores need most of this. */
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
 
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final String SET_UP = "set-up";
+  private static final String DATA = "data";
+
+  private final PortBlock ports;
+  private final Layout layout;
+  private final Cluster cluster;
+  private final Network network = HttpNetwork.client(1);
+  private LocalElection election;
+
+  private LocalRig(PortBlock ports, Layout layout, Cluster cluster, LocalElection election) {
+    this.ports = ports;
+    this.layout = layout;
+    this.cluster = cluster;
+    this.election = election;
+  }
 
   /** Makes the election in {@code work} and starts its nodes, without waiting for them. */
   public static LocalRig start(
@@ -36,19 +46,42 @@ public record LocalRig(
     PortBlock ports = PortBlock.reserve();
     try {
       Layout layout = Layout.simple(workload.replicas(), ports::nextAddress);
-      Path setUp = work.resolve("set-up");
-      LocalElection election = layout.createElection(workload, questions, setUp, progress);
-      Manifest manifest = election.folder().manifest();
-      Cluster cluster = Cluster.start(layout.nodes(), setUp, work.resolve("data"), logs);
-      return new LocalRig(election, manifest, cluster, HttpNetwork.client(1), ports);
+      LocalElection election =
+          layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+      Cluster cluster =
+          Cluster.start(layout.nodes(), work.resolve(SET_UP), work.resolve(DATA), logs);
+      return new LocalRig(ports, layout, cluster, election);
     } catch (IOException | RuntimeException e) {
       ports.close();
       throw e;
     }
   }
 
+  /** Makes another election in {@code work}, and has the same JVMs serve that one instead. */
+  void moveOn(Workload workload, List<String> questions, Path work, Progress progress)
+      throws IOException {
+    election = layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+    cluster.moveTo(work.resolve(SET_UP), work.resolve(DATA));
+  }
+
+  public LocalElection election() {
+    return election;
+  }
+
+  public Manifest manifest() {
+    return election.folder().manifest();
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  public Network network() {
+    return network;
+  }
+
   public Probe probe() {
-    return new Probe(manifest, network);
+    return new Probe(manifest(), network);
   }
 
   /** Returns once every node is ready for voters. */
@@ -62,6 +95,26 @@ public record LocalRig(
         throw new IOException("the nodes at " + late + " did not become ready; see their logs");
       }
       Thread.sleep(POLL);
+    }
+  }
+
+  /** A generator of the whole workload, once it and the nodes are ready. The caller closes it. */
+  LoadGenerator readyGenerator(Workload workload, boolean connectionPerVoter)
+      throws IOException, InterruptedException {
+    LoadGenerator generator =
+        new LoadGenerator(
+            workload,
+            manifest(),
+            election.credentials()::credential,
+            new LoadGenerator.Options(1, 1, connectionPerVoter));
+    try {
+      generator.warmUp();
+      awaitReady();
+      generator.connect();
+      return generator;
+    } catch (IOException | InterruptedException e) {
+      generator.close();
+      throw e;
     }
   }
 

@@ -64,7 +64,7 @@ class FaultDrillTest {
                 out.resolve("logs"),
                 Progress.NONE);
         Background<Boolean> disks = new Background<>("disks", () -> damageDisks(rig))) {
-      report = LocalDrill.play(WORKLOAD, rig, out, false, _ -> {});
+      report = LocalDrill.play(WORKLOAD, rig, out, false, List.of(), _ -> {});
       assertTrue(report.ok(), Summary.render(report));
       assertTrue(disks.isDone() && disks.join(), "the disks were damaged during the drill");
     }

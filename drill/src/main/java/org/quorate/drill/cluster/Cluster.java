@@ -50,6 +50,14 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** Has the running JVMs serve another election, made for the same addresses, and returns. */
+  public void moveTo(Path election, Path data) throws IOException {
+    Files.createDirectories(data);
+    for (NodeProcess node : nodes) {
+      node.moveTo(election, data.resolve(node.spec().name()));
+    }
+  }
+
   /** The target's processes on this machine; for the leader, those of every replica. */
   public List<NodeProcess> of(Target target) {
     return nodes.stream()

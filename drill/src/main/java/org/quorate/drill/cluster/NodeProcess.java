@@ -23,11 +23,12 @@ import org.quorate.wire.Json;
 public final class NodeProcess {
   private final NodeSpec spec;
   private final List<String> command;
-  private final Path data;
   private final Path log;
   private final List<Fault> inForce = new ArrayList<>();
   private final Map<Long, Sample> samples = new LinkedHashMap<>();
   private final List<Crash> crashes = new ArrayList<>();
+  private Path election;
+  private Path data;
   private @Nullable Process process;
   private @Nullable Pause pause;
   private boolean retired;
@@ -37,20 +38,25 @@ public final class NodeProcess {
 
   NodeProcess(NodeSpec spec, Jvm jvm, Path election, Path data, Path log) {
     this.spec = spec;
+    this.election = election;
     this.data = data;
     this.log = log;
-    this.command =
-        jvm.command(
-            DrillNode.class,
-            List.of(election.toString(), data.toString(), Json.MAPPER.writeValueAsString(spec)));
+    this.command = jvm.command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
   }
 
   public NodeSpec spec() {
     return spec;
   }
 
-  public Path data() {
+  public synchronized Path data() {
     return data;
+  }
+
+  /** Has the same JVM stop its node and start one of another election. */
+  synchronized void moveTo(Path otherElection, Path otherData) throws IOException {
+    election = otherElection;
+    data = otherData;
+    settle();
   }
 
   /** Puts a fault in force. A rollback needs {@link #keepCopy} to have been called for it. */
@@ -108,6 +114,8 @@ public final class NodeProcess {
   private void instruct(OutputStream input) {
     Conduct conduct =
         new Conduct(
+            election.toString(),
+            data.toString(),
             inForce.stream().anyMatch(fault -> fault.kind() == Kind.ISOLATE),
             inForce.stream().map(Fault::how).filter(Objects::nonNull).toList());
     try {

@@ -87,7 +87,7 @@ public final class FleetCheck implements Stage {
       try (Background<Boolean> _ = new Background<>("hosts", stage::followHosts)) {
         Report report =
             new Judge(plan.workload(), manifest, officer.signing(), exchange.network(), clock, say)
-                .run(stage, out);
+                .run(stage, out, List.of());
         Folders.delete(scratch);
         return report;
       }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quorate.audit.Mirror;
 import org.quorate.drill.Background;
 import org.quorate.drill.LoadClock;
@@ -51,8 +52,9 @@ public record Judge(
 
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** Returns when the drill is over and its files are in {@code out}. */
-  public Report run(Stage stage, Path out) throws IOException, InterruptedException {
+  /** Returns when the drill is over and its files are in {@code out}. The notes join the report. */
+  public Report run(Stage stage, Path out, List<String> notes)
+      throws IOException, InterruptedException {
     Officer officer = new Officer(manifest, officerKey, network, clock);
     Watcher watcher =
         new Watcher(
@@ -98,7 +100,13 @@ public record Judge(
             stage.crashes());
     Report report =
         Reports.make(
-            workload, seen, record, usage, officer.closeToTallyS(), counters(loads), notes(loads));
+            workload,
+            seen,
+            record,
+            usage,
+            officer.closeToTallyS(),
+            counters(loads),
+            Stream.concat(Stream.of(connections(loads)), notes.stream()).toList());
     Reports.write(report, out);
     return report;
   }
@@ -192,10 +200,9 @@ public record Judge(
     return counters;
   }
 
-  private static List<String> notes(List<LoadSummary> loads) {
-    return List.of(
-        loads.stream().allMatch(LoadSummary::connectionPerVoter)
-            ? "Each voter made her own TLS connections."
-            : "Voters shared their booth's open connections.");
+  private static String connections(List<LoadSummary> loads) {
+    return loads.stream().allMatch(LoadSummary::connectionPerVoter)
+        ? "Each voter made her own TLS connections."
+        : "Voters shared their booth's open connections.";
   }
 }

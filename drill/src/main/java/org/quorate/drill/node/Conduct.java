@@ -3,5 +3,10 @@ package org.quorate.drill.node;
 import java.util.List;
 import org.quorate.drill.workload.Lie;
 
-/** How a drill's node is to behave from now on: one line of JSON on its standard input. */
-public record Conduct(boolean isolated, List<Lie> lies) {}
+/**
+ * What a drill's node is to do from now on: one line of JSON on its standard input.
+ *
+ * @param election the set-up folder of the election to serve
+ * @param data its data folder for that election
+ */
+public record Conduct(String election, String data, boolean isolated, List<Lie> lies) {}

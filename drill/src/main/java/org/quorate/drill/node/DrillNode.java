@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.board.ReplicaNode;
 import org.quorate.drill.cluster.NodeSpec;
@@ -28,44 +31,53 @@ import org.slf4j.LoggerFactory;
  * a network that can be cut or made to lie. It takes its {@link Conduct} from standard input, and
  * exits when that ends, so it cannot outlive the drill.
  *
- * <p>Arguments: the election's set-up folder, the data folder, and the {@link NodeSpec} as JSON.
+ * <p>Its one argument is the {@link NodeSpec} as JSON.
  */
 public final class DrillNode {
   /** As in an operator's node. */
   private static final int CORES_PER_EVENT_LOOP = 4;
 
   private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+  private final Semaphore changes = new Semaphore(0);
+  private final Deque<AutoCloseable> running = new ArrayDeque<>();
   private volatile Conduct conduct = nextConduct();
 
   private DrillNode() {}
 
   public static void main(String[] args) {
     try {
-      new DrillNode()
-          .run(
-              LocalElection.open(Path.of(args[0])),
-              Path.of(args[1]),
-              Json.read(args[2].getBytes(UTF_8), NodeSpec.class));
-    } catch (IOException | RuntimeException e) {
+      new DrillNode().run(Json.read(args[0].getBytes(UTF_8), NodeSpec.class));
+    } catch (Exception e) {
       LoggerFactory.getLogger(DrillNode.class).error("the node could not start", e);
       Runtime.getRuntime().halt(1);
     }
   }
 
-  private void run(LocalElection election, Path data, NodeSpec spec) throws IOException {
-    Thread.ofPlatform()
-        .name("conduct")
-        .start(
-            () -> {
-              while (true) {
-                conduct = nextConduct();
-              }
-            });
-    int number = spec.owner().number();
-    if (spec.owner().isAuthority()) {
-      startAuthority(election.folder(), election.authorityKeys(number), data, spec);
-    } else {
-      startReplica(election.folder(), election.replicaKeys(number), data, spec);
+  /** Serves one election after another. */
+  private void run(NodeSpec spec) throws Exception {
+    Thread.ofPlatform().name("conduct").start(this::listen);
+    while (true) {
+      Conduct first = conduct;
+      LocalElection election = LocalElection.open(Path.of(first.election()));
+      Path data = Path.of(first.data());
+      int number = spec.owner().number();
+      running.push(
+          spec.owner().isAuthority()
+              ? startAuthority(election.folder(), election.authorityKeys(number), data, spec)
+              : startReplica(election.folder(), election.replicaKeys(number), data, spec));
+      while (conduct.election().equals(first.election())) {
+        changes.acquire();
+      }
+      while (!running.isEmpty()) {
+        running.pop().close();
+      }
+    }
+  }
+
+  private void listen() {
+    while (true) {
+      conduct = nextConduct();
+      changes.release();
     }
   }
 
@@ -82,7 +94,7 @@ public final class DrillNode {
     throw new AssertionError();
   }
 
-  private void startAuthority(
+  private AuthorityNode startAuthority(
       ElectionFolder folder, AuthorityKeyring keys, Path data, NodeSpec spec) throws IOException {
     org.quorate.authority.Part part =
         switch (spec.part()) {
@@ -90,18 +102,18 @@ public final class DrillNode {
           case SHARD -> new org.quorate.authority.Part.Shard(spec.address());
           default -> new org.quorate.authority.Part.Server(spec.index());
         };
-    AuthorityNode.start(
+    return AuthorityNode.start(
         AuthorityNode.Config.of(folder, keys, data).withPart(part).withShards(spec.shards()),
         network(keys.tls(), AuthorityLies.of(folder.manifest(), keys.secrets())));
   }
 
-  private void startReplica(ElectionFolder folder, ReplicaKeyring keys, Path data, NodeSpec spec)
-      throws IOException {
+  private ReplicaNode startReplica(
+      ElectionFolder folder, ReplicaKeyring keys, Path data, NodeSpec spec) throws IOException {
     org.quorate.board.Part part =
         spec.part() == NodeSpec.Part.SEQUENCER
             ? org.quorate.board.Part.SEQUENCER
             : org.quorate.board.Part.worker(spec.index() + 1);
-    ReplicaNode.start(
+    return ReplicaNode.start(
         new ReplicaNode.Config(folder, keys, data, part, Clock.systemUTC(), null),
         network(keys.tls(), ReplicaLies.of(folder.manifest(), keys)));
   }
@@ -116,6 +128,7 @@ public final class DrillNode {
       network =
           new MeddledNetwork(network, lie.getValue(), () -> conduct.lies().contains(lie.getKey()));
     }
+    running.push(network);
     return network;
   }
 }

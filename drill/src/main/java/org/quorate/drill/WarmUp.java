@@ -1,0 +1,60 @@
+package org.quorate.drill;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.drill.load.LoadGenerator;
+import org.quorate.drill.workload.Workload;
+import org.quorate.drill.workload.Workload.Phase;
+
+/**
+ * A throwaway election that the same JVMs play first. A real election's peak meets servers that
+ * have run for days, where a drill's would meet the interpreter. The two elections share no key,
+ * credential, connection or file, so only compiled code carries over.
+ */
+final class WarmUp {
+  /** Below this many voters a second, cold JVMs keep up. */
+  private static final double WORTHWHILE_PER_S = 500;
+
+  /** What a core carries while its code is still being compiled. */
+  private static final double PER_S_PER_CORE = 50;
+
+  private static final double SECONDS = 20;
+
+  private WarmUp() {}
+
+  /** The throwaway election's workload, if this one is fast enough to need it. */
+  static Optional<Workload> before(Workload real) {
+    double peak =
+        real.phases().stream().mapToDouble(p -> Math.max(p.fromPerS(), p.toPerS())).max().orElse(0);
+    if (peak < WORTHWHILE_PER_S) {
+      return Optional.empty();
+    }
+    double rate = Math.min(peak, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
+    return Optional.of(
+        new Workload(
+            "warm-up",
+            0,
+            (int) (rate * SECONDS),
+            real.replicas(),
+            real.yesShare(),
+            List.of(new Phase(SECONDS, rate / 10, rate)),
+            0,
+            0.03,
+            0,
+            0.005,
+            0.005,
+            0.01,
+            0.005,
+            null,
+            List.of()));
+  }
+
+  static void play(Workload workload, LocalRig rig, boolean connectionPerVoter)
+      throws IOException, InterruptedException {
+    try (LoadGenerator generator = rig.readyGenerator(workload, connectionPerVoter)) {
+      generator.run(new LoadClock(Instant.now()), _ -> {});
+    }
+  }
+}
