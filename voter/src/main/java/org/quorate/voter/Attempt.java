@@ -53,10 +53,15 @@ final class Attempt {
   /** The finished ballot, or empty if she must start again. Needs the answers only at step 3. */
   Optional<byte[]> run(Future<boolean[]> answers) throws InterruptedException {
     try {
+      long began = System.nanoTime();
       fillSlots();
-      byte[] commitReply = commit(Futures.await(answers));
+      parts.counters().time(Event.MASKS_US, began);
+      boolean[] given = Futures.await(answers);
+      began = System.nanoTime();
+      byte[] commitReply = commit(given);
       byte[] sealReply = askSealer("/respond", step(curve.respond, commitReply));
       byte[] ballot = step(curve.finish, sealReply);
+      parts.counters().time(Event.SEAL_US, began);
       parts.counters().count(Event.BALLOTS_MADE);
       parts.counters().add(Event.STANDBY_SLOTS, standbySlots);
       parts.counters().add(Event.CLEAR_SLOTS, clearSlots);

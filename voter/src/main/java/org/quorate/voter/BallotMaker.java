@@ -21,7 +21,9 @@ final class BallotMaker {
   /** Waits until this process has the CPU for another voter. */
   BallotMaker(Parts parts, Credential credential) throws InterruptedException {
     this.parts = parts;
+    long began = System.nanoTime();
     this.key = parts.curve().admit(credential);
+    parts.counters().time(Event.ENTER_US, began);
     this.pass = parts.booth().pass();
     Parameters parameters = parts.manifest().parameters();
     this.suspicions = new Suspicions(parameters.authorities(), parameters.threshold());
@@ -60,9 +62,16 @@ final class BallotMaker {
     }
   }
 
+  private Optional<SealerSearch.Opened> open() throws InterruptedException {
+    long began = System.nanoTime();
+    Optional<SealerSearch.Opened> opened = search.open();
+    parts.counters().time(Event.OPEN_US, began);
+    return opened;
+  }
+
   private Optional<byte[]> round(Future<boolean[]> answers) throws InterruptedException {
     try {
-      for (var opened = search.open(); opened.isPresent(); opened = search.open()) {
+      for (var opened = open(); opened.isPresent(); opened = open()) {
         Optional<byte[]> ballot = new Attempt(parts, suspicions, pass, opened.get()).run(answers);
         if (ballot.isPresent()) {
           return ballot;

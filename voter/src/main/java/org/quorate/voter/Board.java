@@ -6,12 +6,19 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.quorate.protocol.Manifest;
+import org.quorate.voter.Counters.Event;
 import org.quorate.voter.Inquiry.Ruling;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
 
 /** What a member asks of the board. Every call blocks her own thread. */
-record Board(Manifest manifest, Network network, ForkWatch forks, Pace posts, Counters counters) {
+record Board(
+    Manifest manifest,
+    Network network,
+    ForkWatch forks,
+    Pace posts,
+    ReplicaLoad load,
+    Counters counters) {
 
   /** Checks a replica's table entries; gives the clear slots, or empty if a path is wrong. */
   @FunctionalInterface
@@ -20,7 +27,17 @@ record Board(Manifest manifest, Network network, ForkWatch forks, Pace posts, Co
   }
 
   Board over(Network other) {
-    return new Board(manifest, other, forks, posts, counters);
+    return new Board(manifest, other, forks, posts, load, counters);
+  }
+
+  /** The preferred replica, or a random other one if that is much less loaded by this client. */
+  int firstChoice(int preferred) {
+    int other = anyReplica();
+    if (!load.shouldYield(preferred, other)) {
+      return preferred;
+    }
+    counters.count(Event.SPILLED_POSTS);
+    return other;
   }
 
   Verdict post(int member, byte[] ballot, int replica) throws InterruptedException {

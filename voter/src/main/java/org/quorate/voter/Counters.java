@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Totals over all of a client's voters, for reports. No decision reads them. */
@@ -20,7 +21,14 @@ final class Counters {
     CLEAR_SLOTS,
     BOARD_REQUESTS,
     BOARD_HEDGES,
-    BOARD_FAILURES
+    BOARD_FAILURES,
+    SPILLED_POSTS,
+    // Microseconds spent in each stage, summed over voters and their retries.
+    ENTER_US,
+    OPEN_US,
+    MASKS_US,
+    SEAL_US,
+    POST_US
   }
 
   private final Map<Event, LongAdder> totals = new EnumMap<>(Event.class);
@@ -35,7 +43,12 @@ final class Counters {
     add(event, 1);
   }
 
-  void add(Event event, int amount) {
+  /** Adds the time since {@code began}, a value of {@link System#nanoTime}. */
+  void time(Event stage, long began) {
+    add(stage, TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began));
+  }
+
+  void add(Event event, long amount) {
     Objects.requireNonNull(totals.get(event)).add(amount);
   }
 

@@ -51,6 +51,8 @@ final class Inquiry {
   private final Network network;
   private final Counters counters;
   private final Pace posts;
+  private final ReplicaLoad load;
+  private final boolean post;
   private final int member;
   private final Request request;
   private final Deque<Integer> turns = new ArrayDeque<>();
@@ -63,6 +65,8 @@ final class Inquiry {
     this.network = board.network();
     this.counters = board.counters();
     this.posts = board.posts();
+    this.load = board.load();
+    this.post = request.method().equals("POST");
     this.member = member;
     this.request = request;
     int replicas = definition.replicas().size();
@@ -90,14 +94,13 @@ final class Inquiry {
   }
 
   private <T> Optional<T> run(Judge<T> judge, boolean once) throws InterruptedException {
-    boolean post = request.method().equals("POST");
     long silence = post ? posts.silence() : Timing.NEXT_REPLICA_READ;
     int failures = 0;
     long nextAsk = System.nanoTime();
     while (true) {
       long now = System.nanoTime();
       if (mayAsk() && now - nextAsk >= 0) {
-        ask(turns.remove(), post ? Timing.POST_REQUEST : Timing.READ_REQUEST);
+        ask(turns.remove());
         nextAsk = now + Timing.about(silence);
       } else if (turns.isEmpty() && mail.expected() == 0) {
         if (once) {
@@ -140,7 +143,7 @@ final class Inquiry {
     return !turns.isEmpty() && mail.expected() <= definition.faults();
   }
 
-  private void ask(int replica, Duration timeout) {
+  private void ask(int replica) {
     counters.count(Event.BOARD_REQUESTS);
     askedAt[replica] = System.nanoTime();
     if (mail.expected() > 0) {
@@ -148,8 +151,9 @@ final class Inquiry {
     }
     // Each new try at a replica goes to its next worker, in case hers is down.
     long place = Integer.toUnsignedLong(member) + timesAsked[replica]++;
-    mail.expect(
-        replica, network.send(Endpoints.worker(definition, replica, place), request, timeout));
+    Duration timeout = post ? Timing.POST_REQUEST : Timing.READ_REQUEST;
+    var reply = network.send(Endpoints.worker(definition, replica, place), request, timeout);
+    mail.expect(replica, post ? load.track(replica, reply) : reply);
   }
 
   private static <T> Ruling<T> rule(Judge<T> judge, Response reply) throws InterruptedException {

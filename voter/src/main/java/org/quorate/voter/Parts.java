@@ -3,7 +3,7 @@ package org.quorate.voter;
 import org.quorate.protocol.Manifest;
 import org.quorate.wire.Network;
 
-/** What all of a client's voters share. None of it says how any node has behaved. */
+/** What all of a client's voters share. None of it says how any authority has behaved. */
 record Parts(
     Manifest manifest, Curve curve, Booth booth, Board board, Pace opens, Counters counters) {
 

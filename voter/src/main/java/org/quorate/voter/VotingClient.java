@@ -21,7 +21,8 @@ import org.quorate.wire.Network;
  *
  * <p>No method blocks unless it says so, and no voter gives up by herself: her future completes
  * with a proven outcome, or is cancelled, which stops her. Each runs on her own virtual thread.
- * Voters share connections, CPU and verified heads, but never what they saw of a node's conduct.
+ * Voters share connections, CPU, verified heads and measures of load, but never what they saw of an
+ * authority's conduct.
  */
 public final class VotingClient implements AutoCloseable {
   private final Parts parts;
@@ -64,6 +65,7 @@ public final class VotingClient implements AutoCloseable {
             network,
             new ForkWatch(manifest, network),
             new Pace(Timing.NEXT_REPLICA_POST),
+            new ReplicaLoad(manifest.definition().replicas().size()),
             counters);
     Booth booth = new Booth(manifest.definition(), network);
     return new Parts(
@@ -80,7 +82,10 @@ public final class VotingClient implements AutoCloseable {
     return new VotingClient(parts.over(other), running, closed);
   }
 
-  /** Makes one ballot and posts it, starting at the preferred replica (from 1). */
+  /**
+   * Makes one ballot and posts it, starting at the preferred replica (from 1) unless this client's
+   * other voters have crowded it.
+   */
   public CompletableFuture<Verdict> vote(Credential credential, boolean[] answers, int replica) {
     return vote(credential, answers, replica, SaveHook.NONE);
   }
@@ -96,7 +101,12 @@ public final class VotingClient implements AutoCloseable {
               case Prepared.Refused(Verdict verdict) -> verdict;
               case Prepared.Ballot(byte[] ballot) -> {
                 Futures.await(save.save(ballot.clone()));
-                yield parts.board().post(credential.member(), ballot, replica);
+                long began = System.nanoTime();
+                Board board = parts.board();
+                Verdict verdict =
+                    board.post(credential.member(), ballot, board.firstChoice(replica));
+                parts.counters().time(Counters.Event.POST_US, began);
+                yield verdict;
               }
             });
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -152,6 +153,16 @@ class PostingTest extends ClientFixture {
     assertFalse(post.isDone());
     client.close();
     assertTrue(post.isCancelled());
+  }
+
+  @Test
+  void aCrowdedReplicaYieldsToOthers() {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/ballots") && call.node() == 1 ? FakeCluster.silent() : honest.get().now();
+    IntStream.range(0, 30).mapToObj(this::vote).toList().forEach(CompletableFuture::join);
+    assertEquals(30, cluster.board.ballots());
+    assertTrue(client.counters().get("spilled_posts") > 0);
   }
 
   @Test
