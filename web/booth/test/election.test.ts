@@ -310,7 +310,7 @@ test("a manifest with another id is refused", async () => {
   writeFileSync(cluster.path("site", "other.html"), html.replace(cluster.id, "0".repeat(64)));
   await page.goto(`${cluster.site}other.html`);
   await page.getByText("holds a different election").waitFor();
-  assert.equal(await page.locator("input").count(), 0);
+  assert.equal(await page.locator("input, textarea").count(), 0);
   await scan(page, "wrong-id");
 });
 

@@ -69,25 +69,24 @@ export class BallotMaker {
     }
   }
 
-  /** Step 1. A silent sealer is not dropped: she asks the next too, and takes the first reply. */
+  /**
+   * Step 1. A silent sealer is not dropped: she asks the next too, and takes the first reply. At
+   * most t opens are in flight, since one of those is with an honest sealer.
+   */
   private async open(): Promise<[Session, Bytes] | undefined> {
     const sealers = this.suspicions.sealers();
     const mail = new Mailbox<[Session, Reply]>();
     const done = new AbortController();
+    const mayAsk = () => sealers.length > 0 && mail.expected < this.board.manifest.threshold;
     let nextStart = 0;
     while (sealers.length > 0 || mail.expected > 0) {
-      if (sealers.length > 0 && performance.now() >= nextStart) {
+      if (mayAsk() && performance.now() >= nextStart) {
         const sealer = at(sealers.splice(0, 1), 0);
         mail.expect(sealer, this.requestOpen(sealer, done.signal));
         nextStart = performance.now() + Timing.NEXT_SEALER * this.suspicions.patience;
       }
-      const letter = await mail.next(
-        sealers.length > 0 ? nextStart : performance.now() + Timing.REQUEST,
-      );
-      if (letter === undefined) {
-        if (sealers.length === 0) break;
-        continue;
-      }
+      const letter = await mail.next(mayAsk() ? nextStart : performance.now() + Timing.REQUEST);
+      if (letter === undefined) continue;
       const [session, reply] = letter.value;
       if (reply.status === 200) {
         done.abort();

@@ -3,7 +3,7 @@ import type { Manifest } from "../protocol/manifest.ts";
 import { shuffled } from "./timing.ts";
 
 /** The most by which rounds stretch time-outs, so that recovery after an outage stays quick. */
-const MAX_PATIENCE = 8;
+const MAX_PATIENCE = 4;
 
 /** What she has seen of the authorities. Failures last for a round; verified lies outlast it. */
 export class Suspicions {

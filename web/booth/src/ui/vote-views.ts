@@ -27,8 +27,11 @@ export function codeView(
   tried?: { code: string; mistyped: Mistyped },
 ): View {
   const error = h("p", { id: "code-error", class: "error", role: "alert" });
-  const input = h("input", {
+  // A text area, so that on a phone the whole code is in view.
+  const input = h("textarea", {
     id: "code",
+    rows: "2",
+    enterkeyhint: "go",
     class: "field code",
     dir: "ltr",
     autocapitalize: "characters",
@@ -54,6 +57,11 @@ export function codeView(
     actions(submit(t("code.continue"))),
     hint(t("code.privacy")),
   );
+  input.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    entry.requestSubmit();
+  });
   return { title: "code.title", step: "code", body: [h("p", {}, votingHours(manifest)), entry] };
 }
 
