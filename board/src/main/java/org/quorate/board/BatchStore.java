@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(BatchStore.class);
-  private static final String NAME = "batches-%06d";
 
   private final List<Path> earlier;
   private final Segment current;
@@ -44,7 +43,7 @@ final class BatchStore implements Closeable {
         earlier.isEmpty()
             ? 0
             : Integer.parseInt(earlier.getFirst().getFileName().toString().substring(8));
-    current = Segment.create(folder.resolve(NAME.formatted(last + 1)));
+    current = Segment.create(folder.resolve("batches-%06d".formatted(last + 1)));
     segments.add(current);
   }
 

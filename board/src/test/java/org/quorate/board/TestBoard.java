@@ -98,7 +98,7 @@ final class TestBoard implements AutoCloseable {
           new ServerSocket(PORTS.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
         return "127.0.0.1:" + probe.getLocalPort();
       } catch (BindException taken) {
-        continue;
+        // Try the next one.
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
