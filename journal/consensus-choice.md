@@ -26,7 +26,7 @@ sequencer, and the next honest leader orders what a censor left out.
 
 Plain Simplex waits a full time-out for a dead leader at each of its turns. Both variants ran in the
 simulator: 10 replicas, 50 ballots a second for 60 s, three neighbouring leaders faulty from the first
-second. The plain variant is the first branch of `Pacemaker.deadline` taken always. Times are simulated
+second. In the plain variant `Pacemaker.deadline` always returns the full time-out. Times are simulated
 milliseconds from submission to a certified head, with no CPU or disk cost.
 
 | leaders | one-way delay | plain: p50 / p99 / max | skipping: p50 / p99 / max |

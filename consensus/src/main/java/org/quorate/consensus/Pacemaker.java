@@ -76,12 +76,16 @@ final class Pacemaker {
 
   /** Returns the time at which to nullify the round, as things stand. */
   long deadline(Round round, long now) {
-    long full = workSince + timeout();
-    if (skipsSinceWait >= members.size()) {
-      // Every leader in turn was skipped, so the fault lies in the guesses: wait one round out.
-      return full;
+    if (!isWorking() && round.givenUpCount() == 0) {
+      return Timing.NEVER;
     }
-    if (round.refused || cannotReachQuorum(round, now)) {
+    long full = workSince + timeout();
+    boolean cannotBeFinalized = round.givenUpCount() > members.faults();
+    if (skipsSinceWait >= members.size()) {
+      // Every leader in turn was skipped, so the guesses are at fault: act on facts alone.
+      return cannotBeFinalized ? workSince + timing.paceMs() : full;
+    }
+    if (cannotBeFinalized || round.refused || cannotReachQuorum(round, now)) {
       return now;
     }
     int leader = members.leader(round.number);
