@@ -26,6 +26,11 @@ import org.quorate.reader.Outcome;
  * holds secret sums. One thread at a time.
  */
 final class Count {
+  /**
+   * Larger batches verify hardly any cheaper, and their decoded points outlive young collections.
+   */
+  private static final int VERIFIED_TOGETHER = 128;
+
   /** The close entry, and the tree head that ends with it. */
   record Closing(long size, byte[] root, byte[] entry) {
     Closing {
@@ -104,17 +109,20 @@ final class Count {
         throw new Halt("entry " + position + " is invalid: " + e.getMessage());
       }
     }
-    List<VerifiedBallot> verified = new ArrayList<>();
-    for (Result<VerifiedBallot> result : verifier.verify(ballots)) {
-      if (!result.ok()) {
-        throw new Halt(
-            "entry " + positions.get(verified.size()) + " is an invalid ballot: " + result.cause());
+    for (int start = 0; start < ballots.size(); start += VERIFIED_TOGETHER) {
+      List<VerifiedBallot> verified = new ArrayList<>();
+      int end = Math.min(ballots.size(), start + VERIFIED_TOGETHER);
+      for (Result<VerifiedBallot> result : verifier.verify(ballots.subList(start, end))) {
+        if (!result.ok()) {
+          long position = positions.get(start + verified.size());
+          throw new Halt("entry " + position + " is an invalid ballot: " + result.cause());
+        }
+        verified.add(result.value());
       }
-      verified.add(result.value());
+      count.publicSums.add(verified);
+      count.privateSums.add(verified);
     }
-    count.publicSums.add(verified);
-    count.privateSums.add(verified);
-    return new Segment(count, verified.stream().mapToInt(VerifiedBallot::member).toArray());
+    return new Segment(count, ballots.stream().mapToInt(Entry::member).toArray());
   }
 
   /** Checks an entry's place in the log, and keeps it unless it is a ballot or the manifest. */

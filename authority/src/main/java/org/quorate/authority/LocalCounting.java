@@ -15,7 +15,7 @@ import org.quorate.tlog.Tile;
 
 /** Fetches and counts ranges of the log on this machine's cores. */
 final class LocalCounting implements AutoCloseable {
-  /** Entries in a range: four tiles, past which a larger batch verifies hardly any cheaper. */
+  /** Entries in a range: four tiles, which is worth a request to a shard. */
   static final int RANGE = 4 * Tile.WIDTH;
 
   private final Authority self;
