@@ -110,12 +110,25 @@ final class VoteCommand implements Callable<Integer> {
     if (saved != null) {
       out.println("Receipt: " + saved);
       out.flush();
-      if (receipt != null && !(Files.exists(receipt) && Files.mismatch(saved, receipt) < 0)) {
-        Files.copy(saved, receipt);
+      if (receipt != null) {
+        copy(saved, receipt);
       }
     }
     out.flush();
     return status;
+  }
+
+  /** Her vote stands whether or not this works, so a failure does not change the exit status. */
+  private void copy(Path saved, Path to) {
+    try {
+      Files.copy(saved, to);
+    } catch (IOException e) {
+      String why = Files.exists(to) ? "it exists already" : "it cannot be written";
+      spec.commandLine()
+          .getErr()
+          .printf("The receipt was not copied to %s: %s.%n", to, why)
+          .flush();
+    }
   }
 
   private static String readCode(Path file) throws IOException {
