@@ -1,0 +1,44 @@
+# The audit
+
+The target was 4.2M ballots in 60 s on 32 cores, in 2 GiB of heap. The log is over 9 GB, so it has to
+stream, and nearly all the work is curve arithmetic that must not wait on one thread.
+
+## Shape
+
+The unit of work is one bundle of 256 entries. It is what the record serves and what one hash
+authenticates, and at about 5,000 points it is also a good batch. Any core fetches, hashes, verifies
+and sums a bundle. One thread then takes the bundles in log order, for the rules between entries: a
+bit for each member, the order of kinds, and merging the sums. Because faults surface in that order,
+a spoiled record names the same entry on every run. Other batch sizes were not tried.
+
+The level 0 hash tiles are not needed to authenticate full bundles. The audit reads them anyway,
+since others build proofs from them, and a record with a wrong one should not pass.
+
+## Measured
+
+`LargeRecord` (test code) wrote 4.2M valid ballots of 18 answers from 4.2M members, with the log left
+open; close and openings add a fixed amount of work. The machine had 32 AMD EPYC cores without
+AVX-512 and ran nothing else. Commit 5698bd6, `-Xmx2g`, the record just written, three runs each:
+
+| source | whole command | of which entries | CPU time |
+|---|---|---|---|
+| folder | 34.9 to 36.3 s | 31 to 32 s | 1,003 to 1,031 s |
+| the JDK's `jwebserver` on the same machine | 54.3 to 56.4 s | 48 to 50 s | 979 to 994 s |
+
+From a folder the cores are about 90% busy over the whole run. Over HTTP the audit uses no more CPU
+and takes longer, so it is waiting for bytes. The likely limit is that server, which handles requests
+on one thread; this was not profiled.
+
+The first version never started the group's vector back end, and a profile showed the scalar field's
+multiplication on top. Only the servers had been calling the warm-up.
+
+## Spoiled records
+
+Changing a byte of a record tests SHA-256 and nothing else. So `SpoiledRecords` holds all the keys,
+spoils one thing, and then has the member sign the ballot again and a quorum sign the new tree. The
+logs with a spoiled ballot are left open, so that no opening gives the ballot away. Each expected
+verdict comes from how the record was made, not from running the audit.
+
+The tests found one fault in the mirror. It compared its stored head with the source's by asking the
+source for tiles, which a source that is behind does not have. It now uses its own tiles when its
+head is the larger.
