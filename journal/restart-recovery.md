@@ -46,4 +46,4 @@ usual bound. The cost is half a second, and only when exactly a quorum is up.
 With this rule a replica's own votes on disk are no longer what keeps it from signing twice. What must be durable
 before a vote is the *evidence*: the certificate that let it into the round, and the block that it voted for.
 Without the block, a power cut on all replicas leaves a notarized block that nobody has
-(`FORGETS_BLOCKS_IT_VOTED_FOR`). The votes are synced too, in the same record, and are repeated after a restart.
+(`FORGETS_BLOCKS_IT_VOTED_FOR`). The votes are synced too, in the same record.

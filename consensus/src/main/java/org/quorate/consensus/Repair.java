@@ -114,7 +114,10 @@ final class Repair {
   private void repeatVotes(Round round, Effects effects) {
     for (Kind kind : Kind.values()) {
       Vote own = round.vote(kind, self);
-      if (own != null && round.lacks(kind)) {
+      // A finalize vote on an old disk may have been followed by a nullify vote that the disk
+      // lacks.
+      boolean doubtful = kind == Kind.FINALIZE && round.number <= recovery.abstainsThrough();
+      if (own != null && round.lacks(kind) && !doubtful) {
         effects.broadcast(own);
       }
     }
