@@ -1,0 +1,68 @@
+# The second verifier
+
+## The problem
+
+An election is only as checkable as its specification. If the one way to audit a record is to run the
+project's own Java, a bug shared by prover and verifier goes unseen, and an auditor must trust our code.
+So `web/verifier` was written in TypeScript from `docs/specification.md` and `docs/spec/` by a model that
+had read no Java, no booth source and no design notes. It learned what the Java does only by running it.
+
+## What the specification got right
+
+The first run, with no debugging, gave the expected verdict and log position on all 52 records of
+`SpoiledRecords`. It then gave the right tally for two drills, of 339 and 988 ballots. No hash input,
+label, layout or equation was wrong.
+
+That says little about the edges, since both the records and the verdicts came from the same code.
+
+## What the spoiled records could not show
+
+The causes that the new verifier printed showed a hole. The records with a changed `f`, `z1` or `z2` are
+refused because the seal no longer matches. A verifier with no bit equation and no sharing equation would
+pass the whole set, and would count a ballot worth a million votes from a voter with a lying sealer.
+
+So `test/forge.ts` makes tiny elections with every key in hand. It has its own prover, which seals and
+signs anything. It also uses other parameters (3 authorities, threshold 2, a short last lane, and 1 to 6
+replicas). Both verifiers refused every false proof: answers of 2 and -1, a share off the polynomial,
+and errors that cancel within a ballot or across two. With the random coefficients replaced by one
+constant, this verifier accepted all three cancelling records, so those tests do guard the batching.
+
+## What the specification lacked
+
+Of 77 forged records, the verifiers differed on 20, and agreed on the tally wherever both accepted.
+
+| gap | how it showed | outcome |
+|---|---|---|
+| "Every address is `host:port`" | 15 records: port 0, a slash or space in a host, 254 letters, `[zz]`. The Java refused them and the TypeScript did not | the grammar was found by trial, and both now use it |
+| the time zone is "for display only" | 3 records: the Java refused a zone "unknown to this JDK" or "not in normal form" | see below |
+| the position to report for a fault in a file | 2 records: a missing manifest, and a record with two faults. The other positions had to be taken from `expected.json` | a missing manifest has no position; with several faults verifiers may name different ones |
+| two rules for the quorum | found by reading: `R - f` on one page and `floor((R + f) / 2) + 1` on the other. They differ at 3 and 6 replicas | forged records showed that the audit uses the second |
+| the seal's message | it was only in the section on casting, which a verifier was told to skip | read from there |
+| "no space" in a key name, and the least length of an unknown key's signature | the guesses (all Unicode white space, 5 bytes) happened to match | the first has a test |
+
+The time zone was the one real defect. It made a record's validity depend on the auditor's time zone
+database: an election in a newly added zone would be invalid on an older JDK. No second verifier could
+match that rule, so this one accepts any text.
+
+The wrong guess was that the risk lay in the mathematics. Every difference was in a field that has no
+effect on the result, where the prose had been loose because it seemed not to matter. A verdict on the
+whole record hangs on those fields all the same.
+
+## Batching
+
+The record of `workloads/smoke.json` has 988 ballots, 18 questions, 7 authorities and 3,000 members.
+Each row is one run of the whole command under Node.js 20, on one core of a busy AMD EPYC machine.
+
+| equations in one multi-scalar multiplication | CPU seconds |
+|---|---|
+| 1 | 59.0 |
+| one entry's (12) | 24.8 |
+| 3,072, about 256 ballots | 5.8 |
+
+The rows differ only in `demandAll` and `EQUATIONS_PER_BATCH`. The last was kept. It costs a few lines:
+an equation is a list of terms, and terms on the same generator or key merge. A failed batch is halved
+until one equation is left, which gives the entry and the cause. Pending equations are checked before
+any later fault is reported, so batching does not change the position.
+
+Worker threads were not tried. At about 6 ms a ballot, 100,000 ballots would take 10 minutes, and millions are
+a job for `quorate audit`. This verifier is meant to be read.

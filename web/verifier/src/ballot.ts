@@ -1,0 +1,80 @@
+// Specification, sections 4 and 6: one ballot.
+import { hash, signed } from "./algebra.ts";
+import { type Bytes, equal, nth, Point, Reader, times, u8 } from "./bytes.ts";
+import { type Equation, scale, type Term } from "./equations.ts";
+import { demand } from "./fault.ts";
+import type { MemberFile } from "./files.ts";
+import type { Election } from "./manifest.ts";
+
+export const Slot = { fresh: 0, standby: 1, clear: 2 };
+
+/** Reads a ballot, from just after its header. It is valid only if all its equations hold. */
+export function readBallot(r: Reader, election: Election, roll: MemberFile, tables: MemberFile[]) {
+  const { id, authorities, parameters: p } = election;
+  const equations: Equation[] = [];
+  const claim = (cause: string, terms: Term[]) => equations.push({ cause, terms });
+
+  const start = r.at;
+  const member = r.number(4, "the member", 0, p.members - 1);
+  const sealer = r.number(1, "the sealer", 1, p.n);
+  r.key("E");
+  const session = r.since(start);
+
+  const bareSlots: Bytes[] = [];
+  let notFresh = 0;
+  const C = authorities.map((key, k) => {
+    const name = `slot ${k + 1}`;
+    const slotStart = r.at;
+    const kind = r.number(1, `the kind of ${name}`, Slot.fresh, Slot.clear);
+    const serial = r.bytes(kind === Slot.fresh ? 16 : 0, name);
+    const commitment = kind === Slot.clear ? null : r.point(name);
+    bareSlots.push(r.since(slotStart));
+    if (kind !== Slot.fresh) demand(++notFresh < p.t, "too many slots are not fresh");
+    if (!commitment) return Point.ZERO;
+    if (kind === Slot.fresh) {
+      const data = [id, session, u8(k + 1), serial, commitment.bytes];
+      claim(`the signature of ${name} is wrong`, signed(r.signature(name), key, "slot", ...data));
+    } else {
+      demand(equal(commitment.bytes, nth(tables, k)(member)), `${name} is not her table entry`);
+    }
+    return commitment.point;
+  });
+
+  const moveStart = r.at;
+  const next = (name: string) => r.point(name).point;
+  const [T, X, Y, Z] = [next("T"), next("X"), next("Y"), next("Z")];
+  const digest = hash("challenge", id, session, ...bareSlots, r.since(moveStart));
+  const y = times(p.n, () => times(p.L, () => r.scalar("a share")));
+  const tau = r.scalar("tau");
+  const responseStart = r.at;
+  const f = times(p.Q, () => r.scalar("f"));
+  const [z1, z2] = [r.scalar("z1"), r.scalar("z2")];
+  const response = r.since(responseStart);
+  const sealerKey = nth(authorities, sealer - 1);
+  claim(
+    "the seal is wrong",
+    signed(r.signature("the seal"), sealerKey, "seal", id, digest, response),
+  );
+  const body = r.since(0);
+  const signature = r.signature("the member's signature");
+  const memberKey = new Reader(roll(member)).key("the member's key");
+  claim("the member's signature is wrong", signed(signature, memberKey, "ballot", id, body));
+  r.end("the ballot");
+
+  const { e, w } = p.expand(digest);
+  const D = w.flatMap((wj, k) => scale(wj, [...p.com(nth(y, k), 0n), [-1n, nth(C, k)]]));
+  claim("the shares are not the committed ones", [...p.bind(y, tau), [-1n, T]]);
+  claim("the proof that every answer is 0 or 1 fails", [
+    ...f.map((fq, q): Term => [fq, nth(p.K, q)]),
+    ...f.map((fq, q): Term => [fq * (e - fq), nth(p.U, q)]),
+    [z1, p.H],
+    [-e, X],
+    [-1n, Y],
+  ]);
+  claim("the shares are not a sharing of the answers", [
+    ...p.com(p.pack(f), z2),
+    ...scale(-e, D),
+    [-1n, Z],
+  ]);
+  return { member, C, y, equations };
+}

@@ -1,0 +1,101 @@
+// Specification, sections 6 and 7: the order of the log, the close, openings and the tally.
+import { lagrange, signed, sum } from "./algebra.ts";
+import { readBallot } from "./ballot.ts";
+import { type Bytes, equal, Fn, nth, Point, Reader, Tag, times } from "./bytes.ts";
+import { type Equation, evaluate } from "./equations.ts";
+import { demand, Fault } from "./fault.ts";
+import type { MemberFile } from "./files.ts";
+import type { Head } from "./head.ts";
+import type { Election } from "./manifest.ts";
+
+export type Result = { ballots: number; yes: number[] | null; excluded_authorities: number[] };
+
+/** Takes the entries after the manifest in order, and keeps the sums that the result needs. */
+export class Count {
+  private readonly voted = new Set<number>();
+  private readonly excluded = new Set<number>();
+  /** M_j of each authority with a right opening, in log order. */
+  private readonly opened = new Map<number, bigint[]>();
+  private sumC: Point[];
+  private sumY: bigint[][];
+  private closeHead: Head | null = null;
+
+  constructor(
+    private readonly election: Election,
+    private readonly roll: MemberFile,
+    private readonly tables: MemberFile[],
+  ) {
+    const { n, L } = election.parameters;
+    this.sumC = times(n, () => Point.ZERO);
+    this.sumY = times(n, () => times(L, () => 0n));
+  }
+
+  /** Returns the equations that the caller must check before it trusts the result. */
+  add(entry: Bytes, headHere: () => Head): Equation[] {
+    const r = new Reader(entry);
+    const tag = r.header();
+    if (tag === Tag.ballot) return this.ballot(r);
+    if (tag === Tag.close) return this.close(r, headHere());
+    if (tag === Tag.opening) return this.opening(r);
+    throw new Fault(`the tag ${tag} is not that of a ballot, close or opening`);
+  }
+
+  result(): Result {
+    const p = this.election.parameters;
+    const used = [...this.opened].slice(0, p.t);
+    const S = used.map(([j]) => j);
+    const total = (l: number) =>
+      sum(used.map(([j, M]) => lagrange(S, j, 0) * (nth(nth(this.sumY, j - 1), l) - nth(M, l))));
+    return {
+      ballots: this.voted.size,
+      yes: S.length < p.t ? null : p.unpack(times(p.L, total)),
+      excluded_authorities: [...this.excluded].sort((a, b) => a - b),
+    };
+  }
+
+  private ballot(r: Reader): Equation[] {
+    demand(!this.closeHead, "a ballot follows the close entry");
+    const { member, C, y, equations } = readBallot(r, this.election, this.roll, this.tables);
+    demand(!this.voted.has(member), `member ${member} has a second ballot`);
+    this.voted.add(member);
+    this.sumC = this.sumC.map((total, k) => total.add(nth(C, k)));
+    this.sumY = this.sumY.map((lanes, k) =>
+      lanes.map((total, l) => Fn.add(total, nth(nth(y, k), l))),
+    );
+    return equations;
+  }
+
+  private close(r: Reader, head: Head): Equation[] {
+    const { id, officer } = this.election;
+    demand(!this.closeHead, "a second close entry");
+    demand(equal(r.bytes(32, "the election id"), id), "the close entry is of another election");
+    const order = r.flag("the order's flag") ? r.signature("the officer's order") : null;
+    r.end("the close entry");
+    this.closeHead = head;
+    if (!order) return [];
+    demand(officer, "an order closes an election that has no officer");
+    return [
+      { cause: "the officer's signature is wrong", terms: signed(order, officer, "close", id) },
+    ];
+  }
+
+  private opening(r: Reader): Equation[] {
+    const { id, authorities, parameters: p } = this.election;
+    demand(this.closeHead, "an opening comes before the close entry");
+    const j = r.number(1, "the authority", 1, p.n);
+    const size = r.u64("the size");
+    const root = r.bytes(32, "the root");
+    const M = times(p.L, () => r.scalar("M"));
+    const W = r.scalar("W");
+    const body = r.since(0);
+    const terms = signed(r.signature("the opening"), nth(authorities, j - 1), "opening", id, body);
+    r.end("the opening");
+    const right =
+      size === BigInt(this.closeHead.size) &&
+      equal(root, this.closeHead.root) &&
+      evaluate(p.com(M, W)).equals(nth(this.sumC, j - 1));
+    if (!right) this.excluded.add(j);
+    else if (!this.opened.has(j)) this.opened.set(j, M);
+    return [{ cause: "the opening's signature is wrong", terms }];
+  }
+}

@@ -1,0 +1,124 @@
+// The public record: the Merkle tree, the roll and tables, and tiles.
+import { readFileSync } from "node:fs";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { type Bytes, equal, hex, join, nth, Reader, times, u8, utf8 } from "./bytes.ts";
+import { atEntry, demand } from "./fault.ts";
+import type { Head } from "./head.ts";
+
+export const TILE_WIDTH = 256;
+
+export const leafHash = (entry: Bytes): Bytes => sha256(join(u8(0), entry));
+
+/** The RFC 6962 root over the hashes from `start` up to `end`, of which there is at least one. */
+export function root(hash: (index: number) => Bytes, start: number, end: number): Bytes {
+  if (end - start === 1) return hash(start);
+  const split = start + 2 ** (31 - Math.clz32(end - start - 1));
+  return sha256(join(u8(1), root(hash, start, split), root(hash, split, end)));
+}
+
+export const rootOf = (hashes: Bytes[]) => root((k) => nth(hashes, k), 0, hashes.length);
+
+export function tilePath(level: number | "entries", index: number, width: number): string {
+  const digits = String(index);
+  const padded = digits.padStart(Math.ceil(digits.length / 3) * 3, "0");
+  const groups = padded.replace(/(\d{3})(?=\d)/g, "x$1/");
+  return `tile/${level}/${groups}${width < TILE_WIDTH ? `.p/${width}` : ""}`;
+}
+
+/** The 32 bytes that the roll or a table holds for a member. */
+export type MemberFile = (member: number) => Bytes;
+
+export class Folder {
+  constructor(private readonly path: string) {}
+
+  read(name: string): Bytes {
+    const bytes = this.find(name);
+    demand(bytes, `${name} is missing`);
+    return bytes;
+  }
+
+  memberFile(name: string, kind: "roll" | "table", members: number, expected: Bytes): MemberFile {
+    const bytes = this.read(name);
+    const entry = (i: number) => bytes.subarray(32 * (i + 1), 32 * (i + 2));
+    const header = utf8(`quorate-${kind}/1\n`.padEnd(32, "\0"));
+    demand(equal(bytes.subarray(0, 32), header), `${name} has the wrong header`);
+    demand(bytes.length === 32 * (members + 1), `${name} has the wrong length`);
+    const actual = root((i) => leafHash(entry(i)), 0, members);
+    demand(equal(actual, expected), `${name} does not have the manifest's root`);
+    return entry;
+  }
+
+  roll(members: number, expected: Bytes): MemberFile {
+    const roll = this.memberFile("roll", "roll", members, expected);
+    const seen = new Set<string>();
+    for (let i = 0; i < members; i++) {
+      seen.add(hex(new Reader(roll(i)).key(`roll key ${i}`).bytes));
+      demand(seen.size > i, `roll key ${i} repeats an earlier one`);
+    }
+    return roll;
+  }
+
+  /**
+   * Yields each entry with a function for the root of the log up to and including it. Only a run to
+   * the end shows that the entries and all the tiles belong to the head.
+   */
+  *entries(head: Head): Generator<{ entry: Bytes; position: number; headHere: () => Head }> {
+    const bundleRoots: Bytes[] = [];
+    for (let first = 0; first < head.size; first += TILE_WIDTH) {
+      const index = first / TILE_WIDTH;
+      const width = Math.min(TILE_WIDTH, head.size - first);
+      const entries = atEntry(first, () => this.tile("entries", index, width));
+      const leaves = atEntry(first, () => this.tile(0, index, width));
+      for (const [k, entry] of entries.entries()) {
+        const position = first + k;
+        demand(
+          equal(leafHash(entry), nth(leaves, k)),
+          "the entry and its hash tile differ",
+          position,
+        );
+        // A bundle is a whole subtree, so the roots of bundles join as leaves do.
+        const rootHere = () => rootOf([...bundleRoots, rootOf(leaves.slice(0, k + 1))]);
+        yield { entry, position, headHere: () => ({ size: position + 1, root: rootHere() }) };
+      }
+      bundleRoots.push(rootOf(leaves));
+    }
+    demand(equal(rootOf(bundleRoots), head.root), "the entries do not give the checkpoint's root");
+    this.checkLevel(1, bundleRoots.slice(0, Math.floor(head.size / TILE_WIDTH)));
+  }
+
+  private checkLevel(level: number, hashes: Bytes[]): void {
+    const above: Bytes[] = [];
+    for (let index = 0; index * TILE_WIDTH < hashes.length; index++) {
+      const expected = hashes.slice(index * TILE_WIDTH, (index + 1) * TILE_WIDTH);
+      const same = equal(join(...this.tile(level, index, expected.length)), join(...expected));
+      demand(same, `${tilePath(level, index, expected.length)} does not match the entries`);
+      if (expected.length === TILE_WIDTH) above.push(rootOf(expected));
+    }
+    if (above.length > 0) this.checkLevel(level + 1, above);
+  }
+
+  /** A tile's items. The full tile stands in for a partial one that is gone. */
+  private tile(level: number | "entries", index: number, width: number): Bytes[] {
+    for (const stored of [width, TILE_WIDTH]) {
+      const name = tilePath(level, index, stored);
+      const bytes = this.find(name);
+      if (!bytes) continue;
+      const r = new Reader(bytes);
+      const items = times(stored, () =>
+        r.bytes(level === "entries" ? r.number(2, name) : 32, name),
+      );
+      r.end(name);
+      return items.slice(0, width);
+    }
+    demand(false, `${tilePath(level, index, width)} is missing`);
+  }
+
+  private find(name: string): Bytes | null {
+    try {
+      return readFileSync(`${this.path}/${name}`);
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code === "ENOENT") return null;
+      throw error;
+    }
+  }
+}

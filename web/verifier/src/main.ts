@@ -1,0 +1,39 @@
+import { statSync } from "node:fs";
+import { parseArgs } from "node:util";
+import { audit } from "./audit.ts";
+
+const USAGE = `Usage: npx tsx src/main.ts DIR [--election ID]
+Checks the public record in DIR, and prints one line of JSON.
+Exits 0 if the record is valid, 1 if it is not, and 2 if it could not be checked.`;
+
+function run(): number {
+  const { values, positionals } = parseArgs({
+    allowPositionals: true,
+    options: { election: { type: "string" }, help: { type: "boolean", short: "h" } },
+  });
+  if (values.help) {
+    console.log(USAGE);
+    return 0;
+  }
+  const [folder, ...rest] = positionals;
+  const id = values.election?.toLowerCase();
+  if (folder === undefined || rest.length > 0) throw new Error(`name one folder\n${USAGE}`);
+  if (id !== undefined && !/^[0-9a-f]{64}$/.test(id))
+    throw new Error("an election id is 64 hex digits");
+  if (!statSync(folder, { throwIfNoEntry: false })?.isDirectory()) {
+    throw new Error(`${folder} is not a folder. Copy a remote record first, with quorate mirror.`);
+  }
+  const report = audit(folder, id);
+  console.log(JSON.stringify(report));
+  if (!report.error) return 0;
+  const { entry, cause } = report.error;
+  console.error(`verifier: ${entry === null ? "" : `entry ${entry}: `}${cause}`);
+  return 1;
+}
+
+try {
+  process.exitCode = run();
+} catch (error) {
+  console.error(`verifier: ${error instanceof Error ? error.message : error}`);
+  process.exitCode = 2;
+}
