@@ -1,8 +1,10 @@
 package org.quorate.protocol;
 
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * An election as the organiser lays it down, before there is a roll. Times are kept to the
  * millisecond. The arrays must not be changed.
  *
- * @param zone the zone in which people are shown the times
+ * @param zoneName the zone in which people are shown the times. Any text is valid, so that no
+ *     record's validity hangs on a reader's time zone database
  * @param grace how long after {@code closes} the board still takes ballots
  * @param salt 32 random bytes, which make every derived secret this election's own
  * @param officerKey the key whose signed order may close the election early, if there is one
@@ -24,7 +27,7 @@ public record Definition(
     int members,
     Instant opens,
     Instant closes,
-    ZoneId zone,
+    String zoneName,
     Duration grace,
     byte[] salt,
     byte @Nullable [] officerKey,
@@ -87,6 +90,37 @@ public record Definition(
     DefinitionRules.checkParties(authorities, replicas, officerKey);
   }
 
+  /** A new definition, in a zone that is known here. */
+  public Definition(
+      String title,
+      List<String> questions,
+      int threshold,
+      int answersPerLane,
+      int members,
+      Instant opens,
+      Instant closes,
+      ZoneId zone,
+      Duration grace,
+      byte[] salt,
+      byte @Nullable [] officerKey,
+      List<Authority> authorities,
+      List<Replica> replicas) {
+    this(
+        title,
+        questions,
+        threshold,
+        answersPerLane,
+        members,
+        opens,
+        closes,
+        zone.getId(),
+        grace,
+        salt,
+        officerKey,
+        authorities,
+        replicas);
+  }
+
   /** The most answers that fit in a lane, which is the default. */
   public static int widestPacking(int members, int questions) {
     return Parameters.widestPacking(members, questions);
@@ -103,6 +137,15 @@ public record Definition(
   /** The SHA-256 of the encoding. It stands for the election until there is a manifest. */
   public byte[] hash() {
     return Hashes.sha256(encode());
+  }
+
+  /** The zone to show times in, or UTC if this JDK does not know the definition's. */
+  public ZoneId zone() {
+    try {
+      return ZoneId.of(zoneName);
+    } catch (DateTimeException unknown) {
+      return ZoneOffset.UTC;
+    }
   }
 
   public Parameters parameters() {
@@ -125,8 +168,8 @@ public record Definition(
     return (replicas.size() - 1) / 3;
   }
 
-  /** All but f replicas, which is 2f + 1 of 3f + 1. Any two quorums share an honest replica. */
+  /** How many replicas certify a head: the fewest such that any two sets share an honest one. */
   public int quorum() {
-    return replicas.size() - faults();
+    return (replicas.size() + faults()) / 2 + 1;
   }
 }

@@ -1,9 +1,7 @@
 package org.quorate.protocol;
 
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneId;
 import org.quorate.protocol.Definition.Authority;
 import org.quorate.protocol.Definition.Replica;
 import org.quorate.protocol.Definition.Worker;
@@ -18,7 +16,7 @@ final class DefinitionCodec {
     definition.questions().forEach(out::text);
     out.u8(definition.threshold()).u8(definition.answersPerLane()).u32(definition.members());
     out.u64(definition.opens().toEpochMilli()).u64(definition.closes().toEpochMilli());
-    out.text(definition.zone().getId()).u64(definition.grace().toMillis()).raw(definition.salt());
+    out.text(definition.zoneName()).u64(definition.grace().toMillis()).raw(definition.salt());
     byte[] officerKey = definition.officerKey();
     if (officerKey == null) {
       out.u8(0);
@@ -45,7 +43,7 @@ final class DefinitionCodec {
                 in.u32(),
                 Instant.ofEpochMilli(in.u64()),
                 Instant.ofEpochMilli(in.u64()),
-                zone(in),
+                in.text(),
                 Duration.ofMillis(in.u64()),
                 in.bytes32(),
                 in.flag() ? in.bytes32() : null,
@@ -86,19 +84,5 @@ final class DefinitionCodec {
         in.bytes32(),
         in.list(in.u8(), worker -> new Worker(worker.text(), worker.text())),
         in.text());
-  }
-
-  private static ZoneId zone(Reader in) {
-    String id = in.text();
-    ZoneId zone;
-    try {
-      zone = ZoneId.of(id);
-    } catch (DateTimeException e) {
-      throw in.malformed("its time zone is unknown to this JDK");
-    }
-    if (!zone.getId().equals(id)) {
-      throw in.malformed("its time zone is not in normal form");
-    }
-    return zone;
   }
 }

@@ -11,6 +11,7 @@ import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
 import java.security.MessageDigest;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,40 @@ class SetUpTest {
     List<Definition.Replica> replicas = new ArrayList<>(DEFINITION.replicas());
     replicas.set(3, replicas.getFirst());
     refused(() -> definition(null, DEFINITION.authorities(), replicas));
+  }
+
+  @Test
+  void aZoneThatThisJdkLacksIsKeptAndShownAsUtc() {
+    Definition d = DEFINITION;
+    byte[] bytes =
+        new Definition(
+                d.title(),
+                d.questions(),
+                d.threshold(),
+                d.answersPerLane(),
+                d.members(),
+                d.opens(),
+                d.closes(),
+                "Mars/Olympus",
+                d.grace(),
+                d.salt(),
+                null,
+                d.authorities(),
+                d.replicas())
+            .encode();
+    assertArrayEquals(bytes, Definition.decode(bytes).encode());
+    assertEquals(ZoneOffset.UTC, Definition.decode(bytes).zone());
+  }
+
+  @Test
+  void theQuorumIsTheLogPolicysForAnyNumberOfReplicas() {
+    for (int count = 1; count <= 4; count++) {
+      Definition d =
+          definition(null, DEFINITION.authorities(), DEFINITION.replicas().subList(0, count));
+      List<AuthoritySecrets> secrets =
+          IntStream.rangeClosed(1, 7).mapToObj(ELECTION::secrets).toList();
+      assertEquals(Rehearsal.of(d, secrets).manifest().policy().quorum(), d.quorum());
+    }
   }
 
   @Test
