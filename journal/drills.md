@@ -1,0 +1,93 @@
+# How a drill finds out the truth
+
+A drill is worth only as much as its checker, and a figure only as much as the load behind it. These are the choices
+that make both hard to fool, and what the first drills found. Unless it says otherwise, a figure here comes from a 32-core
+machine that other work was also loading, so it shows a cause and is no measure of speed.
+
+## The checker takes no node's word
+
+It has two inputs: what the clients saw, and the mirrored record after a full audit. The answers exist only in the
+clients' history, so a tally that equals their sum cannot have been copied from the servers.
+
+- Receipts and ballots are matched in both directions. One direction alone misses a ballot that counts although its voter
+  was never told. The first run of `one-machine-faults.json` had four of those.
+- A racing or repeated ballot always has other answers than the member's first. With equal answers, counting the wrong
+  one would not show in the tally.
+- A malformed ballot comes from a member who votes properly two seconds later. From a member who never comes back, "it
+  uses up no credential" would hold without having been tried.
+- Forks are found by recomputing the record's root at the size of every head that any voter accepted. Keeping each
+  distinct head costs a few dozen bytes a round.
+- A line missing from the history counts as a lost voter, since the number of attempts is known from the seed.
+
+`CheckerTest` plants each failure in a sound election and expects exactly the verdicts that should break.
+
+## Liars wrap the real node
+
+Three ways were considered. A switch in the servers would ship a way to lie to every operator. A separate lying
+implementation would have to keep up with consensus, or it would be merely a crashed node. So a liar is the real node
+behind a decorated `Network` that holds its keys and rewrites messages. It is in step up to the moment it lies, and its
+false messages carry valid signatures.
+
+A wrapper cannot keep a second state, so it cannot make a real fork. `ForkTest` does that with twins: two of four replicas
+run twice, once on each side of a partition.
+
+A wrong guess: that an equivocator would be named as a double signer. A certified head holds only a quorum's signatures,
+and the liar is seldom among them, so the first evidence files named nobody. The drill now also counts the signer of a
+lone false head as accused, and checks that too against the list of real liars.
+
+## Faults
+
+- **The state follows from the set of faults in force.** Random schedules overlap faults on one node, such as a pause
+  during a wipe. Undoing each fault by itself would restart a node that another fault still holds down.
+- **Nodes cannot outlive the drill.** A node exits when its standard input ends. A stopped process cannot notice that, so
+  SIGSTOP is sent by a small shell that sends SIGCONT when its own input ends. After SIGKILL of a drill with a paused
+  replica, none of its 12 children was left 3 s later.
+- **A rollback's copy is taken under SIGSTOP.** A copy of a live folder is a mixture of instants that no real disk ever
+  held. The price is a short pause that the workload did not ask for.
+- **Isolation is silent.** Refusing connections would let peers fail over at once, which is the easy case.
+
+## Load
+
+Every generator draws the whole schedule from the seed and keeps its own members. So any number of generators play exactly
+the same election, and a member's repeats stay with her first visit.
+
+With `repeat_zipf` 1.2 the first-ranked member makes about a fifth of all repeats, dozens a second at the peak. A member
+has one live session per sealer, so she would mostly cancel her own sessions and never reach the board. She therefore makes
+one new ballot a second at most, and posts it again in between.
+
+Each booth has its own connections, on one event loop. One pool for all booths would be cheaper, and would have hidden the
+worst bug that the drills found.
+
+## What the first fault drill found
+
+The first run of `one-machine-faults.json` lost 30,050 attempts. After a paused leader, a third of the voters fell behind
+and never recovered, not even in the idle minute after the close. The clients had sent 1,334,374 opens for 124,471 ballots.
+
+| guess | test | result |
+|---|---|---|
+| Cancelled streams leak HTTP/2 flow-control credit | Four rounds of about 6,000 timed-out requests on one connection | Wrong: it recovered each time |
+| A request costs more when many streams are open | 10,000 requests beside up to 10,000 held ones | Wrong: 11 to 26 µs each throughout |
+| More requests than the server's stream limit | 30,000 timed-out requests on one connection | Real: the client's event loop stalled for 5.5 s |
+| The backlog is itself the load | Counting requests by booth | The cause: the busiest booth had 50,000 in flight and got no answers, while quiet booths got answers from the same servers |
+
+Each waiting voter kept opening at further sealers, in a queue that was longer than her patience, so every reply was for
+a voter who had left. A connection now bounds its unanswered requests, and a booth bounds its voters in flight. The same
+workload then passed with 210,491 opens for 153,235 ballots.
+
+The first measure of recovery was also wrong. It took the first receipt after the quorum's return, which a ballot logged
+before the outage can get from a single replica. It now counts only voters who arrived after the outage began.
+
+## Separate machines
+
+The roll and tables for 4.2M members are 1.08 GB, too much to copy to 200 machines from one. The first host makes the
+election, and each host passes the files on to two more.
+
+No machine takes commands from another. Each knows the whole plan, reads the start time from the first load generator, and
+plays the faults of its own nodes. A control channel would have been simpler to use, and a way into every machine. The cost
+is that `replica:leader` must be named beforehand. That loses little, since the lead passes on with every round.
+
+## Restarts
+
+After all replicas are killed, most of the wait is the JVM's start. A replica loads about 5,900 classes before it listens.
+In three pairs of starts on the loaded machine, that took 2.4 to 3.5 s, and 1.5 to 2.0 s from a class-data archive. The
+drill does not use such an archive, because operators' nodes have none and the drill should show what they will see.
