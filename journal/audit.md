@@ -42,3 +42,6 @@ verdict comes from how the record was made, not from running the audit.
 The tests found one fault in the mirror. It compared its stored head with the source's by asking the
 source for tiles, which a source that is behind does not have. It now uses its own tiles when its
 head is the larger.
+
+The set has a gap: the seal covers `f`, `z1` and `z2`, so those three records fail at the seal and
+never reach the bit or sharing equation. The TypeScript verifier's tests forge sealed false proofs.
