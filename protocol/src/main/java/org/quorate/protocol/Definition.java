@@ -168,8 +168,11 @@ public record Definition(
     return (replicas.size() - 1) / 3;
   }
 
-  /** How many replicas certify a head: the fewest such that any two sets share an honest one. */
+  /**
+   * How many replicas the board needs to run: all but f. A reader's {@link Manifest#policy} may
+   * accept a head from fewer, unless there are 3f + 1.
+   */
   public int quorum() {
-    return (replicas.size() + faults()) / 2 + 1;
+    return replicas.size() - faults();
   }
 }

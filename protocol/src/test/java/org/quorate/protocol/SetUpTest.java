@@ -84,13 +84,14 @@ class SetUpTest {
   }
 
   @Test
-  void theQuorumIsTheLogPolicysForAnyNumberOfReplicas() {
+  void theReplicasThatRunTheBoardCanAlwaysCertifyAHead() {
     for (int count = 1; count <= 4; count++) {
       Definition d =
           definition(null, DEFINITION.authorities(), DEFINITION.replicas().subList(0, count));
       List<AuthoritySecrets> secrets =
           IntStream.rangeClosed(1, 7).mapToObj(ELECTION::secrets).toList();
-      assertEquals(Rehearsal.of(d, secrets).manifest().policy().quorum(), d.quorum());
+      assertEquals(List.of(1, 2, 3, 3).get(count - 1), d.quorum());
+      assertTrue(Rehearsal.of(d, secrets).manifest().policy().quorum() <= d.quorum());
     }
   }
 
