@@ -15,6 +15,7 @@ import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.reader.HeadTracker;
@@ -168,7 +169,7 @@ public final class AuthorityNode implements AutoCloseable {
       throw new IllegalArgumentException("only the process that runs the counter takes shards");
     }
     Archive archive = new Archive(self, own(DataFolder.open(config.data())), onFatal);
-    Group.warmUp();
+    WarmUp.run(self.parameters());
     for (String address : addresses) {
       if (config.part() instanceof Part.Shard) {
         serveShard(address);

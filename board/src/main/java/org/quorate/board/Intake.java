@@ -50,7 +50,10 @@ final class Intake implements AutoCloseable {
     this.waiters = waiters;
     this.archive = archive;
     int perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
-    main = new Batcher<>("verify", replica.threads(), perBatch, QUEUE, replica.pace(), this::admit);
+    // More workers send less often each, so that certificates do not multiply with them.
+    int workers = replica.peers().workerCount(replica.peers().self());
+    Duration gather = replica.pace().multipliedBy(Math.ceilDiv(workers, 2));
+    main = new Batcher<>("verify", replica.threads(), perBatch, QUEUE, gather, this::admit);
     slow =
         new Batcher<>(
             "verify-slowly",

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.Definition;
@@ -100,7 +101,15 @@ public final class ReplicaNode implements AutoCloseable {
     List<Integer> workers = workers(config.part(), own);
     DataFolder data = own(DataFolder.open(config.data()));
     claim(data, replica);
-    Group.warmUpInBackground();
+    if (workers.isEmpty()) {
+      Group.warmUpInBackground();
+    } else {
+      // In the background, since a quorum may be waiting for this replica.
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(() -> WarmUp.run(replica.manifest().parameters()));
+    }
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
     Ordering ordering = new RemoteSequencer(replica.peers());
