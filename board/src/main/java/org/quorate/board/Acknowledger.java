@@ -67,11 +67,8 @@ final class Acknowledger implements AutoCloseable {
     }
     int bytes = request.body().length;
     bytesInProgress.addAndGet(origin, bytes);
-    CompletableFuture<Verdict> judged =
-        batch.header().excuses(peers.self())
-            ? CompletableFuture.completedFuture(Verdict.ADMITTED)
-            : verifier.submit(batch);
-    return judged
+    return verifier
+        .submit(batch)
         .thenCompose(verdict -> answer(batch, verdict))
         .whenComplete((_, _) -> bytesInProgress.addAndGet(origin, -bytes));
   }

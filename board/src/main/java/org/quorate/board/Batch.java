@@ -18,8 +18,8 @@ public final class Batch {
 
   static final int MAX_BYTES = 1 << 20;
 
-  private static final byte VERSION = 2;
-  private static final int PREFIX_BYTES = 9;
+  private static final byte VERSION = 1;
+  private static final int PREFIX_BYTES = 5;
 
   private final BatchHeader header;
   private final List<byte[]> entries;
@@ -32,14 +32,10 @@ public final class Batch {
   }
 
   public static Batch of(int origin, int lane, List<byte[]> entries) {
-    return of(origin, lane, BatchHeader.EVERYONE, entries);
-  }
-
-  public static Batch of(int origin, int lane, int verifiers, List<byte[]> entries) {
     byte[] list = PeerProtocol.join(entries);
     ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + list.length);
-    out.put(VERSION).putChar((char) origin).putChar((char) lane).putInt(verifiers).put(list);
-    return new Batch(header(origin, lane, verifiers, entries), entries, out.array());
+    out.put(VERSION).putChar((char) origin).putChar((char) lane).put(list);
+    return new Batch(header(origin, lane, entries), entries, out.array());
   }
 
   public static Batch decode(byte[] encoded) {
@@ -49,9 +45,8 @@ public final class Batch {
     ByteBuffer in = ByteBuffer.wrap(encoded).position(1);
     int origin = in.getChar();
     int lane = in.getChar();
-    int verifiers = in.getInt();
     List<byte[]> entries = PeerProtocol.split(in, MAX_ENTRIES);
-    return new Batch(header(origin, lane, verifiers, entries), entries, encoded);
+    return new Batch(header(origin, lane, entries), entries, encoded);
   }
 
   /** How many entries of this size fit. */
@@ -59,8 +54,8 @@ public final class Batch {
     return Math.min(MAX_ENTRIES, (MAX_BYTES - PREFIX_BYTES) / (4 + entryBytes));
   }
 
-  private static BatchHeader header(int origin, int lane, int verifiers, List<byte[]> entries) {
-    return new BatchHeader(origin, lane, verifiers, entries.stream().map(Batch::item).toList());
+  private static BatchHeader header(int origin, int lane, List<byte[]> entries) {
+    return new BatchHeader(origin, lane, entries.stream().map(Batch::item).toList());
   }
 
   /** What the sequencer needs to know of an entry. Nothing is verified here. */

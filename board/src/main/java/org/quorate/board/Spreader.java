@@ -5,14 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.quorate.board.Admission.Candidate;
@@ -40,9 +38,6 @@ final class Spreader implements AutoCloseable {
   private static final Duration ACK_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RESUBMIT = Duration.ofSeconds(1);
 
-  /** How long a named verifier may lag behind a quorum of acks before it is replaced. */
-  private static final Duration PATIENCE = Duration.ofMillis(100);
-
   /** Lanes per worker, so that a peer with more workers than this replica can use them all. */
   private static final int LANES_PER_WORKER = 60;
 
@@ -64,7 +59,6 @@ final class Spreader implements AutoCloseable {
   private final Queue<Flight> flights = new ConcurrentLinkedQueue<>();
   private final AtomicInteger batches = new AtomicInteger();
   private final Batcher<Schnorr.Claim[], boolean[]> ackChecker;
-  private final Verifiers verifiers;
   private final Timer certified;
   private volatile boolean stalled;
 
@@ -76,7 +70,6 @@ final class Spreader implements AutoCloseable {
     this.log = log;
     this.vault = vault;
     this.ordering = ordering;
-    this.verifiers = new Verifiers(peers.self(), peers.count(), replica.committee().faults());
     this.certified =
         replica
             .metrics()
@@ -108,17 +101,13 @@ final class Spreader implements AutoCloseable {
       }
     }
     if (!entries.isEmpty()) {
-      launch(entries, System.nanoTime());
+      int turn = Math.floorMod(batches.getAndIncrement(), LANES_PER_WORKER);
+      Flight flight =
+          new Flight(
+              Batch.of(peers.self(), worker + turn * peers.workerCount(peers.self()), entries));
+      flights.add(flight);
+      flight.push();
     }
-  }
-
-  private void launch(List<byte[]> entries, long since) {
-    int turn = Math.floorMod(batches.getAndIncrement(), LANES_PER_WORKER);
-    int lane = worker + turn * peers.workerCount(peers.self());
-    Flight flight =
-        new Flight(Batch.of(peers.self(), lane, verifiers.choose(turn), entries), since);
-    flights.add(flight);
-    flight.push();
   }
 
   /** Drops what the log has decided, and repeats what has failed. Call it a few times a second. */
@@ -146,13 +135,7 @@ final class Spreader implements AutoCloseable {
 
   private final class Flight {
     private final Batch batch;
-    private final long startedAt;
-
-    /** Named verifiers whose ack has not come, as bits by replica. */
-    private int awaited;
-
-    private boolean timing;
-    private boolean replaced;
+    private final long startedAt = System.nanoTime();
 
     /** Replicas that have been asked and have not failed. */
     private final BitSet asked = new BitSet();
@@ -163,9 +146,7 @@ final class Spreader implements AutoCloseable {
     private @Nullable Certificate certificate;
     private long submittedAt;
 
-    Flight(Batch batch, long startedAt) {
-      this.startedAt = startedAt;
-      this.awaited = batch.header().verifiers();
+    Flight(Batch batch) {
       this.batch = batch;
     }
 
@@ -214,12 +195,7 @@ final class Spreader implements AutoCloseable {
     private synchronized void answered(int from, byte @Nullable [] signature) {
       if (signature == null || signature.length != Schnorr.SIGNATURE_BYTES) {
         asked.clear(from);
-        if (from != peers.self()) {
-          verifiers.avoid(from);
-          replaceIfAwaiting(1 << from);
-        }
       } else {
-        awaited &= ~(1 << from);
         unchecked.add(new Ack(from, signature));
         checkIfEnough();
       }
@@ -231,15 +207,6 @@ final class Spreader implements AutoCloseable {
       if (certificate != null || beingChecked > 0 || good.size() + unchecked.size() < quorum) {
         return;
       }
-      if (awaited != 0) {
-        if (!timing) {
-          timing = true;
-          CompletableFuture.delayedExecutor(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-              .execute(() -> replaceIfAwaiting(~(1 << peers.self())));
-        }
-        return;
-      }
-      unchecked.sort(Comparator.comparing(ack -> !named(ack.replica())));
       List<Ack> needed = unchecked.subList(0, quorum - good.size());
       List<Ack> acks = List.copyOf(needed);
       needed.clear();
@@ -257,12 +224,7 @@ final class Spreader implements AutoCloseable {
         if (verdicts != null && verdicts[i]) {
           good.add(acks.get(i));
         } else {
-          int liar = acks.get(i).replica();
-          asked.clear(liar);
-          if (named(liar)) {
-            awaited |= 1 << liar;
-            replaceIfAwaiting(1 << liar);
-          }
+          asked.clear(acks.get(i).replica());
         }
       }
       if (good.size() == replica.committee().quorum()) {
@@ -271,21 +233,6 @@ final class Spreader implements AutoCloseable {
         submit(certificate);
       } else {
         checkIfEnough();
-      }
-    }
-
-    private boolean named(int replica) {
-      return (batch.header().verifiers() & 1 << replica) != 0;
-    }
-
-    /** The set is part of what the others signed, so another set needs another batch. */
-    private synchronized void replaceIfAwaiting(int replicas) {
-      int late = awaited & replicas;
-      if (late != 0 && !replaced && flights.remove(this)) {
-        replaced = true;
-        BitSet.valueOf(new long[] {Integer.toUnsignedLong(late)}).stream()
-            .forEach(verifiers::avoid);
-        launch(batch.entries(), startedAt);
       }
     }
 

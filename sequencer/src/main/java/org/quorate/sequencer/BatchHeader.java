@@ -12,31 +12,21 @@ public final class BatchHeader {
   /** The most items in a batch: about a megabyte of ballots. */
   public static final int MAX_ITEMS = 512;
 
-  /** Names no verifiers, so every replica that acks has verified. */
-  public static final int EVERYONE = 0;
-
-  private static final int VERSION = 2;
+  private static final int VERSION = 1;
   private static final int MAX_LANE = 0xffff;
 
   private final int origin;
   private final int lane;
-  private final int verifiers;
   private final List<Item> items;
   private @Nullable Digest digest;
 
   /** Describes a batch made by worker {@code lane} of replica {@code origin}. */
   public BatchHeader(int origin, int lane, List<Item> items) {
-    this(origin, lane, EVERYONE, items);
-  }
-
-  /** Bit r of {@code verifiers} is set if replica r must verify; the others only store. */
-  public BatchHeader(int origin, int lane, int verifiers, List<Item> items) {
     Decoder.require(origin >= 1 && origin <= Membership.MAX_SIZE, "the origin is not a replica");
     Decoder.require(lane >= 0 && lane <= MAX_LANE, "the lane is out of range");
     Decoder.require(!items.isEmpty() && items.size() <= MAX_ITEMS, "a batch has 1 to 512 items");
     this.origin = origin;
     this.lane = lane;
-    this.verifiers = verifiers;
     this.items = List.copyOf(items);
   }
 
@@ -46,17 +36,6 @@ public final class BatchHeader {
 
   public int lane() {
     return lane;
-  }
-
-  public int verifiers() {
-    return verifiers;
-  }
-
-  /** Whether this replica may ack without verifying. Closes and openings are judged by all. */
-  public boolean excuses(int replica) {
-    return verifiers != EVERYONE
-        && (verifiers & 1 << replica) == 0
-        && items.stream().allMatch(item -> item.kind() == Item.Kind.BALLOT);
   }
 
   public List<Item> items() {
@@ -84,22 +63,16 @@ public final class BatchHeader {
   }
 
   int encodedBytes() {
-    return 12 + items.size() * Item.BYTES;
+    return 8 + items.size() * Item.BYTES;
   }
 
   void write(Encoder out) {
-    out.u8(VERSION)
-        .u8(origin)
-        .u16(lane)
-        .u16(verifiers >>> 16)
-        .u16(verifiers & 0xffff)
-        .list(items, Item::write);
+    out.u8(VERSION).u8(origin).u16(lane).list(items, Item::write);
   }
 
   static BatchHeader read(Decoder in) {
     in.version(VERSION);
-    return new BatchHeader(
-        in.u8(), in.u16(), in.u16() << 16 | in.u16(), in.list(MAX_ITEMS, Item::read));
+    return new BatchHeader(in.u8(), in.u16(), in.list(MAX_ITEMS, Item::read));
   }
 
   @Override

@@ -71,8 +71,7 @@ public final class Committee {
     List<Schnorr.Claim> claims = new ArrayList<>();
     for (Certificate certificate : certificates) {
       if (!members.contains(certificate.header().origin())
-          || !members.isQuorum(certificate.signers())
-          || !verified(certificate)) {
+          || !members.isQuorum(certificate.signers())) {
         return false;
       }
       certificate.acks().forEach(ack -> claims.add(ackClaim(certificate.digest(), ack)));
@@ -85,15 +84,6 @@ public final class Committee {
       equation.addTo(sum);
     }
     return sum.isIdentity();
-  }
-
-  /** More than f named verifiers have all signed, so an honest one has checked the entries. */
-  private boolean verified(Certificate certificate) {
-    int named = certificate.header().verifiers();
-    int signed =
-        certificate.acks().stream().mapToInt(ack -> 1 << ack.replica()).reduce(0, (a, b) -> a | b);
-    return named == BatchHeader.EVERYONE
-        || (Integer.bitCount(named) > faults() && (named & ~signed) == 0);
   }
 
   /** Returns the signer and checker of consensus votes for the holder of a key. */
