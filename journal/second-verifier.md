@@ -29,23 +29,23 @@ constant, this verifier accepted all three cancelling records, so those tests do
 
 ## What the specification lacked
 
-Of 77 forged records, the verifiers differed on 20, and agreed on the tally wherever both accepted.
+Of 79 forged records, the verifiers differed on 20, and agreed on the tally wherever both accepted.
 
 | gap | how it showed | outcome |
 |---|---|---|
-| "Every address is `host:port`" | 15 records: port 0, a slash or space in a host, 254 letters, `[zz]`. The Java refused them and the TypeScript did not | the grammar was found by trial, and both now use it |
-| the time zone is "for display only" | 3 records: the Java refused a zone "unknown to this JDK" or "not in normal form" | see below |
-| the position to report for a fault in a file | 2 records: a missing manifest, and a record with two faults. The other positions had to be taken from `expected.json` | a missing manifest has no position; with several faults verifiers may name different ones |
-| two rules for the quorum | found by reading: `R - f` on one page and `floor((R + f) / 2) + 1` on the other. They differ at 3 and 6 replicas | forged records showed that the audit uses the second |
-| the seal's message | it was only in the section on casting, which a verifier was told to skip | read from there |
-| "no space" in a key name, and the least length of an unknown key's signature | the guesses (all Unicode white space, 5 bytes) happened to match | the first has a test |
+| "Every address is `host:port`" | 15 records: port 0, a slash or space in a host, 254 letters, `[zz]`. The Java refused them and the TypeScript did not | the grammar was found by trial, and is now in the specification |
+| the time zone is "for display only" | 3 records: the Java refused a zone "unknown to this JDK" or "not in normal form" | the Java was fixed; see below |
+| the position to report for a fault in a file | 2 records: a missing manifest, and a record with two faults. The other positions had to be taken from `expected.json` | the record's page now has a table of positions. With several faults, verifiers may name different ones |
+| two rules for the quorum | found by reading: `R - f` on one page and `floor((R + f) / 2) + 1` on the other. They differ at 3 and 6 replicas | forged records showed that the audit uses the second. The definition's code used the first, and was fixed |
+| the seal's message | it was only in the section on casting, which a verifier was told to skip | it is now in the ballot's validity rules too |
+| "no space" in a key name, and the least length of an unknown key's signature | the guesses (all Unicode white space, 5 bytes) happened to match | both are now stated |
 
-The time zone was the one real defect. It made a record's validity depend on the auditor's time zone
+The time zone was a defect in the code. It made a record's validity depend on the auditor's time zone
 database: an election in a newly added zone would be invalid on an older JDK. No second verifier could
-match that rule, so this one accepts any text.
+match that rule, so both now accept any text.
 
-The wrong guess was that the risk lay in the mathematics. Every difference was in a field that has no
-effect on the result, where the prose had been loose because it seemed not to matter. A verdict on the
+The wrong guess was that the risk lay in the mathematics. Every difference in a verdict was in a field
+that has no effect on the result, where the prose had been loose because it seemed not to matter. A verdict on the
 whole record hangs on those fields all the same.
 
 ## Batching

@@ -42,6 +42,7 @@ const ALL = [3, 1, 2];
 const VALID: [name: string, Partial<Plan>, yes: number[] | null, excluded?: number[]][] = [
   ["three authorities and a short last lane", {}, ALL],
   ["a quorum of 4 of 6 replicas", { replicas: 6, quorum: 4 }, ALL],
+  ["a time zone that no database has", { zone: "Mars/Olympus" }, ALL],
   ["IPv6 addresses", { address: (port) => `[::1]:${port}` }, ALL],
   ["a stranger's signature line", head((text) => `${text}\u2014 x AAAAAAA=\n`), ALL],
   ["full tiles in place of partial ones", onlyFullTiles, ALL],
