@@ -44,7 +44,7 @@ public final class LocalDrill {
       Workload workload, List<String> questions, Path out, Options options, PrintStream progress)
       throws IOException, InterruptedException {
     Path work = out.resolve("cluster");
-    Optional<Workload> warmUp = options.cold() ? Optional.empty() : WarmUp.before(workload);
+    Optional<Workload> warmUp = options.cold() ? Optional.empty() : DressRehearsal.before(workload);
     try (OutputFolder _ = OutputFolder.claim(out)) {
       progress.printf(
           "Setting up %d members, %d authorities and %d replicas%n",
@@ -60,7 +60,7 @@ public final class LocalDrill {
         List<String> notes = List.of();
         if (warmUp.isPresent()) {
           progress.println("Warming up the JVMs on a throwaway election");
-          WarmUp.play(warmUp.get(), rig, options.connectionPerVoter());
+          DressRehearsal.play(warmUp.get(), rig, options.connectionPerVoter());
           rig.moveOn(workload, questions, work, Progress.to(progress));
           notes = List.of("The JVMs had first played a throwaway election.");
         }

@@ -2,7 +2,6 @@ package org.quorate.drill.load;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,11 +16,11 @@ import org.quorate.drill.workload.Arrival;
 import org.quorate.drill.workload.Arrival.Behaviour;
 import org.quorate.drill.workload.Schedule;
 import org.quorate.drill.workload.Workload;
+import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
-import org.quorate.protocol.lab.Rehearsal;
 import org.quorate.reader.Endpoints;
 import org.quorate.voter.VotingClient;
 import org.quorate.wire.Endpoint;
@@ -38,11 +37,6 @@ public final class LoadGenerator implements AutoCloseable {
   private static final int PROGRESS_EVERY_MS = 5000;
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-
-  /** Throwaway ballots of a throwaway election, enough to get the voter's code compiled. */
-  private static final int WARM_UP_BATCHES = 12;
-
-  private static final int WARM_UP_BATCH = 16;
 
   /** Which share to play, from 1, and whether each voter makes her own TLS connections. */
   public record Options(int share, int shares, boolean connectionPerVoter) {}
@@ -73,11 +67,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Gets the code compiled. Nothing that it computes is of use to any voter. */
   public void warmUp() {
     Group.warmUp();
-    Rehearsal rehearsal = Rehearsal.create(WARM_UP_BATCH);
-    boolean[] answers = new boolean[rehearsal.manifest().parameters().questions()];
-    for (int i = 0; i < WARM_UP_BATCHES; i++) {
-      var _ = rehearsal.ballots(0, Collections.nCopies(WARM_UP_BATCH, answers));
-    }
+    WarmUp.run(manifest.parameters());
   }
 
   /** Opens the booths' connections, as booths would have before the voters come. */

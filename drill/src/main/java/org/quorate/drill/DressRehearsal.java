@@ -13,7 +13,7 @@ import org.quorate.drill.workload.Workload.Phase;
  * have run for days, where a drill's would meet the interpreter. The two elections share no key,
  * credential, connection or file, so only compiled code carries over.
  */
-final class WarmUp {
+final class DressRehearsal {
   /** Below this many voters a second, cold JVMs keep up. */
   private static final double WORTHWHILE_PER_S = 500;
 
@@ -22,7 +22,7 @@ final class WarmUp {
 
   private static final double SECONDS = 20;
 
-  private WarmUp() {}
+  private DressRehearsal() {}
 
   /** The throwaway election's workload, if this one is fast enough to need it. */
   static Optional<Workload> before(Workload real) {
