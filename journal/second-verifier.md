@@ -36,7 +36,7 @@ Of 79 forged records, the verifiers differed on 20, and agreed on the tally wher
 | "Every address is `host:port`" | 15 records: port 0, a slash or space in a host, 254 letters, `[zz]`. The Java refused them and the TypeScript did not | the grammar was found by trial, and is now in the specification |
 | the time zone is "for display only" | 3 records: the Java refused a zone "unknown to this JDK" or "not in normal form" | the Java was fixed; see below |
 | the position to report for a fault in a file | 2 records: a missing manifest, and a record with two faults. The other positions had to be taken from `expected.json` | the record's page now has a table of positions. With several faults, verifiers may name different ones |
-| two rules for the quorum | found by reading: `R - f` on one page and `floor((R + f) / 2) + 1` on the other. They differ at 3 and 6 replicas | forged records showed that the audit uses the second. The definition's code used the first, and was fixed |
+| two rules for the quorum | found by reading: `R - f` on one page and `floor((R + f) / 2) + 1` on the other. They differ at 3 and 6 replicas | forged records showed that the audit uses the second. The first is what consensus needs to run, and the specification now tells them apart |
 | the seal's message | it was only in the section on casting, which a verifier was told to skip | it is now in the ballot's validity rules too |
 | "no space" in a key name, and the least length of an unknown key's signature | the guesses (all Unicode white space, 5 bytes) happened to match | both are now stated |
 
