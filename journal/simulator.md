@@ -1,0 +1,63 @@
+# What the simulator found
+
+## Why it runs the files too
+
+The sequencer's promises rest on the order of writes, syncs and sends. So the simulator does not stop at the
+consensus core. It runs `Core`, the whole sequencer but its threads, on a disk in memory that fails before or
+after any write and tears what was not synced. Only the signatures are fake. A seed costs about 26 ms of CPU.
+
+The checker does not wait for a fork. It counts honest votes, assumes that the liars sign everything, and fails as
+soon as two conflicting certificates *could* be made. That way the liars need not be clever.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 ran three times, with fixes between. The first run failed 3 seeds, the second 1, and the
+third none. The third went through 3.3M rounds, 13.2M entries and 216,268 lost disks, in 44 minutes of CPU.
+No run had two honest logs differ, lost a committed entry or signed a wrong head.
+
+| runs | count | simulated ms from healing until all is certified: p50 | p99 | max | limit |
+|---|---|---|---|---|---|
+| no liars, up to `f` left down | 37,043 | 684 | 1,928 | 2,947 | 3,000 |
+| liars who go on lying | 50,448 | 514 | 1,547 | 3,256 | 10,000 |
+| `f` liars, a lost disk, and a grace of 8 s | 12,509 | 645 | 8,058 | 9,618 | 26,000 |
+
+These times include a simulated worker's 1 s between resubmissions, and leave out the start of a process.
+217 times a replica nullified a round whose finalize vote it had lost with its disk, which is
+[the one exception](restart-recovery.md) to never signing twice.
+
+## Faults found
+
+Seed numbers hold only for the code of their time, since any change to the messages changes the runs.
+
+| found by | fault | fix |
+|---|---|---|
+| scripted 1.5 s delays | Honest leaders were passed over, and the time-out never learned. | See [time-outs](consensus-choice.md). |
+| seed 6070 | A proposal was lost while the time-out, a product of two growing factors, stood above 10 s. | Leaders repeat a proposal to those who have not voted. The time-out is the larger factor, not the product. |
+| seed 2979 | Compacting the journal dropped a vote for a round ahead of the current one. | A snapshot keeps every round. |
+| seeds 62588, 7445 | A replica waited out a round that more than `f` others had given up, and missed the 3 s limit. We had wrongly thought that the test "no block can reach a quorum" covered this. | It gives up at once. |
+| seed 68109 | An idle replica took a peer for silent and nullified its round, so an idle board wrote to disk. | With no work, and nobody who has given up, there is no deadline. |
+| seed 74470 | A replica finalized, lost its disk, nullified, and was then restored from a backup whose finalize vote it repeated. | Finalize votes from before a start are not repeated. |
+
+## Can it fail?
+
+`PlantedBug` edits a copy of one source file, compiles it and runs seeds from 0 until one fails. All 18 bugs are
+found, 16 of them within 28 seeds and the last at seed 339.
+
+Planting them showed blind spots, which was worth more than the passes:
+
+- Believing stale status reports survived 2,000 seeds. Replicas that lose a disk now sometimes hear their oldest
+  messages again, and seed 1 finds it.
+- Skipping a round that was not nullified survived 1,500. The checker now follows each block's parent, and a liar
+  builds on its grandparent. Seed 27 finds it.
+- Trusting the disk took over 100 seeds, because it showed only when the replica really signed twice. The checker
+  now compares the rounds that a replica says it abstains from with those it has voted in. Seed 0 finds it.
+- One planted bug was never found in 1,500 seeds and was dropped: it removed the second of two checks that a
+  fetched block has the right hash, and the first still held.
+
+One check was itself wrong. It required the whole journal to be synced whenever a vote was sent, and so objected to
+a repeated vote that had long been durable. It now looks for that vote's own bytes in the synced part.
+
+## What it does not cover
+
+Threads, real signatures and real files are covered by `SequencerTest` and the drills. The liars follow scripts and
+do not search for attacks. Runs are short, about 33 rounds each, so long catch-ups are scripted in `ScenarioTest`.
