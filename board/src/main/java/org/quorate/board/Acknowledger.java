@@ -32,11 +32,13 @@ final class Acknowledger implements AutoCloseable {
   private final Peers peers;
   private final Admission admission;
   private final Vault vault;
+  private final Quota quota;
   private final Batcher<Batch, Verdict> verifier;
   private final AtomicIntegerArray bytesInProgress;
   private final AtomicLongArray ignoredUntil;
 
-  Acknowledger(Replica replica, Admission admission, Vault vault) {
+  Acknowledger(Replica replica, Admission admission, Vault vault, Quota quota) {
+    this.quota = quota;
     this.peers = replica.peers();
     this.admission = admission;
     this.vault = vault;
@@ -65,7 +67,13 @@ final class Acknowledger implements AutoCloseable {
     if (batch.header().origin() != origin) {
       return Response.text(403, "a replica spreads only its own batches").now();
     }
+    if (vault.has(batch)) {
+      return vault.keep(batch).thenApply(Response::ok);
+    }
     int bytes = request.body().length;
+    if (!quota.spend(origin, bytes)) {
+      return Response.busy(RETRY, "too few of this replica's batches reach the log").now();
+    }
     bytesInProgress.addAndGet(origin, bytes);
     return verifier
         .submit(batch)

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.sequencer.Feed;
 import org.quorate.tlog.Policy;
@@ -20,10 +21,17 @@ final class Follower {
   private final Ordering ordering;
   private final LogIndex log;
   private final Waiters waiters;
+  private final Consumer<Feed.Batch> onCommit;
   private @Nullable SignedHead newest;
   private volatile boolean ready;
 
-  Follower(Policy policy, Ordering ordering, LogIndex log, Waiters waiters) {
+  Follower(
+      Policy policy,
+      Ordering ordering,
+      LogIndex log,
+      Waiters waiters,
+      Consumer<Feed.Batch> onCommit) {
+    this.onCommit = onCommit;
     this.policy = policy;
     this.ordering = ordering;
     this.log = log;
@@ -52,6 +60,7 @@ final class Follower {
 
   private void apply(Feed feed) {
     feed.batches().forEach(log::append);
+    feed.batches().forEach(onCommit);
     if (feed.head().length > 0) {
       newest = policy.verify(feed.head());
     }

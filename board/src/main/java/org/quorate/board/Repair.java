@@ -15,9 +15,12 @@ import org.quorate.consensus.Digest;
  */
 final class Repair {
   /** A batch gets this long to arrive in the usual way. */
-  static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private static final int PER_REQUEST = 32;
+
+  /** A few batches that went astray do not make a running worker unhealthy. */
+  private static final int TOLERATED = 256;
 
   private final LogIndex log;
   private final BatchStore store;
@@ -27,7 +30,10 @@ final class Repair {
   private List<Source> missing = new ArrayList<>();
   private int examined;
   private long lossesSeen;
+  private long examinedAt = System.nanoTime();
+  private boolean examinedWhenCurrent;
   private volatile int behind;
+  private volatile boolean complete;
 
   Repair(LogIndex log, BatchStore store, Vault vault, Fetcher fetcher, IntPredicate ownLane) {
     this.log = log;
@@ -37,11 +43,27 @@ final class Repair {
     this.ownLane = ownLane;
   }
 
-  /** Fetches what was missing a period ago and still is, then notes what is missing now. */
-  void pass() {
+  /**
+   * Call it often. Each period it fetches what was missing a period ago and still is.
+   *
+   * @param indexCurrent whether the index has caught up with a quorum
+   */
+  void step(boolean indexCurrent) {
+    if (System.nanoTime() - examinedAt >= PERIOD.toNanos()) {
+      fetchMissing();
+    }
+    if (missing.isEmpty() || System.nanoTime() - examinedAt >= PERIOD.toNanos()) {
+      complete = missing.isEmpty() ? complete || examinedWhenCurrent : complete && behind == 0;
+      examine();
+      examinedWhenCurrent = indexCurrent;
+    }
+  }
+
+  private void fetchMissing() {
     missing.removeIf(source -> store.has(source.digest()));
     for (int from = 0; from < missing.size(); from += PER_REQUEST) {
       behind = missing.size() - from;
+      complete &= behind <= TOLERATED;
       List<Source> wanted = missing.subList(from, Math.min(missing.size(), from + PER_REQUEST));
       Map<Digest, Batch> found = fetcher.fetch(wanted);
       vault.put(
@@ -52,6 +74,9 @@ final class Repair {
     }
     missing.removeIf(source -> store.has(source.digest()));
     behind = missing.size();
+  }
+
+  private void examine() {
     if (store.losses() != lossesSeen) {
       lossesSeen = store.losses();
       missing = new ArrayList<>();
@@ -63,10 +88,19 @@ final class Repair {
         missing.add(source);
       }
     }
+    behind = missing.size();
+    examinedAt = System.nanoTime();
   }
 
-  /** Batches that are overdue. */
+  /** Committed batches that this worker should hold and does not. */
   int behind() {
     return behind;
+  }
+
+  /**
+   * False from a start, or from finding a large gap, until all that was missing has been stored.
+   */
+  boolean complete() {
+    return complete;
   }
 }

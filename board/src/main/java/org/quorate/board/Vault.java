@@ -31,6 +31,11 @@ final class Vault implements AutoCloseable {
     return writer.submit(batch);
   }
 
+  /** Whether it is stored, and so was admitted here or certified. */
+  boolean has(Batch batch) {
+    return store.has(batch.digest());
+  }
+
   private List<byte[]> keepAll(List<Batch> batches) {
     put(batches);
     return Arrays.asList(

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.quorate.board.Admission.Candidate;
 import org.quorate.protocol.Close;
 import org.quorate.reader.ReplicaStatus;
+import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
 import org.quorate.sequencer.Sequencer;
 import org.quorate.wire.Handler;
@@ -28,6 +29,7 @@ final class Worker implements Closeable {
   private final LogIndex log;
   private final BatchStore store;
   private final Vault vault;
+  private final Quota quota;
   private final Admission admission;
   private final Acknowledger acknowledger;
   private final Spreader spreader;
@@ -50,15 +52,14 @@ final class Worker implements Closeable {
     store = new BatchStore(folder);
     vault = new Vault(replica, store);
     admission = new Admission(replica, log);
-    acknowledger = new Acknowledger(replica, admission, vault);
+    quota = new Quota(peers.count(), System::nanoTime);
+    acknowledger = new Acknowledger(replica, admission, vault, quota);
     spreader = new Spreader(replica, index, log, vault, ordering);
     archive = new Archive(replica.manifest().encode(), log, store, fetcher);
     waiters = new Waiters(log, replica.metrics());
     intake = new Intake(replica, log, admission, spreader, waiters, archive);
-    follower = new Follower(replica.manifest().policy(), ordering, log, waiters);
-    repair =
-        new Repair(
-            log, store, vault, fetcher, lane -> lane % peers.workerCount(peers.self()) == index);
+    follower = new Follower(replica.manifest().policy(), ordering, log, waiters, this::credit);
+    repair = new Repair(log, store, vault, fetcher, this::ownsLane);
   }
 
   void start() {
@@ -71,7 +72,24 @@ final class Worker implements Closeable {
         "quorate.batches.missing", "Committed batches still to be fetched", repair::behind);
     background("follow", () -> {}, Duration.ZERO, follower::step);
     background("tick", () -> {}, TICK, this::tick);
-    background("repair", store::indexEarlierRuns, Repair.PERIOD, repair::pass);
+    background("repair", store::indexEarlierRuns, TICK, () -> repair.step(follower.ready()));
+  }
+
+  private boolean ownsLane(int lane) {
+    return lane % replica.peers().workerCount(replica.peers().self()) == index;
+  }
+
+  private void credit(Feed.Batch batch) {
+    if (ownsLane(batch.lane()) || store.has(batch.digest())) {
+      quota.earn(
+          batch.origin(),
+          (long) batch.entries().size() * replica.manifest().parameters().maxBallotBytes());
+    }
+  }
+
+  /** It serves voters sooner than this, but until now its replica must be counted as faulty. */
+  private boolean whole() {
+    return follower.ready() && repair.complete();
   }
 
   private void tick() {
@@ -107,7 +125,7 @@ final class Worker implements Closeable {
             .get(RecordRoutes.STANDBY, record::standby)
             .get(RecordRoutes.ROLL, record::rollKey)
             .get("/status", _ -> status())
-            .observed(replica.metrics(), follower::ready);
+            .observed(replica.metrics(), this::whole);
     for (String name : replica.election().fileNames()) {
       routes.get("/" + name, _ -> Response.ofFile(replica.election().file(name)).now());
     }
@@ -131,7 +149,7 @@ final class Worker implements Closeable {
                     new ReplicaStatus(
                         replica.peers().self(),
                         index + 1,
-                        follower.ready(),
+                        whole(),
                         log.tree().size(),
                         log.ballots(),
                         log.closePosition() != LogIndex.UNDECIDED,

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -154,6 +155,30 @@ class CastingTest {
               .join()
               .status());
     }
+  }
+
+  @Test
+  void aLyingReplicaCannotFillADiskWithRepeats() throws IOException {
+    byte[] logged = board.ballot(160);
+    board.cast(List.of(logged), 1, 1);
+    var victim = board.manifest.definition().replica(1);
+    Endpoint worker = new Endpoint(victim.workers().getFirst().peerAddress(), Pin.of(victim.pin()));
+    List<byte[]> junk = Collections.nCopies(Batch.MAX_ENTRIES, logged);
+    long each = Batch.of(3, 0, junk).encode().length;
+    try (Network liar = HttpNetwork.node(board.election.replicaKeys(3).tls(), 1)) {
+      long began = System.nanoTime();
+      long stored =
+          IntStream.range(0, 300)
+                  .filter(lane -> spread(liar, worker, Batch.of(3, lane, junk)) == 200)
+                  .count()
+              * each;
+      double seconds = (System.nanoTime() - began) / 1e9;
+      assertTrue(300 * each > Quota.BURST_BYTES * 3 / 2);
+      assertTrue(
+          stored <= Quota.BURST_BYTES + each + seconds * Quota.FREE_BYTES_PER_SECOND,
+          stored + " bytes");
+    }
+    assertEquals(5, Set.copyOf(board.cast(board.ballots(161, 166), 1, 1)).size());
   }
 
   private static int spread(Network from, Endpoint to, Batch batch) {

@@ -46,10 +46,10 @@ class RecoveryTest {
       board.stop(2);
       board.wipe(2);
       board.start(2, NOW);
-      assertServes(board, 2, 1, ballots, positions);
+      board.awaitReady();
       long bytes = ballots.stream().mapToLong(ballot -> ballot.length).sum();
       Path segment = board.data(2, 1).resolve("worker-1/batches-000001");
-      TestBoard.eventually("it has stored them", () -> segment.toFile().length() > bytes);
+      assertTrue(segment.toFile().length() > bytes, "healthy before it had stored every ballot");
       IntStream.of(1, 3, 4).forEach(board::stop);
       assertServes(board, 2, 1, ballots, positions);
     }

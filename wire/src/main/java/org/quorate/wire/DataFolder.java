@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,8 +31,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Creates the folder if need be, and locks it until closed or until the process ends. */
   public static DataFolder open(Path folder) throws IOException {
-    Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Files.createDirectories(folder, permissions("rwx------"));
     Path path = folder.toRealPath();
     if (HELD.add(path)) {
       DataFolder opened = null;
@@ -54,6 +54,10 @@ public final class DataFolder implements AutoCloseable {
             + ". Stop it, or choose another folder.");
   }
 
+  private static FileAttribute<?> permissions(String mode) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+  }
+
   public Path path() {
     return path;
   }
@@ -62,10 +66,12 @@ public final class DataFolder implements AutoCloseable {
     return path.resolve(name);
   }
 
-  /** Replaces a file durably. After a crash it holds the old bytes or the new, whole. */
+  /** Replaces a private file durably. After a crash it holds the old bytes or the new, whole. */
   public void write(String name, byte[] bytes) throws IOException {
     Path next = resolve(name + ".next");
-    try (FileChannel out = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
+    try (FileChannel out =
+        FileChannel.open(
+            next, Set.of(CREATE, WRITE, TRUNCATE_EXISTING), permissions("rw-------"))) {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
         out.write(rest);
       }

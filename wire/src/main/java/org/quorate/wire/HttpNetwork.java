@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpNetwork implements Network {
   private final Vertx vertx;
   private final List<Context> loops;
+  private final List<Context> publicLoops;
   private final @Nullable TlsIdentity identity;
   private final Map<Pin, HttpClientAgent> clients = new ConcurrentHashMap<>();
   private final AtomicInteger views = new AtomicInteger();
@@ -29,10 +30,11 @@ public final class HttpNetwork implements Network {
 
   private HttpNetwork(@Nullable TlsIdentity identity, int threads) {
     this.identity = identity;
+    int apart = identity == null ? 0 : threads;
     this.vertx =
         Vertx.vertx(
             new VertxOptions()
-                .setEventLoopPoolSize(threads)
+                .setEventLoopPoolSize(threads + apart)
                 .setWorkerPoolSize(2)
                 .setInternalBlockingPoolSize(2)
                 .setMaxEventLoopExecuteTime(Duration.ofMinutes(1).toNanos())
@@ -40,10 +42,12 @@ public final class HttpNetwork implements Network {
                     new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
                         .setFileCachingEnabled(false)));
-    this.loops =
+    List<Context> all =
         Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
-            .limit(threads)
+            .limit((long) threads + apart)
             .toList();
+    this.loops = all.subList(0, threads);
+    this.publicLoops = all.subList(apart, all.size());
     this.shared = new Links(loops);
   }
 
@@ -52,7 +56,10 @@ public final class HttpNetwork implements Network {
     return new HttpNetwork(null, threads);
   }
 
-  /** For a node, which presents its key to the peers that ask for one. */
+  /**
+   * For a node, which presents its key to the peers that ask for one. Its public ports get this
+   * many threads again, so that a crowd there cannot hold up its peers.
+   */
   public static HttpNetwork node(TlsIdentity identity, int threads) {
     return new HttpNetwork(identity, threads);
   }
@@ -64,7 +71,8 @@ public final class HttpNetwork implements Network {
 
   @Override
   public Listener listen(ListenOptions options, Handler handler) {
-    return HttpListener.bind(vertx, loops, options, handler);
+    return HttpListener.bind(
+        vertx, options.peers() == null ? publicLoops : loops, options, handler);
   }
 
   @Override

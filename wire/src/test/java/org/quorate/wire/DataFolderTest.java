@@ -25,6 +25,9 @@ class DataFolderTest {
               .contains("another process"));
     }
     try (DataFolder second = DataFolder.open(path)) {
+      assertEquals(
+          "rw-------",
+          PosixFilePermissions.toString(Files.getPosixFilePermissions(second.resolve("state"))));
       assertArrayEquals(new byte[] {4}, Files.readAllBytes(second.resolve("state")));
       assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
     }
