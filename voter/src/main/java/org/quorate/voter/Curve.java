@@ -2,12 +2,12 @@ package org.quorate.voter;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.Blame;
@@ -24,50 +24,41 @@ import org.quorate.wire.Batcher;
  * The voters' curve arithmetic, batched across all who are at the same step.
  *
  * <p>When this process is short of CPU, new voters wait at {@link #admit} and those already in a
- * session go first, so that sessions do not grow stale in a queue.
+ * session go first, so that sessions do not grow stale in the queue.
  */
 final class Curve implements AutoCloseable {
 
-  /** Voters per batch: enough to fill the vector lanes, and under 20 ms of the dearest step. */
-  private static final int MAX_BATCH = 32;
+  /** Steps of any kind per batch: enough to fill vector lanes, and a few milliseconds of work. */
+  private static final int MAX_BATCH = 96;
 
-  /** The least time between one step's batches. Under load she waits half of it at each step. */
-  private static final Duration GATHER = Duration.ofMillis(3);
+  /** The least time between batches under load. A voter pays it at each of her seven steps. */
+  private static final Duration GATHER = Duration.ofMillis(1);
 
-  /** Steps queued or running, per thread, beyond which no new voter is let in. */
-  private static final int BACKLOG_PER_THREAD = 4 * MAX_BATCH;
+  /** Voters let in per pass through the queue. Enough for 10,000 a second at 12 ms a pass. */
+  private static final int ADMITTED = 128;
+
+  private record Job(Function<List<Object>, List<Object>> step, Object input) {}
 
   /** One batch-shaped function, with a single-item face. */
   final class Operation<I, O> {
-    private final Batcher<I, O> batcher;
+    private final Function<List<Object>, List<Object>> step;
 
-    private Operation(String name, int threads, Function<List<I>, List<O>> work) {
-      batcher = batcher(name, threads, inputs -> run(work, inputs));
+    @SuppressWarnings("unchecked") // Jobs with this step are made only by submit, below.
+    private Operation(Function<List<I>, List<O>> work) {
+      this.step = inputs -> (List<Object>) work.apply((List<I>) inputs);
     }
 
+    @SuppressWarnings("unchecked")
     CompletableFuture<O> submit(I input) {
-      backlog.incrementAndGet();
-      return batcher.submit(input);
-    }
-
-    private List<O> run(Function<List<I>, List<O>> work, List<I> inputs) {
-      cores.acquireUninterruptibly();
-      try {
-        return work.apply(inputs);
-      } finally {
-        cores.release();
-        backlog.addAndGet(-inputs.size());
-      }
+      return (CompletableFuture<O>) batcher.submit(new Job(step, input));
     }
   }
 
   private final Voter voter;
   private final RandomGenerator choices;
-  private final Semaphore cores;
-  private final AtomicInteger backlog = new AtomicInteger();
-  private final List<Batcher<?, ?>> batchers = new ArrayList<>();
-  private final Batcher<Credential, MemberKey> entrance;
-  private volatile boolean closed;
+  private final Semaphore entrance;
+  private final Batcher<Job, Object> batcher;
+  private final Operation<Credential, MemberKey> derive;
   final Operation<In<byte[]>, Step<byte[]>> open;
   final Operation<In<byte[]>, Step<List<byte[]>>> requestMasks;
   final Operation<In<Map<Integer, byte[]>>, Step<List<Blame>>> takeMasks;
@@ -76,35 +67,30 @@ final class Curve implements AutoCloseable {
   final Operation<In<byte[]>, Step<byte[]>> respond;
   final Operation<In<byte[]>, Step<byte[]>> finish;
 
-  /** At most {@code threads} batches run at once. Each step has threads for its share of them. */
   Curve(Manifest manifest, int threads, RandomGenerator choices) {
     this.choices = choices;
     voter = new Voter(manifest);
-    cores = new Semaphore(threads, true);
-    entrance =
-        batcher(
-            "enter",
-            1,
-            credentials -> {
-              while (backlog.get() > threads * BACKLOG_PER_THREAD && !closed) {
-                LockSupport.parkNanos(GATHER.toNanos());
-              }
-              return MemberKey.derive(manifest, credentials);
-            });
-    int half = Math.ceilDiv(threads, 2);
-    int quarter = Math.ceilDiv(threads, 4);
-    open = new Operation<>("open", quarter, voter::open);
-    requestMasks = new Operation<>("ask", quarter, voter::requestMasks);
-    takeMasks = new Operation<>("masks", half, voter::takeMasks);
-    takeStandby = new Operation<>("standby", half, voter::takeStandby);
-    commit = new Operation<>("commit", threads, voter::commit);
-    respond = new Operation<>("respond", quarter, voter::respond);
-    finish = new Operation<>("finish", half, voter::finish);
+    entrance = new Semaphore(ADMITTED, true);
+    // The entrance bounds the queue: a voter has at most one step in it per sealer.
+    batcher = new Batcher<>("voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work);
+    derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
+    open = new Operation<>(voter::open);
+    requestMasks = new Operation<>(voter::requestMasks);
+    takeMasks = new Operation<>(voter::takeMasks);
+    takeStandby = new Operation<>(voter::takeStandby);
+    commit = new Operation<>(voter::commit);
+    respond = new Operation<>(voter::respond);
+    finish = new Operation<>(voter::finish);
   }
 
   /** Waits for her turn, first come first served, and derives her key. */
   MemberKey admit(Credential credential) throws InterruptedException {
-    return Futures.await(entrance.submit(credential));
+    entrance.acquire();
+    try {
+      return Futures.await(derive.submit(credential));
+    } finally {
+      entrance.release();
+    }
   }
 
   VoterSession begin(MemberKey key, int sealer) {
@@ -113,17 +99,22 @@ final class Curve implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
-    batchers.forEach(Batcher::close);
+    batcher.close();
   }
 
-  /**
-   * Its queue has no bound of its own: a voter is never refused, and waits in one place at once.
-   */
-  private <I, O> Batcher<I, O> batcher(String step, int threads, Function<List<I>, List<O>> work) {
-    var batcher =
-        new Batcher<>("voter-" + step, threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, work);
-    batchers.add(batcher);
-    return batcher;
+  private static List<Object> work(List<Job> jobs) {
+    var places = new IdentityHashMap<Function<List<Object>, List<Object>>, List<Integer>>();
+    for (int i = 0; i < jobs.size(); i++) {
+      places.computeIfAbsent(jobs.get(i).step(), _ -> new ArrayList<>()).add(i);
+    }
+    Object[] outputs = new Object[jobs.size()];
+    places.forEach(
+        (step, at) -> {
+          List<Object> results = step.apply(at.stream().map(i -> jobs.get(i).input()).toList());
+          for (int i = 0; i < at.size(); i++) {
+            outputs[at.get(i)] = results.get(i);
+          }
+        });
+    return Arrays.asList(outputs);
   }
 }
