@@ -47,6 +47,7 @@ export class BallotMaker {
     delayed: (delay: Delay | undefined) => void,
     stop?: AbortSignal,
   ): Promise<Bytes | Verdict> {
+    let failingSince: number | undefined;
     for (let round = 1; ; round++) {
       for (let opened = await this.open(); opened; opened = await this.open()) {
         stop?.throwIfAborted();
@@ -63,8 +64,12 @@ export class BallotMaker {
       const verdict = await this.board.lookUp(this.key.member);
       if (verdict) return verdict;
       this.suspicions.newRound();
+      failingSince ??= performance.now();
+      const waited = performance.now() - failingSince;
       await Timing.sleep(
-        early ? Timing.untilOpening(this.board.manifest.opens) : Timing.afterFailure(round),
+        early
+          ? Timing.untilOpening(this.board.manifest.opens)
+          : Timing.afterFailure(round, 0, waited),
       );
     }
   }

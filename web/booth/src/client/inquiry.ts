@@ -37,6 +37,7 @@ async function run<T>(manifest: Manifest, network: Network, inquiry: Inquiry<T>,
   const mail = new Mailbox<Reply>();
   const done = new AbortController();
   const mayAsk = () => turns.length > 0 && mail.expected <= manifest.faults;
+  const began = performance.now();
   let failures = 0;
   let nextAsk = 0;
   try {
@@ -57,7 +58,8 @@ async function run<T>(manifest: Manifest, network: Network, inquiry: Inquiry<T>,
       if (ruling === "useless" && again) {
         turns.push(letter.from);
         const beyondFaults = ++failures - manifest.faults;
-        if (beyondFaults > 0) nextAsk += afterFailure(beyondFaults, letter.value.hint);
+        if (beyondFaults > 0)
+          nextAsk += afterFailure(beyondFaults, letter.value.hint, nextAsk - began);
       }
     }
     return undefined;

@@ -17,13 +17,20 @@ export const POST_REQUEST = 12_000;
 export const NEXT_REPLICA = 800;
 
 const MAX_PAUSE = 2000;
+const LONG_OUTAGE = 12_000;
+const MAX_LONG_OUTAGE_PAUSE = 10_000;
 const MAX_BUSY_PAUSE = 6000;
 
 const jitter = (most: number) => most * (0.5 + Math.random() / 2);
 
-/** The pause after this many failures in a row. A hint is a server's word, so it is capped. */
-export function afterFailure(failures: number, hint = 0): number {
-  return Math.max(jitter(Math.min(MAX_PAUSE, 50 * 2 ** failures)), Math.min(MAX_PAUSE, hint));
+/**
+ * The pause after this many failures in a row. A hint is a server's word, so it is capped. In a
+ * long outage the pause grows with the time waited, so that the backlog does not become the load.
+ */
+export function afterFailure(failures: number, hint = 0, waited = 0): number {
+  const stretched = waited < LONG_OUTAGE ? 0 : Math.min(MAX_LONG_OUTAGE_PAUSE, waited / 4);
+  const grown = Math.max(stretched, Math.min(MAX_PAUSE, 50 * 2 ** failures));
+  return Math.max(jitter(grown), Math.min(MAX_PAUSE, hint));
 }
 
 /** The pause after this many sealers were busy. */

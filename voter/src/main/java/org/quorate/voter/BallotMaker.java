@@ -32,21 +32,29 @@ final class BallotMaker {
 
   /** Returns the first ballot that she finishes, so she never holds two. */
   Prepared make(Future<boolean[]> answers, Observer observer) throws InterruptedException {
+    long began = System.nanoTime();
     for (int round = 1; ; round++) {
       Optional<byte[]> ballot = round(answers);
       if (ballot.isPresent()) {
+        parts.rounds().succeeded();
         return new Prepared.Ballot(ballot.get());
       }
       parts.counters().count(Event.ROUNDS_FAILED);
-      long resume = System.nanoTime() + Timing.afterFailure(round, Duration.ZERO);
+      long now = System.nanoTime();
+      long resume = now + Timing.afterFailure(round, Duration.ZERO, now - began);
       // Authorities refuse or vanish after the close, and only the board can prove that.
       Optional<Verdict> verdict = parts.board().glance(key.member());
       if (verdict.isPresent()) {
+        parts.rounds().succeeded();
         return new Prepared.Refused(verdict.get());
       }
       observer.delayed(search.takeDelay());
       suspicions.newRound();
       TimeUnit.NANOSECONDS.sleep(resume - System.nanoTime());
+      for (int looks = 1; !parts.rounds().trySpend(); looks++) {
+        parts.counters().count(Event.RETRIES_HELD);
+        TimeUnit.NANOSECONDS.sleep(Timing.afterNoToken(looks));
+      }
     }
   }
 

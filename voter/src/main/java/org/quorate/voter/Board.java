@@ -18,6 +18,7 @@ record Board(
     ForkWatch forks,
     Pace posts,
     ReplicaLoad load,
+    RetryBudget retries,
     Counters counters) {
 
   /** Checks a replica's table entries; gives the clear slots, or empty if a path is wrong. */
@@ -27,7 +28,7 @@ record Board(
   }
 
   Board over(Network other) {
-    return new Board(manifest, other, forks, posts, load, counters);
+    return new Board(manifest, other, forks, posts, load, retries, counters);
   }
 
   /** The preferred replica, or a random other one if that is much less loaded by this client. */

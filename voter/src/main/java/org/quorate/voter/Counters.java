@@ -23,6 +23,7 @@ final class Counters {
     BOARD_HEDGES,
     BOARD_FAILURES,
     SPILLED_POSTS,
+    RETRIES_HELD,
     // Microseconds spent in each stage, summed over voters and their retries.
     ENTER_US,
     OPEN_US,

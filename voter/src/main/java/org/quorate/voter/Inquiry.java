@@ -52,7 +52,9 @@ final class Inquiry {
   private final Counters counters;
   private final Pace posts;
   private final ReplicaLoad load;
+  private final RetryBudget retries;
   private final boolean post;
+  private final long began = System.nanoTime();
   private final int member;
   private final Request request;
   private final Deque<Integer> turns = new ArrayDeque<>();
@@ -60,12 +62,18 @@ final class Inquiry {
   private final long[] askedAt;
   private final Mailbox<Response> mail = new Mailbox<>();
 
+  /** Whether the next request follows a failure or a silence, and so needs a token. */
+  private boolean retrying;
+
+  private int looksForToken;
+
   Inquiry(Board board, int member, int preferred, Request request) {
     this.definition = board.manifest().definition();
     this.network = board.network();
     this.counters = board.counters();
     this.posts = board.posts();
     this.load = board.load();
+    this.retries = board.retries();
     this.post = request.method().equals("POST");
     this.member = member;
     this.request = request;
@@ -94,21 +102,22 @@ final class Inquiry {
   }
 
   private <T> Optional<T> run(Judge<T> judge, boolean once) throws InterruptedException {
-    long silence = post ? posts.silence() : Timing.NEXT_REPLICA_READ;
+
     int failures = 0;
     long nextAsk = System.nanoTime();
     while (true) {
       long now = System.nanoTime();
       if (mayAsk() && now - nextAsk >= 0) {
-        ask(turns.remove());
-        nextAsk = now + Timing.about(silence);
+        nextAsk =
+            now + (once || mayRetry() ? ask(turns.remove()) : Timing.afterNoToken(++looksForToken));
       } else if (turns.isEmpty() && mail.expected() == 0) {
         if (once) {
           return Optional.empty();
         }
         throw new IllegalStateException("the replicas' refusals disagree: more than f are faulty");
       }
-      Letter<Response> letter = mail.next(mayAsk() ? nextAsk : now + (once ? silence : IDLE_NANOS));
+      Letter<Response> letter =
+          mail.next(mayAsk() ? nextAsk : now + (once ? silence() : IDLE_NANOS));
       if (letter == null) {
         if (once && !mayAsk()) {
           return Optional.empty();
@@ -119,12 +128,14 @@ final class Inquiry {
       Ruling<T> ruling = reply == null ? new Ruling.Useless<>() : rule(judge, reply);
       if (ruling instanceof Ruling.Final<T>(T value)) {
         if (post) {
+          retries.succeeded();
           posts.took(letter.arrived() - askedAt[letter.from()]);
         }
         return Optional.of(value);
       }
       nextAsk = System.nanoTime();
-      if (ruling instanceof Ruling.Useless<T>) {
+      retrying = ruling instanceof Ruling.Useless<T>;
+      if (retrying) {
         counters.count(Event.BOARD_FAILURES);
         if (!once) {
           turns.add(letter.from());
@@ -136,14 +147,30 @@ final class Inquiry {
 
   private long pauseAfter(int failures, Duration hint) {
     int beyondFaults = failures - definition.faults();
-    return beyondFaults <= 0 ? 0 : Timing.afterFailure(beyondFaults, hint);
+    return beyondFaults <= 0
+        ? 0
+        : Timing.afterFailure(beyondFaults, hint, System.nanoTime() - began);
   }
 
   private boolean mayAsk() {
     return !turns.isEmpty() && mail.expected() <= definition.faults();
   }
 
-  private void ask(int replica) {
+  private boolean mayRetry() {
+    if (retrying && !retries.trySpend()) {
+      counters.count(Event.RETRIES_HELD);
+      return false;
+    }
+    return true;
+  }
+
+  private long silence() {
+    return post ? posts.silence() : Timing.NEXT_REPLICA_READ;
+  }
+
+  /** Returns how long to wait before asking another replica too. */
+  private long ask(int replica) {
+    retrying = true;
     counters.count(Event.BOARD_REQUESTS);
     askedAt[replica] = System.nanoTime();
     if (mail.expected() > 0) {
@@ -154,6 +181,7 @@ final class Inquiry {
     Duration timeout = post ? Timing.POST_REQUEST : Timing.READ_REQUEST;
     var reply = network.send(Endpoints.worker(definition, replica, place), request, timeout);
     mail.expect(replica, post ? load.track(replica, reply) : reply);
+    return Timing.about(silence());
   }
 
   private static <T> Ruling<T> rule(Judge<T> judge, Response reply) throws InterruptedException {

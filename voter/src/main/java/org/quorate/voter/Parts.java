@@ -5,9 +5,16 @@ import org.quorate.wire.Network;
 
 /** What all of a client's voters share. None of it says how any authority has behaved. */
 record Parts(
-    Manifest manifest, Curve curve, Booth booth, Board board, Pace opens, Counters counters) {
+    Manifest manifest,
+    Curve curve,
+    Booth booth,
+    Board board,
+    Pace opens,
+    RetryBudget rounds,
+    Counters counters) {
 
   Parts over(Network other) {
-    return new Parts(manifest, curve, booth.over(other), board.over(other), opens, counters);
+    return new Parts(
+        manifest, curve, booth.over(other), board.over(other), opens, rounds, counters);
   }
 }

@@ -42,6 +42,11 @@ final class Timing {
   /** The longest pause during an outage, so that receipts flow within 3 s of its end. */
   private static final long MAX_OUTAGE_PAUSE = 2_000 * MS;
 
+  /** An outage longer than this has a large backlog, and pauses grow with the time waited. */
+  private static final long LONG_OUTAGE = 12_000 * MS;
+
+  private static final long MAX_LONG_OUTAGE_PAUSE = 10_000 * MS;
+
   /** The longest pause under overload, so that a large backlog does not become the load. */
   private static final long MAX_BUSY_PAUSE = 6_000 * MS;
 
@@ -54,6 +59,17 @@ final class Timing {
   static long afterFailure(int failures, Duration hint) {
     long grown = Math.min(MAX_OUTAGE_PAUSE, (50 * MS) << Math.min(failures, 8));
     return Math.max(jitter(grown), Math.min(MAX_OUTAGE_PAUSE, hinted(hint)));
+  }
+
+  /** The same, but in a long outage up to a quarter of the time that she has waited. */
+  static long afterFailure(int failures, Duration hint, long waited) {
+    long stretched = waited < LONG_OUTAGE ? 0 : Math.min(MAX_LONG_OUTAGE_PAUSE, waited / 4);
+    return Math.max(afterFailure(failures, hint), jitter(stretched));
+  }
+
+  /** The pause before she looks again for a retry's token, after this many looks in vain. */
+  static long afterNoToken(int looks) {
+    return jitter(Math.min(MAX_OUTAGE_PAUSE, (25 * MS) << Math.min(looks, 8)));
   }
 
   /** The pause after this many sealers were busy, from 1: up to 30, 120, 480 ... 6,000 ms. */

@@ -66,6 +66,7 @@ public final class VotingClient implements AutoCloseable {
             new ForkWatch(manifest, network),
             new Pace(Timing.NEXT_REPLICA_POST),
             new ReplicaLoad(manifest.definition().replicas().size()),
+            new RetryBudget(System::nanoTime),
             counters);
     Booth booth = new Booth(manifest.definition(), network);
     return new Parts(
@@ -74,6 +75,7 @@ public final class VotingClient implements AutoCloseable {
         booth,
         board,
         new Pace(Timing.NEXT_SEALER),
+        new RetryBudget(System::nanoTime),
         counters);
   }
 

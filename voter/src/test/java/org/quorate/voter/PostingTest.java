@@ -156,6 +156,23 @@ class PostingTest extends ClientFixture {
   }
 
   @Test
+  void aBacklogIsHeldBackDuringAnOutageAndThenServed() throws InterruptedException {
+    byte[] ballot = prepare(0);
+    Response receipt = cluster.board.handle(Request.post("/ballots", ballot));
+    cluster.conduct = (_, _) -> FakeCluster.dead();
+    long began = System.nanoTime();
+    var posts = IntStream.range(0, 1500).mapToObj(_ -> client.post(0, ballot, 1)).toList();
+    while (client.counters().get("retries_held") < 3000) {
+      Thread.sleep(10);
+    }
+    long requests = client.counters().get("board_requests");
+    long trickled = 1 + (System.nanoTime() - began) / RetryBudget.TRICKLE_NANOS;
+    assertTrue(requests <= 1500 + RetryBudget.MOST + trickled, requests + " requests");
+    cluster.conduct = (call, honest) -> (call.is("/ballots") ? receipt : honest.get()).now();
+    posts.forEach(post -> assertInstanceOf(Verdict.Receipt.class, post.join()));
+  }
+
+  @Test
   void aCrowdedReplicaYieldsToOthers() {
     cluster.conduct =
         (call, honest) ->
