@@ -33,7 +33,7 @@ final class Booth implements AutoCloseable {
   /** Requests waiting. Shedding opens keeps the queue far shorter unless it is flooded. */
   private static final int QUEUE_CAPACITY = 16_384;
 
-  /** The least time between batches. A lone request does not wait for it. */
+  /** The least time between batches on a busy machine. A lone request does not wait for it. */
   private static final Duration GATHER = Duration.ofMillis(5);
 
   /** Bad signatures that a connection may send before it moves to the slow lane. */
@@ -86,7 +86,8 @@ final class Booth implements AutoCloseable {
         DistributionSummary.builder("quorate.booth.batch")
             .description("Requests in a batch")
             .register(metrics.registry());
-    mainLane = new Batcher<>("booth", threads, MAX_BATCH, QUEUE_CAPACITY, GATHER, this::runMain);
+    mainLane =
+        new Batcher<>("booth", threads, MAX_BATCH, QUEUE_CAPACITY, GATHER, this::runMain).elastic();
     slowLane =
         new Batcher<>("booth-slow", 1, SLOW_BATCH, SLOW_CAPACITY, Duration.ZERO, this::runSlow);
     metrics.gauge("quorate.booth.sessions", "Live sessions", sessions::liveSessions);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 
 /**
@@ -28,6 +29,7 @@ public final class Batcher<I, O> implements AutoCloseable {
   private final ArrayDeque<Job<I, O>> queue = new ArrayDeque<>();
   private long nextStart = System.nanoTime();
   private boolean closed;
+  private volatile DoubleSupplier gatherPart = () -> 1;
 
   /**
    * Starts the threads.
@@ -49,6 +51,12 @@ public final class Batcher<I, O> implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       Thread.ofPlatform().daemon().name(name + "-" + i).start(this::run);
     }
+  }
+
+  /** Makes it gather for as little as a quarter of the time while the machine has idle cores. */
+  public Batcher<I, O> elastic() {
+    gatherPart = Headroom::part;
+    return this;
   }
 
   /** Never blocks. The future fails with {@link Overloaded} if the queue is full or closed. */
@@ -139,7 +147,7 @@ public final class Batcher<I, O> implements AutoCloseable {
           break;
         }
       }
-      nextStart = System.nanoTime() + gatherNanos;
+      nextStart = System.nanoTime() + (long) (gatherNanos * gatherPart.getAsDouble());
       List<Job<I, O>> jobs = new ArrayList<>();
       while (jobs.size() < maxBatch && !queue.isEmpty()) {
         jobs.add(queue.remove());

@@ -43,6 +43,15 @@ class BatcherTest {
   }
 
   @Test
+  void gatheringShrinksOnlyWhenTheMachineIsKnownToBeIdle() {
+    assertEquals(0.25, Headroom.partAt(0.3));
+    assertEquals(0.625, Headroom.partAt(0.725), 1e-9);
+    assertEquals(1, Headroom.partAt(0.95));
+    assertEquals(1, Headroom.partAt(-1));
+    assertEquals(1, Headroom.partAt(Double.NaN));
+  }
+
+  @Test
   void aFailedBatchDoesNotStopTheNext() {
     try (var batcher =
         new Batcher<Integer, Integer>(
