@@ -1,0 +1,88 @@
+# The independent check
+
+A drill is judged by code that shares its authors' assumptions. This check was made by a model that wrote
+none of Quorate, with a harness of its own that is not in this repository. It is model-reviewed: no person
+has checked it. It found three faults, all fixed in `afba07d`, and no wrong tally, lost ballot or fork.
+
+## Method
+
+Each run starts 7 authorities and 4 or 7 replicas with `quorate authority run` and `quorate replica run`.
+200 members a second vote through the Java client, and every request about a ballot to the board is recorded
+with its reply. A fifth of them race two ballots, repeat a post, vote again, or post a spoiled ballot first.
+Every node's head and status, and every authority's result, are polled four times a second. At the end the
+whole log is copied from every worker.
+
+The judge is Python, written from [the record's specification](../docs/spec/record.md), and uses no product
+code. It verifies signatures, Merkle paths and roots itself, and adds up the answers that the members chose.
+To show that it can fail, seven errors were planted in every recording: a changed answer, a wrong index, a false
+"closed", two swapped entries, a member twice, an early state, and a code in a log. It caught all, every time.
+
+## The promises, as checked
+
+| promise | check |
+|---|---|
+| A receipt means cast | Each has a quorum's signatures, and a path to that ballot at its place in the final log. None is given for a ballot made while there is no quorum. |
+| The tally holds those and nothing else | The log's ballots are exactly the receipted ones. Every final result is the sum of their answers. |
+| One history | Every head served or shown in a receipt is certified, and is a prefix of the final log. All workers serve the same entries. |
+| One ballot a credential | No member is in the log twice. A race has one winner, and a second vote is refused. |
+| Final refusals are true | "Already voted" proves her other ballot, "closed" means that she has none, and only spoiled ballots are called invalid. Every member gets a verdict. |
+| Nothing opens early | No close, opening or count is seen before the order or the time. Each authority opens once, for the close head. |
+| The result is delayed, never guessed | Three authorities make no ballot and give no result. A fourth, with an empty folder, completes it. |
+| Recovery | Receipts flow within 3 s of a quorum's return, and the backlog drains within 30 s. |
+| A failed write confirms nothing | The node exits with 74. Every receipted ballot that needed its ack is on its disk. |
+| Limits | Oversized bodies, bad paths, an early close and a forged order are refused. Slow connections are ended. Floods leave honest voters served. |
+| Secrets | No secret key, nor any of 200 sampled codes, is in a log. Key files and checkpoints are 0600. |
+| Operation | A second process on a folder is refused. SIGTERM stops a node. A healthy replica holds every ballot. |
+
+## What was run
+
+Fourteen runs, at commits from `04147a7` to `afba07d`: 143,477 ballots, 458,961 recorded requests and 19,840
+heads. The machine had 32 cores and other work, with peak load averages of 94 to 197. The times below are
+therefore no measure of speed.
+
+| scenario | runs | faults | seen |
+|---|---|---|---|
+| crash | 2 | Leader killed; leader paused; 2 of 4 paused for 10 s; all replicas killed; 3, then 4 authorities killed; the officer closes under load with 4 down | First receipt within 1.2 s; backlog gone within 4.6 s |
+| disk | 3 | Replicas and authorities restarted on old, empty, truncated and bit-flipped folders; replicas killed and flipped again while recovering | All rebuilt with no help |
+| full | 2 | A full disk under a replica that the quorum needs, at its restart, and under an authority before and at the close; then every node killed | Exit 74 each time; first receipt within 2.2 s, backlog gone within 8.2 s |
+| split | 2 | 7 replicas, two of them with two workers and a separate sequencer; a worker wiped; a sequencer wiped under live workers; 3 killed; all killed, with one wiped and one flipped | Backlog gone within 3.4 s |
+| schedule | 1 | No quorum across the scheduled closing time | Nobody opened until the close entry was certified |
+| flood | 1 | 8 s each of bad ballots, one hot credential and abandoned sessions; 600 slow connections | Honest p99 at most 1.8 s; at most 342 MiB resident |
+| stores | 3 | A wiped replica's disk at its first `/health` 200; a replica that spreads repeats | Findings 1 and 2 |
+
+After a restart, the time runs from when the processes listen again: starting the JVM is not counted.
+
+## Findings
+
+The first two came from reading the code, and were then reproduced.
+
+1. **One lying replica could fill every honest disk.** A worker stored any well-formed batch, ordered or
+   not, and a full disk stops it. Batches of 256 copies of one logged ballot grew an honest store by 294 MiB in
+   8 s. Now each peer has a quota that it earns with entries that reach the log, and the same sender
+   gets 67 MiB, with the honest load of those 8 s.
+2. **A wiped replica looked rebuilt before it held the ballots.** At its first `/health` 200 it held 1.65 MB,
+   against 4.81 MB before the wipe, and reported no batch missing. An operator who replaced replicas in turn,
+   on that signal, could have outrun the repair of a large log and lost ballots. The window was measured; the
+   loss was not staged. Now `/health` waits for the repair: all 1,996 earlier ballots were on disk by then.
+3. **An authority's secret checkpoint had mode 0644.** Only a folder that the node had made itself hid it.
+   Now it is 0600.
+
+## Two replaced test checks
+
+The simulator's author replaced two checks as wrong. Both replacements are sound.
+
+- *A vote is durable before it is sent.* The old check wanted the whole journal synced; the new one looks for
+  the vote's own bytes in the synced part. The journal is append-only and a block is recorded before the vote
+  for it, so nothing that mattered is lost, and a vote that was never written is now caught too. The planted
+  bug `SENDS_VOTES_UNSYNCED` still fails, at seed 0.
+- *All lose power and a quorum returns.* The ballot in flight is now submitted again at the restart, and not by a
+  1 s timer. The limit is the same and both ballots must still be certified. A real worker forgets such a
+  ballot and the voter posts it again, which the crash scenario covers.
+
+## Not covered
+
+- Liars, other than finding 1: equivocation, forks and wrong openings. The drills and the simulator have those.
+- Power loss. SIGKILL keeps the page cache, so a missing sync would not show here.
+- Partitions, skewed clocks, 10 replicas, shards, high rates and large rolls.
+- Whether the new quota holds back honest replicas in a long overload.
+- The cryptography, secrecy against colluders, the browser, and the organiser's commands.
