@@ -91,3 +91,15 @@ is that `replica:leader` must be named beforehand. That loses little, since the 
 After all replicas are killed, most of the wait is the JVM's start. A replica loads about 5,900 classes before it listens.
 In three pairs of starts on the loaded machine, that took 2.4 to 3.5 s, and 1.5 to 2.0 s from a class-data archive. The
 drill does not use such an archive, because operators' nodes have none and the drill should show what they will see.
+
+## Tests that must not depend on speed
+
+Disk damage was first part of the timed fault drill, set off by the count of ballots. On two cores that count was not
+reached before the close, so every promise held and the test failed for not having done its damage. `DamagedDiskTest` now
+drives an election step by step. It ends with the damaged replica needed for the quorum and the damaged authority for the tally.
+
+## Random schedules
+
+28 drawn schedules (seeds 1 to 20 and 102 to 109, 7 replicas, 100 voters a second) kept every promise, and none had to be
+rerun. They ran at low priority on an overloaded machine, where a restart took up to 14 s. That made them harsher tests of
+safety, and no measure of recovery time.

@@ -5,28 +5,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.drill.cluster.NodeProcess;
 import org.quorate.drill.history.HistoryFile;
 import org.quorate.drill.report.Report;
 import org.quorate.drill.report.Summary;
-import org.quorate.drill.workload.Fault;
-import org.quorate.drill.workload.Target;
 import org.quorate.drill.workload.Workload;
 import org.quorate.election.Progress;
 
-/** Real processes under load, with every fault and lie, and with torn and corrupted disks. */
+/** Real processes under load, with every fault and lie. */
 @Timeout(600)
 class FaultDrillTest {
   /** Replica 2 alone lies or loses data, since four replicas tolerate one such. */
@@ -51,22 +43,18 @@ class FaultDrillTest {
             {'at_s': 18, 'kind': 'lie', 'target': 'authority:6', 'how': 'wrong-sum'},
             {'at_s': 19, 'kind': 'kill', 'target': 'authority:7'}]""");
 
-  private final SplittableRandom random = new SplittableRandom(1);
-
   @Test
   void everyPromiseHolds(@TempDir Path out) throws Exception {
     Report report;
     try (LocalRig rig =
-            LocalRig.start(
-                WORKLOAD,
-                WORKLOAD.questionTexts(),
-                out.resolve("cluster"),
-                out.resolve("logs"),
-                Progress.NONE);
-        Background<Boolean> disks = new Background<>("disks", () -> damageDisks(rig))) {
+        LocalRig.start(
+            WORKLOAD,
+            WORKLOAD.questionTexts(),
+            out.resolve("cluster"),
+            out.resolve("logs"),
+            Progress.NONE)) {
       report = LocalDrill.play(WORKLOAD, rig, out, false, List.of(), _ -> {});
       assertTrue(report.ok(), Summary.render(report));
-      assertTrue(disks.isDone() && disks.join(), "the disks were damaged during the drill");
     }
 
     assertNotNull(report.yes());
@@ -82,63 +70,5 @@ class FaultDrillTest {
             .count());
     assertTrue(Files.exists(out.resolve("board/checkpoint")));
     assertFalse(ProcessHandle.current().children().anyMatch(ProcessHandle::isAlive));
-  }
-
-  /** Tears every file of a replica and an authority, and later changes bytes in each. */
-  private boolean damageDisks(LocalRig rig) throws IOException, InterruptedException {
-    long ballots = 0;
-    for (UnaryOperator<byte[]> damage : List.<UnaryOperator<byte[]>>of(this::tear, this::corrupt)) {
-      long wanted = ballots + 60;
-      while (ballots < wanted) {
-        Thread.sleep(100);
-        ballots = ballotsOnReplicaTwo(rig);
-      }
-      for (Target target : List.of(Target.replica(2), Target.authority(5))) {
-        NodeProcess node = rig.cluster().of(target).getFirst();
-        Fault kill = new Fault(0, Fault.Kind.KILL, target, null, null, null);
-        synchronized (node) {
-          node.begin(kill);
-          rewriteFiles(node.data(), damage);
-          node.end(kill);
-        }
-      }
-    }
-    return true;
-  }
-
-  private static long ballotsOnReplicaTwo(LocalRig rig) {
-    var status = rig.probe().replicas().get(2);
-    return status == null ? 0 : status.ballots();
-  }
-
-  private static void rewriteFiles(Path folder, UnaryOperator<byte[]> damage) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-        if (Files.size(file) > 0) {
-          Files.write(file, damage.apply(Files.readAllBytes(file)));
-        }
-      }
-    }
-  }
-
-  private byte[] tear(byte[] file) {
-    return Arrays.copyOf(file, random.nextInt(Math.max(1, usedLength(file))));
-  }
-
-  private byte[] corrupt(byte[] file) {
-    int used = Math.max(1, usedLength(file));
-    for (int i = 0; i < 3; i++) {
-      file[random.nextInt(used)] ^= (byte) random.nextInt(1, 256);
-    }
-    return file;
-  }
-
-  /** A file may end in space that is reserved and not yet written. */
-  private static int usedLength(byte[] file) {
-    int length = file.length;
-    while (length > 0 && file[length - 1] == 0) {
-      length--;
-    }
-    return length;
   }
 }
