@@ -72,7 +72,10 @@ final class Curve implements AutoCloseable {
     voter = new Voter(manifest);
     entrance = new Semaphore(ADMITTED, true);
     // The entrance bounds the queue: a voter has at most one step in it per sealer.
-    batcher = new Batcher<>("voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work);
+    batcher =
+        new Batcher<Job, Object>(
+                "voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work)
+            .elastic();
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
     open = new Operation<>(voter::open);
     requestMasks = new Operation<>(voter::requestMasks);
