@@ -17,6 +17,7 @@ import org.quorate.wire.Response;
 
 /** Takes entries from the public, and answers each with a receipt or a refusal. */
 final class Intake implements AutoCloseable {
+  /** Never reached: the spreader's room is the tighter bound. */
   private static final int QUEUE = 4096;
 
   /** Connections past their allowance share this many verifications per {@link #SLOW_PERIOD}. */
@@ -82,8 +83,8 @@ final class Intake implements AutoCloseable {
     if (log.decided(item) || spreader.carries(item)) {
       return outcome(item);
     }
-    if (!spreader.hasRoom()) {
-      return Response.busy(RETRY, "this replica's ballots are not being ordered just now").now();
+    if (!spreader.hasRoom(main.size())) {
+      return Response.busy(RETRY, "this replica has more ballots than are being ordered").now();
     }
     return verify(candidate, standing.of(request.caller().connection()))
         .thenCompose(verdict -> verdict.admitted() ? outcome(item) : refuse(verdict));

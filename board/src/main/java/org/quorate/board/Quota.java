@@ -9,11 +9,11 @@ import java.util.function.LongSupplier;
  * honest disks. An honest one wastes only the copies that voters also posted elsewhere.
  */
 final class Quota {
-  /** Over three times what a worker may have on its way during an outage. */
+  /** Many times what a worker may have on its way during an outage. */
   static final long BURST_BYTES = 64 << 20;
 
-  /** A logged entry earns this many times its size: a voter posts to at most f + 1 at once. */
-  static final int EARNED_PER_BYTE = 4;
+  /** A logged entry earns this many times its size: a voter may post to several replicas. */
+  static final int EARNED_PER_BYTE = 6;
 
   /** Lets an honest replica that ran out earn again; 2.8 GB of a liar's in 48 hours. */
   static final int FREE_BYTES_PER_SECOND = 16 << 10;

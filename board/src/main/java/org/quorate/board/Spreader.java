@@ -29,8 +29,11 @@ import org.quorate.wire.Request;
  * yet, and the voters post again.
  */
 final class Spreader implements AutoCloseable {
-  /** Ballots that may be on their way; each holds about 5 KB of heap. */
-  private static final int MAX_UNDECIDED = 8192;
+  /**
+   * Ballots that may be on their way: about a second of a worker's share at full load. With more,
+   * queues outlast the time-outs, and repeats crowd out new work.
+   */
+  private static final int MAX_UNDECIDED = 1024;
 
   /** If a ballot has been on its way this long, the board is stalled and more would not help. */
   private static final Duration STALLED = Duration.ofSeconds(2);
@@ -83,8 +86,9 @@ final class Spreader implements AutoCloseable {
     return undecided.containsKey(Key.of(item));
   }
 
-  boolean hasRoom() {
-    return !stalled && undecided.size() < MAX_UNDECIDED;
+  /** Whether one more fits, behind this many that are waiting to be verified. */
+  boolean hasRoom(int queued) {
+    return !stalled && undecided.size() + queued < MAX_UNDECIDED;
   }
 
   int undecided() {
@@ -110,9 +114,13 @@ final class Spreader implements AutoCloseable {
     }
   }
 
-  /** Drops what the log has decided, and repeats what has failed. Call it a few times a second. */
-  void tick() {
+  /** Makes room. Call it from one thread, whenever the log may have grown. */
+  void dropDecided() {
     flights.removeIf(Flight::landed);
+  }
+
+  /** Repeats what has failed. Call it a few times a second. */
+  void tick() {
     stalled = flights.stream().anyMatch(Flight::overdue);
     flights.forEach(Flight::push);
   }

@@ -70,7 +70,14 @@ final class Worker implements Closeable {
     metrics.gauge("quorate.receipts.awaited", "Requests that wait for a receipt", waiters::count);
     metrics.gauge(
         "quorate.batches.missing", "Committed batches still to be fetched", repair::behind);
-    background("follow", () -> {}, Duration.ZERO, follower::step);
+    background(
+        "follow",
+        () -> {},
+        Duration.ZERO,
+        () -> {
+          follower.step();
+          spreader.dropDecided();
+        });
     background("tick", () -> {}, TICK, this::tick);
     background("repair", store::indexEarlierRuns, TICK, () -> repair.step(follower.ready()));
   }
