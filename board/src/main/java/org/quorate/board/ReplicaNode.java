@@ -105,10 +105,7 @@ public final class ReplicaNode implements AutoCloseable {
       Group.warmUpInBackground();
     } else {
       // In the background, since a quorum may be waiting for this replica.
-      Thread.ofPlatform()
-          .name("warm-up")
-          .daemon()
-          .start(() -> WarmUp.run(replica.manifest().parameters()));
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> prepare(config.election()));
     }
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
@@ -148,6 +145,14 @@ public final class ReplicaNode implements AutoCloseable {
                         Sequencer.MAX_MESSAGE_BYTES,
                         replica.peers().pins()),
                     routes)));
+  }
+
+  /** When authorities fail, every voter needs their tables at once, so these are read ahead. */
+  private static void prepare(ElectionFolder election) {
+    WarmUp.run(election.manifest().parameters());
+    for (int j = 1; j <= election.definition().authorities().size(); j++) {
+      election.table(j).checkAll();
+    }
   }
 
   private static Replica replica(Config config, Network network) {

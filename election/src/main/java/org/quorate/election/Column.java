@@ -74,6 +74,13 @@ public final class Column {
         .toList();
   }
 
+  /** Checks every block now, so that no later lookup waits for the disk or for that check. */
+  public void checkAll() {
+    for (int member = 0; member < size(); member += BLOCK_MEMBERS) {
+      var _ = entry(member);
+    }
+  }
+
   ColumnFile file() {
     return file;
   }
