@@ -1,15 +1,14 @@
 package org.quorate.audit;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.election.PendingFile;
+import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
@@ -26,8 +25,8 @@ public record EvidenceFile(Manifest manifest, ForkEvidence evidence) {
    * @throws IllegalArgumentException if it proves nothing
    */
   public static EvidenceFile check(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      byte[] bytes = in.readNBytes(ForkEvidence.MAX_BYTES + 1);
+    byte[] bytes = SmallFile.read(file, ForkEvidence.MAX_BYTES);
+    try {
       Manifest manifest = Manifest.decode(ForkEvidence.context(bytes));
       return new EvidenceFile(manifest, ForkEvidence.verify(bytes, manifest.policy()));
     } catch (IllegalArgumentException e) {

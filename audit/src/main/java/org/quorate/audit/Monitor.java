@@ -1,7 +1,6 @@
 package org.quorate.audit;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.quorate.election.PendingFile;
+import org.quorate.election.SmallFile;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.CertifiedLog;
@@ -86,8 +86,8 @@ public final class Monitor implements AutoCloseable {
 
   /** Adds a checkpoint file that someone else was shown to the next rounds' comparison. */
   public void offer(Path checkpoint) throws IOException {
-    try (InputStream in = Files.newInputStream(checkpoint)) {
-      waiting.add(manifest.policy().open(in.readNBytes(SignedHead.MAX_BYTES + 1)));
+    try {
+      waiting.add(manifest.policy().open(SmallFile.read(checkpoint, SignedHead.MAX_BYTES)));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("cannot use " + checkpoint + ": " + e.getMessage(), e);
     }

@@ -3,9 +3,7 @@ package org.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.PendingFile;
+import org.quorate.election.SmallFile;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Credential;
@@ -98,9 +97,7 @@ final class CoercionCommand implements Callable<Integer> {
   }
 
   private static byte[] read(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return in.readNBytes(Transcript.MAX_BYTES + 1);
-    }
+    return SmallFile.read(file, Transcript.MAX_BYTES);
   }
 
   private static void writeSecret(Path target, byte[] content) throws IOException {
@@ -121,6 +118,12 @@ final class CoercionCommand implements Callable<Integer> {
         "Make a ballot, and keep all that the voter's side held, her code included.",
         "It uses an election of 18 questions in memory. With --election it uses a running one, and"
             + " casts the ballot for good."
+      },
+      footer = {
+        "%nExamples:",
+        "  quorate coercion record real.txt --answers 111111111000000000",
+        "  quorate coercion record real.txt --answers 101 --election election \\",
+        "    --code-file code.txt"
       })
   static final class RecordSession implements Callable<Integer> {
     static final class Live {
@@ -236,7 +239,13 @@ final class CoercionCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "forge", description = "Forge a transcript of the same ballot for other answers.")
+  @Command(
+      name = "forge",
+      description = "Forge a transcript of the same ballot for other answers.",
+      footer = {
+        "%nExample:",
+        "  quorate coercion forge real.txt lie.txt --answers 000000000111111111"
+      })
   static final class Forge implements Callable<Integer> {
     @Spec CommandSpec spec;
 
@@ -275,7 +284,8 @@ final class CoercionCommand implements Callable<Integer> {
 
   @Command(
       name = "check",
-      description = "Check a transcript as a coercer would. Exits with 0 if he believes it.")
+      description = "Check a transcript as a coercer would. Exits with 0 if he believes it.",
+      footer = {"%nExample:", "  quorate coercion check lie.txt"})
   static final class Check implements Callable<Integer> {
     @Spec CommandSpec spec;
 

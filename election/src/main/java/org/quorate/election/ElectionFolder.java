@@ -1,7 +1,6 @@
 package org.quorate.election;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -233,8 +232,8 @@ public final class ElectionFolder implements PublicFiles {
     if (!Files.isRegularFile(file)) {
       throw new IllegalArgumentException(file + " is missing. " + ifMissing);
     }
-    try (InputStream in = Files.newInputStream(file)) {
-      return decoder.apply(in.readNBytes(Entry.MAX_BYTES + 1));
+    try {
+      return decoder.apply(SmallFile.read(file, Entry.MAX_BYTES));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);
     }

@@ -3,10 +3,8 @@ package org.quorate.election;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
@@ -94,11 +92,8 @@ public final class Fields {
 
   /** Reads and interprets a file, and names it in any complaint. */
   public static <T> T read(Path file, Function<Fields, T> meaning) throws IOException {
-    if (Files.isDirectory(file)) {
-      throw new IllegalArgumentException(file + " is a folder. Name a file.");
-    }
-    try (InputStream in = Files.newInputStream(file)) {
-      return meaning.apply(decode(in.readNBytes(MAX_BYTES + 1)));
+    try {
+      return meaning.apply(decode(SmallFile.read(file, MAX_BYTES)));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);
     }

@@ -1,8 +1,10 @@
 package org.quorate.organiser;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.Card;
 import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.SmallFile;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Definition;
@@ -79,11 +82,13 @@ public final class ElectionFile {
 
   /** Each call draws a new salt, so no two definitions are the same. */
   public static Definition read(Path file) throws IOException {
-    if (Files.size(file) > MAX_BYTES) {
+    byte[] bytes = SmallFile.read(file, MAX_BYTES);
+    if (bytes.length > MAX_BYTES) {
       throw new IllegalArgumentException(file + " is over 1 MiB, so it is not an election file.");
     }
     try {
-      String text = Files.readString(file).replaceFirst("^\uFEFF", "");
+      String text =
+          UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
       return new ElectionFile(file, new Section("", new TomlMapper().readTree(text), SETTINGS))
           .definition();
     } catch (CharacterCodingException e) {
