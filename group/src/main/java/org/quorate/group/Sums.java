@@ -71,11 +71,6 @@ public final class Sums {
     return evaluate(Group.active(), true);
   }
 
-  /** As {@link #evaluate()}, but faster for short scalars, so not for secrets. */
-  public Point[] evaluatePublic() {
-    return evaluate(Group.active(), false);
-  }
-
   Point[] evaluate(Backend<?> backend, boolean secret) {
     List<List<Comb.Term>> fixed = new ArrayList<>();
     List<List<Term>> variable = new ArrayList<>();
