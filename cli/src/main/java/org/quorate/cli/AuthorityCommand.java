@@ -18,7 +18,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "authority",
-    description = "Runs an authority, and erases its secrets afterwards.",
+    description = "Run an authority, and erase its secrets afterwards.",
+    footer = {
+      "%nExample:",
+      "  quorate authority run --election election --keys authority.key --data data"
+    },
     subcommands = {AuthorityCommand.Run.class, AuthorityCommand.Erase.class})
 final class AuthorityCommand {
   static final class OnePart {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
       "  quorate bench --json",
       "  quorate bench --answers-per-lane 1    one polynomial for each answer",
       "  quorate bench --batch 1               a lone voter on an idle system",
-      "  quorate bench --spoiled 256           verification under a flood of bad ballots"
+      "  quorate bench --spoiled 256           verifying a flood of bad ballots"
     })
 final class BenchCommand implements Runnable {
   private static final String JSON =
@@ -71,6 +71,9 @@ final class BenchCommand implements Runnable {
 
   @Override
   public void run() {
+    if (seconds < 0) {
+      throw new IllegalArgumentException("--seconds must be 0 or more");
+    }
     Bench bench = new Bench(answersPerLane, batch, spoiled, outsider);
     Group.warmUp();
     PrintWriter err = spec.commandLine().getErr();

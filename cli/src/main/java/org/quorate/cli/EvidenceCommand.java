@@ -12,6 +12,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "evidence",
     description = "Work with evidence that the board showed different histories.",
+    footer = {
+      "%nExample:",
+      "  quorate evidence check evidence/fork-812-812-5d1c0a9e7b3f4c21.evidence"
+    },
     subcommands = EvidenceCommand.Check.class)
 final class EvidenceCommand {
   @Command(

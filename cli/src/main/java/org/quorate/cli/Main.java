@@ -75,6 +75,8 @@ public final class Main {
     for (String library : List.of("io.netty", "io.vertx", "io.micrometer")) {
       logSetting("log." + library, "warn");
     }
+    // It warns of each connection that still has a hedged request when a client closes.
+    logSetting("log.io.vertx.core.http.impl.HttpClientConnection", "error");
   }
 
   private static void logSetting(String name, String value) {

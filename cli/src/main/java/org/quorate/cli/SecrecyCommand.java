@@ -17,12 +17,14 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Sharing;
 import org.quorate.protocol.lab.Answers;
 import org.quorate.protocol.lab.Coalition;
 import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.reader.CertifiedLog;
 import org.quorate.reader.HeadTracker;
 import org.quorate.reader.PublicRecord;
 import picocli.CommandLine.ArgGroup;
@@ -43,7 +45,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  quorate secrecy",
       "  quorate secrecy --colluders 1,2,3,4     the control: four can read the ballot",
-      "  quorate secrecy --record board --position 17 --keys a1.keys,a2.keys,a3.keys"
+      "  quorate secrecy --record record --position 17 --keys a1.key,a2.key,a3.key"
     })
 final class SecrecyCommand implements Callable<Integer> {
   private static final int RANDOM_CLAIMS = 3;
@@ -114,7 +116,17 @@ final class SecrecyCommand implements Callable<Integer> {
     }
     try (PublicRecord record = PublicRecord.folder(where.folder)) {
       HeadTracker heads = new HeadTracker(record, election.manifest(), _ -> {});
-      return explain(election.manifest(), election, secrets, heads.refresh().entry(where.position));
+      CertifiedLog log = heads.refresh();
+      long position = where.position;
+      if (position < 0
+          || position >= log.size()
+          || Entry.kind(log.entry(position)) != Entry.Kind.BALLOT) {
+        throw new IllegalArgumentException(
+            "the record has no ballot at position "
+                + position
+                + "; ballots lie between the manifest, at 0, and the close");
+      }
+      return explain(election.manifest(), election, secrets, log.entry(position));
     }
   }
 
