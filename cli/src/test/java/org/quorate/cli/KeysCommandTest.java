@@ -1,13 +1,9 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,12 +16,8 @@ class KeysCommandTest {
   @TempDir Path dir;
 
   private static void expect(int status, String complaint, Object... words) {
-    String[] args = Arrays.stream(words).map(Object::toString).toArray(String[]::new);
-    StringWriter err = new StringWriter();
-    assertEquals(
-        status, Main.commandLine(args).setErr(new PrintWriter(err)).execute(args), err::toString);
-    assertTrue(err.toString().contains(complaint), err::toString);
-    assertFalse(err.toString().contains("\tat "), err::toString);
+    String output = Cli.run(status, words);
+    assertTrue(output.contains(complaint), output);
   }
 
   @Test

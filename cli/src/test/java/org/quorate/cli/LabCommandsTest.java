@@ -1,16 +1,13 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.cli.Cli.run;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,21 +17,6 @@ class LabCommandsTest {
   private static final String CLAIMED = "000000000111111111";
 
   @TempDir Path dir;
-
-  /** Returns standard output, followed by standard error if the command was meant to fail. */
-  private static String run(int status, Object... words) {
-    String[] args = Arrays.stream(words).map(Object::toString).toArray(String[]::new);
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int ended =
-        Main.commandLine(args)
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(args);
-    assertEquals(status, ended, out + "\n" + err);
-    assertFalse(err.toString().contains("\tat "), err::toString);
-    return status == 0 ? out.toString() : out.toString() + err;
-  }
 
   @Test
   void benchPrintsOneObjectWithItsFiveFigures() {
