@@ -1,0 +1,27 @@
+# Journal
+
+Why Quorate is built as it is: each problem, the options tried with their numbers, and the wrong guesses.
+Figures here are those of their day. The current ones are in [performance](../docs/performance.md).
+
+Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later versions are measured against it.
+
+| file | subject |
+|---|---|
+| [ballot-protocol](ballot-protocol.md) | How a ballot is shared, proven and sealed, and the pitfalls that became tests |
+| [group-arithmetic](group-arithmetic.md) | A ristretto255 of our own, shaped for batches |
+| [scalar-against-vector](scalar-against-vector.md) | What the Vector API gains, and its traps |
+| [consensus-choice](consensus-choice.md) | Simplex, with dead leaders skipped early |
+| [restart-recovery](restart-recovery.md) | How a replica rejoins without trusting its disk |
+| [simulator](simulator.md) | What seeded faults found in consensus and the sequencer |
+| [record-and-receipts](record-and-receipts.md) | The tree, heads, receipts and fork evidence |
+| [reading-the-log](reading-the-log.md) | Following the log from replicas that may lie |
+| [booth-batching-and-overload](booth-batching-and-overload.md) | How an authority batches requests, and whom it refuses |
+| [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
+| [retries-and-hedging](retries-and-hedging.md) | The client's retries, and the collapse that shaped them |
+| [voting-in-a-browser](voting-in-a-browser.md) | The voter's side in a page, with never a second ballot |
+| [set-up-by-files](set-up-by-files.md) | Set-up with no dealer or service, and reading member lists |
+| [roll-and-tables](roll-and-tables.md) | Holding the roll and tables of millions of members |
+| [audit](audit.md) | Streaming a whole audit, and records spoiled to test it |
+| [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
+| [drills](drills.md) | How drills check, lie and scale, and what they found |
+| [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
