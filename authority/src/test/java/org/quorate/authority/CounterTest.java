@@ -175,9 +175,12 @@ class CounterTest {
   @Test
   void aCertifiedHeadThatNoReplicaExplainsHoldsTheOpeningBack() throws IOException {
     board.append(ballots.subList(0, 5)).append(fixture.officersClose());
-    network.handlers.put(counterAddress(2), checkpointOnly(boardWith(9)));
+    MockBoard witness = boardWith(9);
+    network.handlers.put(counterAddress(2), checkpointOnly(witness));
     start(1);
     awaitSize(1, 7);
+    // The size is published before anyone is asked, and the first question is only the routine one.
+    eventually("the question before opening", () -> witness.headsServed.get() >= 2);
     network.handlers.remove(counterAddress(2));
     awaitMoreRounds();
     assertEquals(List.of(), board.postedOpenings);
