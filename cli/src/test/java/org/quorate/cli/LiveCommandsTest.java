@@ -32,6 +32,7 @@ import org.quorate.tlog.Policy;
 import org.quorate.tlog.TreeHead;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Request;
+import org.quorate.wire.Response;
 
 /** The auditor's and the laboratory's commands, against running nodes that hold one ballot. */
 @Timeout(180)
@@ -66,10 +67,13 @@ class LiveCommandsTest {
     assertHolds("at position 1", recordSession(0, "transcript"));
 
     record = dir.resolve("record");
-    // The replica that answers first may be a head behind the one that gave the receipt.
-    while (!run(0, "mirror", election, "--replicas", "--out", record).contains("2 entries")) {
-      Thread.sleep(50);
+    // Some replicas may be a head behind the one that gave the receipt.
+    for (int replica = 1; replica <= 4; replica++) {
+      while (get(worker(replica), "/members/0").status() != 200) {
+        Thread.sleep(50);
+      }
     }
+    assertHolds("2 entries", run(0, "mirror", election, "--replicas", "--out", record));
   }
 
   @AfterAll
@@ -127,9 +131,7 @@ class LiveCommandsTest {
 
   @Test
   void everyMetricInTheOperatorsPageIsServed() throws IOException {
-    String served =
-        metrics(Endpoints.worker(rig.manifest().definition(), 1, 0))
-            + metrics(Endpoints.counter(rig.manifest().definition(), 1));
+    String served = metrics(worker(1)) + metrics(Endpoints.counter(rig.manifest().definition(), 1));
     List<String> named =
         Pattern.compile("`((quorate|process|jvm)_[a-z_]+)")
             .matcher(Files.readString(Path.of("../docs/operators.md")))
@@ -141,9 +143,15 @@ class LiveCommandsTest {
   }
 
   private static String metrics(Endpoint node) {
-    return new String(
-        rig.network().send(node, Request.get("/metrics"), Duration.ofSeconds(30)).join().body(),
-        UTF_8);
+    return new String(get(node, "/metrics").body(), UTF_8);
+  }
+
+  private static Endpoint worker(int replica) {
+    return Endpoints.worker(rig.manifest().definition(), replica, 0);
+  }
+
+  private static Response get(Endpoint node, String path) {
+    return rig.network().send(node, Request.get(path), Duration.ofSeconds(30)).join();
   }
 
   private static HeadSignature sign(int replica, TreeHead head) {
