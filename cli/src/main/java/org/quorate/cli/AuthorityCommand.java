@@ -54,8 +54,7 @@ final class AuthorityCommand {
 
   @Command(
       name = "run",
-      description =
-          "Hands out masks, seals ballots, counts the log and opens its sums after close.",
+      description = "Hand out masks, seal ballots, count the log and open its sums after close.",
       footer = {
         "%nIt runs until it is stopped, and can be restarted at any time.",
         "%nExamples:",
@@ -95,7 +94,7 @@ final class AuthorityCommand {
 
   @Command(
       name = "erase",
-      description = "Erases the mask seed and Diffie-Hellman keys, once the result stands.",
+      description = "Erase the mask seed and Diffie-Hellman keys, once the result stands.",
       footer = {
         "%nStop the authority first. This cannot be undone. Do it on each of the authority's",
         "machines, and destroy the backups of the key file too.",

@@ -80,7 +80,10 @@ final class DrillCommand implements Callable<Integer> {
         out);
   }
 
-  @Command(name = "random", description = "Print a workload with a randomly drawn fault schedule.")
+  @Command(
+      name = "random",
+      description = "Print a workload with a randomly drawn fault schedule.",
+      footer = {"%nExample:", "  quorate drill random --seed 7 > random.json"})
   void random(
       @Option(names = "--seed", required = true, paramLabel = "N", description = "Fixes the draw.")
           long seed,
@@ -102,7 +105,13 @@ final class DrillCommand implements Callable<Integer> {
     System.out.print(json);
   }
 
-  @Command(name = "plan", description = "Write the configuration and each host's start script.")
+  @Command(
+      name = "plan",
+      description = "Write the configuration and each host's start script.",
+      footer = {
+        "%nExample:",
+        "  quorate drill plan workloads/kestrel.json --hosts hosts.txt --out plan"
+      })
   void plan(
       @Parameters(paramLabel = "FILE", description = "The workload.") Path workloadFile,
       @Option(
@@ -133,7 +142,10 @@ final class DrillCommand implements Callable<Integer> {
         folder.resolve("start/HOST.sh"));
   }
 
-  @Command(name = "host", description = "Run one machine's nodes of a plan, until stopped.")
+  @Command(
+      name = "host",
+      description = "Run one machine's nodes of a plan, until stopped.",
+      footer = {"%nExample:", "  quorate drill host plan --name north-1 --data drill-data"})
   void host(
       @Parameters(paramLabel = "PLAN", description = PLAN) Path plan,
       @Option(names = "--name", required = true, paramLabel = "HOST", description = NAME)
@@ -143,7 +155,10 @@ final class DrillCommand implements Callable<Integer> {
     NodeHost.run(PlanFolder.read(plan), name, data, System.err);
   }
 
-  @Command(name = "load", description = "Play one machine's share of a plan's voters.")
+  @Command(
+      name = "load",
+      description = "Play one machine's share of a plan's voters.",
+      footer = {"%nExample:", "  quorate drill load plan --name voters-1 --data drill-data"})
   void load(
       @Parameters(paramLabel = "PLAN", description = PLAN) Path plan,
       @Option(names = "--name", required = true, paramLabel = "HOST", description = NAME)
@@ -158,7 +173,10 @@ final class DrillCommand implements Callable<Integer> {
     LoadHost.run(PlanFolder.read(plan), name, data, startAt, System.err);
   }
 
-  @Command(name = "check", description = "Follow a plan's drill, close it, audit it and report.")
+  @Command(
+      name = "check",
+      description = "Follow a plan's drill, close it, audit it and report.",
+      footer = {"%nExample:", "  quorate drill check plan --out kestrel-run"})
   int check(
       @Parameters(paramLabel = "PLAN", description = PLAN) Path plan,
       @Option(names = "--out", required = true, paramLabel = "DIR", description = OUT) Path folder,

@@ -1,11 +1,11 @@
 package org.quorate.cli;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.PublicRecord;
 import org.quorate.tlog.Receipt;
@@ -22,6 +22,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "receipt",
     description = "Check a member's receipt.",
+    footer = {"%nExample:", "  quorate receipt check my.tlog-proof --election site --id 3f9a..."},
     subcommands = ReceiptCommand.Check.class)
 final class ReceiptCommand {
 
@@ -49,10 +50,7 @@ final class ReceiptCommand {
 
     @Override
     public Integer call() throws IOException {
-      byte[] receipt;
-      try (InputStream in = Files.newInputStream(file)) {
-        receipt = in.readNBytes(Receipt.MAX_BYTES + 1);
-      }
+      byte[] receipt = SmallFile.read(file, Receipt.MAX_BYTES);
       Manifest manifest = election.manifest();
       try (Network network = HttpNetwork.client(1);
           PublicRecord record =

@@ -1,11 +1,10 @@
 package org.quorate.cli;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.SmallFile;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.PublicRecord;
@@ -50,17 +49,14 @@ final class SiteCommand implements Callable<Integer> {
     try (PublicRecord folder = PublicRecord.folder(election)) {
       manifest = Manifest.decode(folder.read("manifest", Entry.MAX_BYTES));
     }
-    Site.direct(manifest, texts == null ? Site.englishTexts() : read(texts)).writeTo(out);
+    Site.direct(
+            manifest,
+            texts == null ? Site.englishTexts() : SmallFile.read(texts, Site.MAX_TEXTS_BYTES))
+        .writeTo(out);
     spec.commandLine()
         .getOut()
         .printf("Wrote the pages to %s, for the election id %s%n", out, manifest.idHex())
         .flush();
     return 0;
-  }
-
-  private static byte[] read(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return in.readNBytes(Site.MAX_TEXTS_BYTES + 1);
-    }
   }
 }

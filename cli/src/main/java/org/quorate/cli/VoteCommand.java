@@ -3,12 +3,12 @@ package org.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
 import org.quorate.voter.Verdict;
 import org.quorate.voter.VotingClient;
@@ -132,8 +132,6 @@ final class VoteCommand implements Callable<Integer> {
   }
 
   private static String readCode(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return new String(in.readNBytes(MAX_CODE_BYTES), UTF_8);
-    }
+    return new String(SmallFile.read(file, MAX_CODE_BYTES), UTF_8);
   }
 }

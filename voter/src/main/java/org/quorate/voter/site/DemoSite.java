@@ -3,6 +3,7 @@ package org.quorate.voter.site;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -55,7 +56,13 @@ public final class DemoSite implements AutoCloseable {
     this.files = Site.relayed(manifest, RELAY).files();
     this.network = network;
     Site.nodes(manifest.definition()).forEach(node -> nodes.put(node.address(), node));
-    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port), 0);
+    try {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port), 0);
+    } catch (BindException | IllegalArgumentException e) {
+      throw new IOException(
+          "cannot serve the pages on port " + port + " (" + e.getMessage() + "); choose another",
+          e);
+    }
     server.setExecutor(threads);
     server.createContext("/", this::handle);
   }

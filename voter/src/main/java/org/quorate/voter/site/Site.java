@@ -21,6 +21,7 @@ import org.quorate.protocol.Manifest;
 import org.quorate.reader.Endpoints;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Json;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -122,7 +123,7 @@ public final class Site {
     if (texts.length > MAX_TEXTS_BYTES) {
       throw new IllegalArgumentException("the texts are over " + MAX_TEXTS_BYTES + " bytes");
     }
-    JsonNode given = Json.read(texts, JsonNode.class);
+    JsonNode given = parseTexts(texts);
     for (var english : Json.read(englishTexts(), JsonNode.class).properties()) {
       String key = english.getKey();
       JsonNode text = given.path(key);
@@ -142,6 +143,20 @@ public final class Site {
       var _ = new Locale.Builder().setLanguageTag(given.path("lang").asString());
     } catch (IllformedLocaleException e) {
       throw new IllegalArgumentException("\"lang\" must be a language tag, such as de or pt-BR", e);
+    }
+  }
+
+  private static JsonNode parseTexts(byte[] texts) {
+    try {
+      return Json.MAPPER.readTree(texts);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : " on line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException(
+          "the texts have bad JSON"
+              + line
+              + "; start from a copy of the site's texts.json: "
+              + e.getOriginalMessage(),
+          e);
     }
   }
 
