@@ -83,7 +83,7 @@ So the worst flood costs about 12 times as much per ballot as honest traffic, an
 
 ### Forging after the seal does not beat every program
 
-The design's recipe for lying was to get the ballot sealed, then forge the transcript, and redraw the
+The first recipe for lying was to get the ballot sealed, then forge the transcript, and redraw the
 forgery until the coercer's program made the same visible choices. That assumed few visible choices:
 the 35 ways to pick standby slots.
 

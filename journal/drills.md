@@ -84,7 +84,7 @@ election, and each host passes the files on to two more.
 
 No machine takes commands from another. Each knows the whole plan, reads the start time from the first load generator, and
 plays the faults of its own nodes. A control channel would have been simpler to use, and a way into every machine. The cost
-is that `replica:leader` must be named beforehand. That loses little, since the lead passes on with every round.
+is that `replica:leader` must be named beforehand. That loses little, since leadership passes on with every round.
 
 ## Restarts
 

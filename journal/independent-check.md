@@ -69,7 +69,7 @@ The first two came from reading the code, and were then reproduced.
 
 ## Two replaced test checks
 
-The simulator's author replaced two checks as wrong. Both replacements are sound.
+Two of the simulator's checks had been replaced as wrong. Both replacements are sound.
 
 - *A vote is durable before it is sent.* The old check wanted the whole journal synced; the new one looks for
   the vote's own bytes in the synced part. The journal is append-only and a block is recorded before the vote

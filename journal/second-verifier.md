@@ -5,7 +5,7 @@
 An election is only as checkable as its specification. If the one way to audit a record is to run the
 project's own Java, a bug shared by prover and verifier goes unseen, and an auditor must trust our code.
 So `web/verifier` was written in TypeScript from `docs/specification.md` and `docs/spec/` by a model that
-had read no Java, no booth source and no design notes. It learned what the Java does only by running it.
+had read no Java and no booth source. It learned what the Java does only by running it.
 
 ## What the specification got right
 
