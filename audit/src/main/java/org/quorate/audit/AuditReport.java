@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.SafeText;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.Outcome;
 import org.quorate.tlog.SignedHead;
@@ -80,7 +81,7 @@ public record AuditReport(
     }
     List<String> lines = new ArrayList<>();
     lines.add("The record is valid.");
-    lines.add("Election  " + plain(manifest.definition().title()));
+    lines.add("Election  " + SafeText.blanked(manifest.definition().title()));
     lines.add("Id        " + electionId());
     lines.add(line("Log       %,d entries, root %s", size(), root()));
     lines.add(line("Ballots   %,d of %,d members", ballots(), manifest.definition().members()));
@@ -103,7 +104,9 @@ public record AuditReport(
       List<String> questions = manifest.definition().questions();
       for (int q = 0; q < yes.size(); q++) {
         lines.add(
-            line("%,11d %,11d  %s", yes.get(q), ballots() - yes.get(q), plain(questions.get(q))));
+            line(
+                "%,11d %,11d  %s",
+                yes.get(q), ballots() - yes.get(q), SafeText.blanked(questions.get(q))));
       }
     }
     return String.join("\n", lines);
@@ -112,10 +115,5 @@ public record AuditReport(
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   private static String line(String format, Object... values) {
     return String.format(Locale.ROOT, format, values);
-  }
-
-  /** Keeps an organiser's text from steering the terminal. */
-  private static String plain(String text) {
-    return text.replaceAll("\\p{Cc}", " ");
   }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.election.PendingFile;
+import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
 import org.quorate.tlog.ForkEvidence;
@@ -62,7 +63,7 @@ public record EvidenceFile(Manifest manifest, ForkEvidence evidence) {
     for (int replica : evidence.doubleSigners()) {
       lines.add(
           "Replica %d (%s) signed both."
-              .formatted(replica, manifest.definition().replica(replica).name()));
+              .formatted(replica, SafeText.blanked(manifest.definition().replica(replica).name())));
     }
     if (evidence.doubleSigners().isEmpty()) {
       SignedHead lone = evidence.smaller().certified() ? evidence.larger() : evidence.smaller();

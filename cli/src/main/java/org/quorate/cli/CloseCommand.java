@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.OfficerKeyring;
+import org.quorate.election.SafeText;
 import org.quorate.organiser.ClosingOrder;
-import org.quorate.organiser.Text;
 import org.quorate.protocol.Manifest;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
@@ -45,7 +45,8 @@ final class CloseCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = ElectionFolder.readManifest(folder.dir);
     ClosingOrder order = new ClosingOrder(manifest, OfficerKeyring.read(keys));
-    confirmation.require("Close \"" + Text.plain(manifest.definition().title()) + "\" for good?");
+    confirmation.require(
+        "Close \"" + SafeText.spelled(manifest.definition().title()) + "\" for good?");
     try (Network network = HttpNetwork.client(1)) {
       long position = order.post(network, Duration.ofSeconds(seconds));
       System.out.println("Closed: the close entry is at log position " + position + ".");

@@ -10,6 +10,7 @@ import org.quorate.election.Keyring;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.StandbyTable;
@@ -42,11 +43,11 @@ public final class Backup {
         if (setUp.isFinished()) {
           rebuildEntries(ElectionFolder.open(election), j, authority);
         }
-        yield "authority " + j + " (" + Text.plain(definition.authority(j).name()) + ")";
+        yield "authority " + j + " (" + SafeText.spelled(definition.authority(j).name()) + ")";
       }
       case ReplicaKeyring replica -> {
         int r = replica.numberIn(definition);
-        yield "replica " + r + " (" + Text.plain(definition.replica(r).name()) + ")";
+        yield "replica " + r + " (" + SafeText.spelled(definition.replica(r).name()) + ")";
       }
       case OfficerKeyring officer -> {
         requireOfficer(definition, officer);

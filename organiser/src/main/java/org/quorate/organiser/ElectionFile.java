@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.Card;
 import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
@@ -96,7 +97,7 @@ public final class ElectionFile {
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
-          file + line + ": this is not TOML: " + Text.plain(e.getOriginalMessage()), e);
+          file + line + ": this is not TOML: " + SafeText.spelled(e.getOriginalMessage()), e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
@@ -224,7 +225,9 @@ public final class ElectionFile {
     if (!ZoneId.getAvailableZoneIds().contains(name)) {
       throw top.wrong(
           "time_zone",
-          "\"" + Text.plain(name) + "\" is not a known zone. Write it like Europe/London, or UTC.");
+          "\""
+              + SafeText.spelled(name)
+              + "\" is not a known zone. Write it like Europe/London, or UTC.");
     }
     return ZoneId.of(name);
   }
@@ -239,7 +242,7 @@ public final class ElectionFile {
       throw top.wrong(
           name,
           "\"%s\" is not a date and time. Write year-month-day and a 24-hour time, like \"2030-03-31 18:00\"."
-              .formatted(Text.plain(text)));
+              .formatted(SafeText.spelled(text)));
     }
     LocalDateTime local = LocalDateTime.from(parsed);
     List<ZoneOffset> valid = zone.getRules().getValidOffsets(local);

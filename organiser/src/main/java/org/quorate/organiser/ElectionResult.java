@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.election.Progress;
+import org.quorate.election.SafeText;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.Outcome;
@@ -109,7 +110,7 @@ public record ElectionResult(
     }
     String names =
         outcome.waitingFor().stream()
-            .map(j -> "authority " + j + " (" + Text.plain(d.authority(j).name()) + ")")
+            .map(j -> "authority " + j + " (" + SafeText.spelled(d.authority(j).name()) + ")")
             .collect(joining(", "));
     return "it needs %d right openings, and is waiting for %s."
         .formatted(d.threshold(), names.isEmpty() ? "the excluded authorities" : names);

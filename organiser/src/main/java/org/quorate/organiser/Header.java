@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.quorate.election.SafeText;
 
 /**
  * The header row of a member list, which also settles the separator.
@@ -80,8 +81,8 @@ record Header(char separator, long offset, long line, List<String> headings) {
           "line %d: the columns \"%s\" and \"%s\" mean the same. Remove or rename one."
               .formatted(
                   line,
-                  Text.plain(headings.get(found.get(0))),
-                  Text.plain(headings.get(found.get(1)))));
+                  SafeText.spelled(headings.get(found.get(0))),
+                  SafeText.spelled(headings.get(found.get(1)))));
     }
     return found.isEmpty() ? -1 : found.getFirst();
   }

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.quorate.election.Fingerprints;
 import org.quorate.election.Progress;
+import org.quorate.election.SafeText;
 import org.quorate.election.Sha256;
 import org.quorate.organiser.MemberRows.Row;
 
@@ -101,7 +102,7 @@ public record MemberList(Path file, Charset encoding, String idHeading) {
     String id = row.id();
     if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
       String fault = id.isEmpty() ? "is empty" : "has over " + MAX_ID_CHARS + " characters";
-      problems.add("line %d: the %s %s".formatted(row.line(), Text.plain(idHeading), fault));
+      problems.add("line %d: the %s %s".formatted(row.line(), SafeText.spelled(idHeading), fault));
       return false;
     }
     if (isUndecodable(id) || isUndecodable(row.name()) || isUndecodable(row.email())) {
@@ -132,7 +133,7 @@ public record MemberList(Path file, Charset encoding, String idHeading) {
   }
 
   private static String about(Row row, String what) {
-    return "line " + row.line() + ": \"" + Text.plain(row.id()) + "\" " + what;
+    return "line " + row.line() + ": \"" + SafeText.spelled(row.id()) + "\" " + what;
   }
 
   /** Reads the list again for the lines of the suspects, of which it keeps only the first few. */
@@ -155,7 +156,7 @@ public record MemberList(Path file, Charset encoding, String idHeading) {
           if (numbers.size() > 1) {
             problems.add(
                 "the id \"%s\" is repeated, on lines %s"
-                    .formatted(Text.plain(id), String.join(", ", numbers)));
+                    .formatted(SafeText.spelled(id), String.join(", ", numbers)));
           }
         });
     problems.addUnnamed(Math.max(0, suspects.count() - lines.size()));

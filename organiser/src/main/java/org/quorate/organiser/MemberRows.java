@@ -19,6 +19,7 @@ import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.quorate.election.Progress;
+import org.quorate.election.SafeText;
 
 /** Streams the rows below a member list's header, leaving out only those that are wholly blank. */
 final class MemberRows {
@@ -104,7 +105,7 @@ final class MemberRows {
                 () ->
                     new IllegalArgumentException(
                         "no row near the top has the heading %s. Save the list as CSV UTF-8 with that heading, or name the ids' column with --id-column."
-                            .formatted(Text.plain(idHeading))));
+                            .formatted(SafeText.spelled(idHeading))));
     IOUtils.skipFully(text, header.offset());
     return header;
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.quorate.election.PendingFile;
+import org.quorate.election.SafeText;
 import org.quorate.organiser.ElectionResult.Question;
 import org.quorate.wire.Json;
 
@@ -42,7 +43,7 @@ public final class ResultFiles {
                 lines.add(
                     "Excluded for a wrong opening: authority %d (%s)"
                         .formatted(a.number(), a.name())));
-    return lines.stream().map(Text::plain).collect(joining("\n"));
+    return lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
   private static byte[] csv(ElectionResult result) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quorate.election.SafeText;
 import org.quorate.organiser.ElectionResult.Authority;
 import org.quorate.organiser.ElectionResult.Question;
 
@@ -23,7 +24,7 @@ final class ResultPage {
     ZoneId zone = ZoneId.of(result.timeZone());
     Map<String, String> slots =
         Map.ofEntries(
-            Map.entry("title", Text.html(result.title())),
+            Map.entry("title", SafeText.html(result.title())),
             Map.entry("opens", Text.time(result.opens(), zone)),
             Map.entry("closes", Text.time(result.closes(), zone)),
             Map.entry("turnout", Text.turnout(result.ballots(), result.members())),
@@ -37,7 +38,7 @@ final class ResultPage {
                 result.authorities().stream().map(ResultPage::authority).collect(joining())),
             Map.entry("election", result.election()),
             Map.entry("closeSize", Text.count(result.closeSize())),
-            Map.entry("closeRoot", Text.html(result.closeRoot())));
+            Map.entry("closeRoot", SafeText.html(result.closeRoot())));
     try (InputStream in = ResultPage.class.getResourceAsStream("result.html")) {
       String template = new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
       // One pass, so that braces in a question's text are never taken for a slot.
@@ -58,7 +59,7 @@ final class ResultPage {
         </li>
         """
         .formatted(
-            Text.html(q.text()),
+            SafeText.html(q.text()),
             bar(q.yes(), ballots, ballots == 0 ? "absent" : "no", half),
             q.yes() > q.no() ? "more" : "",
             Text.count(q.yes()),
@@ -85,6 +86,6 @@ final class ResultPage {
               + (a.used() ? ". Its right opening was used." : "");
     }
     return "<tr><td>%d</td><td dir=\"auto\">%s</td><td>%s</td></tr>\n"
-        .formatted(a.number(), Text.html(a.name()), part);
+        .formatted(a.number(), SafeText.html(a.name()), part);
   }
 }

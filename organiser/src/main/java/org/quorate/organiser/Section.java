@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.quorate.election.SafeText;
 import tools.jackson.databind.JsonNode;
 
 /** One table of the election file. Its complaints name the setting and what it should be. */
@@ -19,7 +20,7 @@ final class Section {
     for (String name : table.propertyNames()) {
       if (!known.contains(name)) {
         throw wrong(
-            Text.plain(name),
+            SafeText.spelled(name),
             "is not a setting here. These are: " + String.join(", ", new TreeSet<>(known)));
       }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.quorate.election.SafeText;
 import org.quorate.organiser.ClusterStatus.Node;
 import org.quorate.organiser.ClusterStatus.Part;
 import org.quorate.protocol.Definition;
@@ -36,7 +37,7 @@ public final class StatusTable {
       lines.add("");
       lines.addAll(status.problems());
     }
-    return lines.stream().map(Text::plain).collect(joining("\n"));
+    return lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
   private static String phase(Definition d, ClusterStatus status) {

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.quorate.election.Card;
+import org.quorate.election.SafeText;
 import org.quorate.protocol.Definition;
 
 /** A definition in words, for everyone to read before anyone signs. */
@@ -21,7 +22,7 @@ public final class Summary {
     summary.terms(definition);
     summary.parties(definition);
     summary.warnings(definition, now);
-    return summary.lines.stream().map(Text::plain).collect(joining("\n"));
+    return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
   /** What the parties compare, to know that they all hold one definition. */

@@ -6,6 +6,7 @@ import org.quorate.drill.report.Chart.Line;
 import org.quorate.drill.report.Report.FaultEffect;
 import org.quorate.drill.report.Report.Second;
 import org.quorate.drill.workload.Fault;
+import org.quorate.election.SafeText;
 
 /** A report as one page that needs no script and loads nothing. */
 final class HtmlReport {
@@ -77,7 +78,7 @@ final class HtmlReport {
   }
 
   private static void element(StringBuilder page, String tag, String text) {
-    String escaped = text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    String escaped = SafeText.html(text);
     page.append('<').append(tag).append('>').append(escaped).append("</").append(tag).append('>');
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.SafeText;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 
@@ -54,11 +55,6 @@ public final class Dialogue {
     return answers;
   }
 
-  /** Text from elsewhere, without the characters that steer a terminal. */
-  static String plain(String text) {
-    return text.replaceAll("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069]", " ");
-  }
-
   void say(String line) {
     prompts.println(line);
     prompts.flush();
@@ -87,11 +83,14 @@ public final class Dialogue {
     boolean[] answers = new boolean[questions.size()];
     do {
       for (int q = 0; q < answers.length; q++) {
-        answers[q] = askYesOrNo("%n%d. %s%n  ".formatted(q + 1, plain(questions.get(q))));
+        answers[q] =
+            askYesOrNo("%n%d. %s%n  ".formatted(q + 1, SafeText.blanked(questions.get(q))));
       }
       say("%nYour answers:".formatted());
       for (int q = 0; q < answers.length; q++) {
-        say("%3d. %-3s  %s".formatted(q + 1, answers[q] ? "yes" : "no", plain(questions.get(q))));
+        say(
+            "%3d. %-3s  %s"
+                .formatted(q + 1, answers[q] ? "yes" : "no", SafeText.blanked(questions.get(q))));
       }
     } while (!askYesOrNo("%nCast this ballot? It cannot be changed afterwards.".formatted()));
     return answers;

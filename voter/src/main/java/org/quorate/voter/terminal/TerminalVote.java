@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.SafeText;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -65,7 +66,7 @@ public final class TerminalVote {
    */
   public Ending run(@Nullable String code, boolean @Nullable [] answers, Path data)
       throws IOException, InterruptedException {
-    dialogue.say(Dialogue.plain(definition.title()));
+    dialogue.say(SafeText.blanked(definition.title()));
     Credential credential =
         code == null ? dialogue.askCode(definition) : Credential.parse(definition, code);
     try (DataFolder folder =
