@@ -41,6 +41,9 @@ public final class ElectionFile {
   /** A definition must fit in a log entry of 64 KiB; the rest is room for comments. */
   private static final int MAX_BYTES = 1 << 20;
 
+  /** The most that the board's consensus runs. A manifest has room for one more. */
+  private static final int MAX_REPLICAS = 63;
+
   private static final int DEFAULT_GRACE_SECONDS = 300;
 
   private static final Set<String> SETTINGS =
@@ -145,6 +148,10 @@ public final class ElectionFile {
             authorities,
             replicas);
     requireEnoughReplicas(definition);
+    if (definition.replicas().size() > MAX_REPLICAS) {
+      throw new IllegalArgumentException(
+          "a board has at most " + MAX_REPLICAS + " replicas. Leave some out.");
+    }
     requireOwnAddresses(definition);
     return definition;
   }

@@ -81,6 +81,30 @@ class ElectionFileTest {
   }
 
   @Test
+  void aBoardTooLargeToRunIsRefusedBeforeAnyoneSigns() throws IOException {
+    String fewer = FILE;
+    for (int r = 2; r <= 63; r++) {
+      fewer += replica(r);
+    }
+    assertEquals(63, read(fewer).replicas().size());
+    String tooMany = fewer + replica(64);
+    String message = assertThrows(IllegalArgumentException.class, () -> read(tooMany)).getMessage();
+    assertTrue(message.contains("at most 63 replicas"), message);
+  }
+
+  private static String replica(int r) throws IOException {
+    ReplicaKeyring.generate().card().write(dir.resolve("r" + r));
+    return """
+        [[replica]]
+        name = "R#"
+        card = "r#"
+        address = "r#.example:443"
+        peer_address = "r#.example:7000"
+        """
+        .replace("#", Integer.toString(r));
+  }
+
+  @Test
   void theSummaryShowsBothZonesAndHidesNothing() throws IOException {
     String summary = Summary.of(read(FILE), Instant.EPOCH);
     assertTrue(
