@@ -97,6 +97,7 @@ drill does not use such an archive, because operators' nodes have none and the d
 Disk damage was first part of the timed fault drill, set off by the count of ballots. On two cores that count was not
 reached before the close, so every promise held and the test failed for not having done its damage. `DamagedDiskTest` now
 drives an election step by step. It ends with the damaged replica needed for the quorum and the damaged authority for the tally.
+Then it audits the record that the damaged replica serves, and checks every receipt against it.
 
 ## Random schedules
 

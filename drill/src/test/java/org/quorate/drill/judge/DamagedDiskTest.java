@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.drill.Background;
+import org.quorate.drill.check.RecordFacts;
 import org.quorate.drill.workload.Target;
 import org.quorate.reader.Outcome;
 
@@ -53,6 +55,9 @@ class DamagedDiskTest {
         assertEquals(List.of(75L, 50L), result.yes());
         assertEquals(List.of(1, 2, 3, 4), result.used().stream().sorted().toList());
       }
+      RecordFacts audited = steps.auditRecordOf(2, Set.of(1, 2, 3, 4), folder.resolve("copy"));
+      assertEquals(List.of(75L, 50L), audited.yes());
+      assertEquals(Set.of(), audited.excluded());
     }
   }
 

@@ -2,31 +2,46 @@ package org.quorate.drill.judge;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.quorate.audit.Mirror;
 import org.quorate.drill.Background;
 import org.quorate.drill.LoadClock;
 import org.quorate.drill.LocalRig;
 import org.quorate.drill.Workloads;
+import org.quorate.drill.check.RecordFacts;
 import org.quorate.drill.cluster.NodeProcess;
 import org.quorate.drill.workload.Fault;
 import org.quorate.drill.workload.Target;
 import org.quorate.drill.workload.Workload;
 import org.quorate.election.Progress;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.NodeSource;
 import org.quorate.reader.Outcome;
+import org.quorate.reader.PublicRecord;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
 import org.quorate.voter.Verdict;
 import org.quorate.voter.VotingClient;
+import org.quorate.wire.Endpoint;
 
 /** An election on real processes that a test drives step by step, at any machine's pace. */
 final class Steps implements AutoCloseable {
   final LocalRig rig;
   private final VotingClient client;
+  private final Map<Integer, CompletableFuture<Verdict>> verdicts = new HashMap<>();
 
   Steps(Path folder) throws IOException {
     Workload workload = Workloads.steady(1, 100, "");
@@ -38,14 +53,15 @@ final class Steps implements AutoCloseable {
 
   /** Every second member says yes to the first question, and every third to the other. */
   List<CompletableFuture<Verdict>> startCasting(int from, int to) {
-    return IntStream.range(from, to)
-        .mapToObj(
-            member ->
-                client.vote(
-                    rig.election().credentials().credential(member),
-                    new boolean[] {member % 2 == 0, member % 3 == 0},
-                    member % 4 + 1))
-        .toList();
+    for (int member = from; member < to; member++) {
+      verdicts.put(
+          member,
+          client.vote(
+              rig.election().credentials().credential(member),
+              new boolean[] {member % 2 == 0, member % 3 == 0},
+              member % 4 + 1));
+    }
+    return IntStream.range(from, to).mapToObj(verdicts::get).toList();
   }
 
   static void awaitReceipts(List<CompletableFuture<Verdict>> voters) throws Exception {
@@ -78,6 +94,42 @@ final class Steps implements AutoCloseable {
       }
       Thread.sleep(50);
     }
+  }
+
+  /**
+   * Copies the record from this replica alone, once it holds {@code openings}, and audits it. Each
+   * receipt must name its member's place there, under a head of that history.
+   */
+  RecordFacts auditRecordOf(int replica, Set<Integer> openings, Path copy) throws Exception {
+    Map<Integer, Receipt> receipts = new HashMap<>();
+    for (var voter : verdicts.entrySet()) {
+      var held = assertInstanceOf(Verdict.Receipt.class, voter.getValue().get());
+      receipts.put(
+          voter.getKey(), Receipt.verify(held.proof(), held.ballot(), rig.manifest().policy()));
+    }
+    long size = 2L + receipts.size() + openings.size();
+    for (SignedHead head;
+        (head = rig.probe().heads().get(replica)) == null || head.size() < size; ) {
+      Thread.sleep(50);
+    }
+    Endpoint worker = Endpoints.worker(rig.manifest().definition(), replica, 0);
+    try (PublicRecord record =
+        PublicRecord.of(List.of(new NodeSource("replica " + replica, worker, rig.network())))) {
+      Mirror.copy(record, copy, Optional.of(rig.manifest().idHex()), Progress.NONE);
+    }
+    Set<Long> sizes =
+        receipts.values().stream().map(r -> r.head().size()).collect(Collectors.toSet());
+    RecordFacts facts = RecordReader.read(copy, rig.manifest(), sizes);
+    assertNull(facts.auditFailure());
+    assertEquals(1 + receipts.size(), facts.closePosition());
+    assertEquals(openings, facts.opened());
+    receipts.forEach(
+        (member, receipt) -> {
+          assertEquals(member, facts.memberAt()[(int) receipt.index()]);
+          assertEquals(receipt.head().root().base64(), facts.roots().get(receipt.head().size()));
+        });
+    assertEquals(List.of(), rig.cluster().crashes());
+    return facts;
   }
 
   NodeProcess node(Target target) {
