@@ -15,7 +15,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "replica",
-    description = "Runs a replica of the board.",
+    description = "Run a replica of the board.",
+    footer = {
+      "%nExample:",
+      "  quorate replica run --election election --keys replica.key --data data"
+    },
     subcommands = ReplicaCommand.Run.class)
 final class ReplicaCommand {
   static final class OnePart {
@@ -35,8 +39,7 @@ final class ReplicaCommand {
 
   @Command(
       name = "run",
-      description =
-          "Takes ballots, orders them with the other replicas and serves the public record.",
+      description = "Take ballots, order them with the other replicas and serve the public record.",
       footer = {
         "%nIt runs until it is stopped. It can be restarted at any time, with an old or",
         "empty data folder too, and catches up by itself.",
