@@ -28,7 +28,8 @@ in the booth, 108 µs in its network thread and 85 µs counting. Close to tally 
 
 The surprise was the compiler: about 11 s of CPU in each process's first 25 s, more than the
 booth used in that time. Warming every path before listening would move that cost to each restart,
-when voters are waiting. Only the group back end is warmed, and a restarted server answered after about 2 s.
+when voters are waiting. At first only the group back end was warmed, and a restarted server answered after about 2 s.
+A server of a large election now rehearses for up to 6 s before it listens (`WarmUp`).
 
 ## The checkpoint holds a signed head
 

@@ -42,7 +42,7 @@ Uncached, 9,000 receipts a second would take four cores. Three cache keys were c
 
 ## Whom evidence names
 
-The starting design said that a lone replica's head in conflict with a certified one is evidence
+We first held that a lone replica's head in conflict with a certified one is evidence
 against that replica, and also that no honest replica is ever named. Both cannot hold. When more than
 `f` replicas lie, an honest one sits on one side of a real fork. Anyone can delete the other
 signatures from that side's head, which leaves the honest replica's lone head in conflict with a
