@@ -8,7 +8,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A node's part of this machine, and the JVM options that hold it to that. */
-public record Jvm(int threads, long heapMib) {
+public record Jvm(int threads, long heapMib, boolean crowded) {
+  /** Replicas that share cores wait less with fewer, larger batches and rounds. */
+  private static final int CROWDED_PACE_MS = 40;
+
+  /** A machine is crowded if its nodes have fewer cores than this each. */
+  private static final int ROOMY_CORES = 4;
+
   /** Nodes seldom peak together, so each may use this multiple of an even part of the cores. */
   private static final int OVERCOMMIT = 2;
 
@@ -25,7 +31,8 @@ public record Jvm(int threads, long heapMib) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return new Jvm(
         Math.clamp(cores * (long) OVERCOMMIT / processes, 1, cores),
-        Math.clamp((long) (memoryMib * HEAP_PART / processes), MIN_HEAP_MIB, MAX_HEAP_MIB));
+        Math.clamp((long) (memoryMib * HEAP_PART / processes), MIN_HEAP_MIB, MAX_HEAP_MIB),
+        processes > 1 && cores < ROOMY_CORES * processes);
   }
 
   /** The command that runs a main class. QUORATE_NODE_OPTS adds options, such as a profiler. */
@@ -49,6 +56,9 @@ public record Jvm(int threads, long heapMib) {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true"));
+    if (crowded) {
+      command.add("-Dquorate.pace.ms=" + CROWDED_PACE_MS);
+    }
     System.getProperties().stringPropertyNames().stream()
         .filter(name -> name.startsWith("quorate.") || name.startsWith("org.slf4j.simpleLogger."))
         .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
