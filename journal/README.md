@@ -24,4 +24,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [audit](audit.md) | Streaming a whole audit, and records spoiled to test it |
 | [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
 | [drills](drills.md) | How drills check, lie and scale, and what they found |
+| [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
+| [batch-size-against-wait](batch-size-against-wait.md) | The replicas' pace, and when a slower one waits less |
+| [one-machine-limit](one-machine-limit.md) | What limits one machine, the baseline, and a connection for each voter |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
