@@ -3,6 +3,7 @@
 A drill is judged by code that shares its authors' assumptions. This check was made by a model that wrote
 none of Quorate, with a harness of its own that is not in this repository. It is model-reviewed: no person
 has checked it. It found three faults, all fixed in `afba07d`, and no wrong tally, lost ballot or fork.
+A [second pass](#the-second-pass) at `0407081` found none of those either, and failed one timing check.
 
 ## Method
 
@@ -79,10 +80,67 @@ Two of the simulator's checks had been replaced as wrong. Both replacements are 
   1 s timer. The limit is the same and both ballots must still be certified. A real worker forgets such a
   ballot and the voter posts it again, which the crash scenario covers.
 
+## The second pass
+
+Another model that wrote none of Quorate repeated the check at `0407081`, and added two drills. This too is
+model-reviewed. Every scenario ran once, with its limits and workload unchanged.
+
+The seven scenarios made 59,445 ballots, 108,742 recorded requests and 14,433 heads, at peak load averages of
+42 to 56. Six passed. After each fault the first receipt came within 0.5 s and the backlog was gone within 3.5 s.
+
+### The flood scenario failed
+
+During the flood of bad ballots the honest p99 was **3.09 s, against a limit of 3 s**. Nobody was lost, and the
+tally was right. It was not run again, and nothing was changed for it.
+
+The harness's voters share their connections with its spoiled ballots, which were 144 of the 2,030 posts judged
+before the flood. A connection keeps its allowance only below 1 invalid entry in 17. Replaying that rule over the
+recorded replies puts the voters' allowance near 0, so they competed with the flood for the slow lane: 1,395 valid
+posts got 503, and the longest wait was over 6 s. The rule has not changed since the first pass, whose recording
+shows fewer such refusals. The cause is inferred from the recording, with no control run.
+
+So a booth that relays other people's ballots unverified can lose its protection from floods.
+
+### Liars, partitions and 10 replicas
+
+Two runs of `quorate drill` had 10 replicas and 400 voters a second, of whom 3% raced two ballots, and closed
+under load. The drill's verdicts were not used. The harness's Python checked the record, the saved receipts, the
+history and the evidence, and polled every node itself. It also recomputed the tally from the ballots' shares and
+the openings, for every set of four authorities. It caught four planted errors in each run.
+
+| | first run | second run |
+|---|---|---|
+| Lying replicas | 1 equivocates, 2 censors, 6 withholds | 1, 5 and 9 equivocate |
+| Lying authorities | 1 `wrong-sum`, 3 `bad-mask`, 6 `stall` | 2, 4 and 7 `wrong-sum` |
+| Isolated | An honest replica for 6 s; an honest authority for 4 s | Four replicas for 8 s; an honest replica and an honest authority across the close |
+| Ballots: exactly the receipted ones, no member twice | 19,560 | 15,465 |
+| Saved receipts that verify | 362 of 362 | 357 of 357 |
+| Sets of four that give the receipted answers | the 15 without authority 1 | only 1, 3, 5 and 6 |
+| Excluded | 1 | 2, 4 and 7 |
+| False heads polled, all signed by liars alone | 115 | 190 |
+| Replicas that the evidence names | 1 | 1 and 5 |
+
+In the second run nobody who arrived while four replicas were cut off got a receipt before they returned. No
+result appeared until the fourth honest authority was reachable again, 10 s after the close.
+
+One check was wrong at first: it wanted one opening from each authority, and the liar had signed the same wrong sum
+four times. [The log takes up to four](../docs/spec/consensus.md). The check now allows that of a liar only, and the
+same recording was judged again.
+
+### Reading
+
+The client's retry budget, the worker's bound of 1,024 ballots, the repair, the quota, the reader of small files
+and the elastic batching were read for ways to lose a voter or a ballot, or to give a wrong answer. None was found.
+
 ## Not covered
 
-- Liars, other than finding 1: equivocation, forks and wrong openings. The drills and the simulator have those.
+By either pass:
+
 - Power loss. SIGKILL keeps the page cache, so a missing sync would not show here.
-- Partitions, skewed clocks, 10 replicas, shards, high rates and large rolls.
-- Whether the new quota holds back honest replicas in a long overload.
-- The cryptography, secrecy against colluders, the browser, and the organiser's commands.
+- More than f lying replicas, and so a real fork and the authorities' halt. Partitions in which both sides keep
+  talking, and skewed clocks.
+- Shards, high rates, large rolls and the published figures. No run was meant to reach the bound of 1,024.
+- Whether the quota holds back honest replicas in a long overload.
+- The cryptography, secrecy against colluders, receipt-freeness and key erasure.
+- The browser, the commands for organisers and members, the mirror and the second verifier.
+- A damaged roll or table, and restoring a node from a backup of its keys.
