@@ -80,6 +80,10 @@ final class SealerSearch {
       }
       suspicions.sealerFailed(letter.from());
       long pause = opened == null ? 0 : pauseAfter(opened.reply());
+      if (heard.getOrDefault(Delay.AUTHORITIES_SAY_CLOSED, 0) >= threshold) {
+        // An honest one is among them, so she asks the board now and waits for no silent sealer.
+        return Optional.empty();
+      }
       nextStart = System.nanoTime() + pause;
       if (pause > 0 && mail.expected() == 0) {
         pass.leave();
