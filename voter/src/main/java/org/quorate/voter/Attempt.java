@@ -161,7 +161,8 @@ final class Attempt {
 
   private byte[] askSealer(String path, byte[] request) throws InterruptedException, Failed {
     long timeout =
-        (Timing.SEALER_REPLY + 2 * Timing.SLOWNESS_FACTOR * pace) * suspicions.patience();
+        Math.min(Timing.SEALER_REPLY + 2 * Timing.SLOWNESS_FACTOR * pace, Timing.MAX_SILENCE)
+            * suspicions.patience();
     Mailbox<Response> mail = new Mailbox<>();
     CompletableFuture<Response> sent =
         parts.booth().sendUntilServed(session.sealer(), session.member(), path, request, timeout);

@@ -127,8 +127,8 @@ final class Inquiry {
       Response reply = letter.value();
       Ruling<T> ruling = reply == null ? new Ruling.Useless<>() : rule(judge, reply);
       if (ruling instanceof Ruling.Final<T>(T value)) {
+        retries.succeeded();
         if (post) {
-          retries.succeeded();
           posts.took(letter.arrived() - askedAt[letter.from()]);
         }
         return Optional.of(value);

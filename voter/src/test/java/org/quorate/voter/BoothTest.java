@@ -215,6 +215,22 @@ class BoothTest extends ClientFixture {
   }
 
   @Test
+  void closedIsProvenWithoutWaitingForSilentSealers() {
+    long position = cast(0).position();
+    cluster.board.close();
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/open") && call.node() <= 3
+                ? new CompletableFuture<>()
+                : (call.is("/open") ? Response.text(410, "closed") : honest.get()).now();
+    List<CompletableFuture<Verdict>> votes = List.of(vote(1), vote(2), vote(3));
+    votes.forEach(
+        vote ->
+            assertEquals(
+                new Verdict.Closed(position + 1), vote.orTimeout(60, TimeUnit.SECONDS).join()));
+  }
+
+  @Test
   void abandoningPostsNothingAndUsesNothingUp() {
     client.abandon(election.credentials.get(0)).join();
     assertTrue(cluster.calls.stream().anyMatch(call -> call.is("/mask")));
