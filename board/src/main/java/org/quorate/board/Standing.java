@@ -11,8 +11,8 @@ final class Standing {
   static final int INITIAL = 32;
   static final int MAX = 1024;
 
-  /** A connection keeps its allowance while fewer than one entry in this many is invalid. */
-  static final int PENALTY = 16;
+  /** A connection keeps its allowance while it has this many valid entries to each invalid one. */
+  static final int PENALTY = 4;
 
   /** As many as a listener keeps open. */
   private static final int CONNECTIONS = 10_000;
