@@ -18,6 +18,9 @@ final class LocalCounting implements AutoCloseable {
   /** Entries in a range: four tiles, which is worth a request to a shard. */
   static final int RANGE = 4 * Tile.WIDTH;
 
+  /** Over a long link a range takes several times longer to fetch than to verify. */
+  private static final int LEAST_WIDTH = 16;
+
   private final Authority self;
   private final BallotVerifier verifier;
   private final int width;
@@ -27,14 +30,14 @@ final class LocalCounting implements AutoCloseable {
   LocalCounting(Authority self, int threads) {
     this.self = self;
     this.verifier = new BallotVerifier(self.manifest(), self.election());
-    this.width = 2 * threads;
+    this.width = Math.max(LEAST_WIDTH, 2 * threads);
     this.cores = new Semaphore(threads);
     this.pool =
         Executors.newFixedThreadPool(
             width, Thread.ofPlatform().daemon().name("count-", 0).factory());
   }
 
-  /** Ranges in progress that keep every core busy: one being fetched for each being verified. */
+  /** Ranges in progress that keep every core busy: at least one fetched for each verified. */
   int width() {
     return width;
   }
