@@ -4,6 +4,7 @@ A drill is judged by code that shares its authors' assumptions. This check was m
 none of Quorate, with a harness of its own that is not in this repository. It is model-reviewed: no person
 has checked it. It found three faults, all fixed in `afba07d`, and no wrong tally, lost ballot or fork.
 A [second pass](#the-second-pass) at `0407081` found none of those either, and failed one timing check.
+A [third pass](#the-third-pass) at `dee2697` passed every scenario, and found a way round the limit on floods.
 
 ## Method
 
@@ -132,9 +133,42 @@ same recording was judged again.
 The client's retry budget, the worker's bound of 1,024 ballots, the repair, the quota, the reader of small files
 and the elastic batching were read for ways to lose a voter or a ballot, or to give a wrong answer. None was found.
 
+## The third pass
+
+A third model that wrote none of Quorate repeated the seven scenarios at `dee2697`, once each, with limits and
+workloads unchanged. This too is model-reviewed. **All seven passed**, and the judge caught the seven planted
+errors in each. They made 62,917 ballots, 112,345 recorded requests and 15,665 heads, at peak load averages of 42
+to 72. After each timed fault the first receipt came within 0.5 s and the backlog was gone within 6.4 s.
+
+During the flood of bad ballots the honest p99 was 0.44 s, against 3.09 s in the second pass. In between,
+`3e10cac` cut the penalty for an invalid entry from 16 to 4. A booth now keeps its allowance up to 1 invalid entry
+in 5. The drills with liars and 10 replicas were not repeated.
+
+### Reading
+
+| commit | change | why it is safe |
+|---|---|---|
+| `7cf8555` | The search for a sealer ends once a threshold of them say "closed" | Each counts once in a round. Only the board can refuse her; otherwise she starts another round. |
+| `b6af83a` | Reads earn retries; the wait for a sealer is capped at 8 to 32 s | The budget still holds at most 512 tokens. An attempt that times out yields no ballot, so she never holds two. |
+| `dee2697` | The counter fetches up to 16 ranges at once, even on few cores | Ranges are still added in order. It may hold 16,384 entries in memory; large ballots on a small heap were not tried. |
+
+### Early close entries paid for a flood
+
+Reading `3e10cac` showed an older fault, which the lower penalty made four times cheaper to use. Every verdict but
+"invalid" raised a connection's allowance, and that included "too early". Anyone can post the unsigned, scheduled
+close entry, so four of those paid for one bad ballot. One connection posted bad ballots to a local board for 5 s:
+
+| between bad ballots | verified | refused unverified |
+|---|---|---|
+| Nothing | 1,235, which is the slow lane's 240 a second | 1,765 |
+| Five early close entries, after 1,000 at the start | 3,420, which is all that were sent | 0 |
+
+This costs a replica CPU and gives no wrong answer. Its effect on honest voters was not measured, and the flood
+scenario does not mix requests in this way. It was open at `dee2697`.
+
 ## Not covered
 
-By either pass:
+By any pass:
 
 - Power loss. SIGKILL keeps the page cache, so a missing sync would not show here.
 - More than f lying replicas, and so a real fork and the authorities' halt. Partitions in which both sides keep
