@@ -73,8 +73,7 @@ final class Link {
             .setSslEngineOptions(Tls.engine())
             .setEnabledSecureTransportProtocols(Tls.PROTOCOLS)
             .setConnectTimeout(CONNECT_TIMEOUT_MS)
-            .setInitialSettings(new Http2Settings().setInitialWindowSize(Tls.WINDOW_BYTES))
-            .setHttp2ConnectionWindowSize(2 * Tls.WINDOW_BYTES);
+            .setInitialSettings(new Http2Settings().setInitialWindowSize(Tls.WINDOW_BYTES));
     if (identity != null) {
       options.setKeyCertOptions(KeyCertOptions.wrap(identity.keyManagers()));
     }
@@ -122,6 +121,8 @@ final class Link {
     attempt.onComplete(
         made -> {
           heardAt = System.nanoTime();
+          // The client's option for this applies to pooled connections only.
+          made.setWindowSize(2 * Tls.WINDOW_BYTES);
           made.closeHandler(_ -> forget(attempt));
           made.goAwayHandler(_ -> forget(attempt));
           made.exceptionHandler(_ -> forget(attempt));
