@@ -112,7 +112,7 @@ final class Intake implements AutoCloseable {
             : slow.submit(candidate);
     return verdict.thenApply(
         judged -> {
-          account.judged(judged.kind() != Verdict.Kind.INVALID);
+          account.judged(judged.admitted());
           return judged;
         });
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -130,6 +131,29 @@ class CastingTest {
           verified + " in " + seconds + " s");
       assertTrue(
           flood.stream().allMatch(answer -> Set.of(422, 503).contains(answer.join().status())));
+    }
+  }
+
+  @Test
+  void earlyClosesDoNotPayForBadBallots() throws IOException {
+    Request bad = Request.post("/ballots", spoiled(145));
+    Request early = Request.post("/close", Close.scheduled().encode(board.manifest));
+    Endpoint target = Endpoints.workers(board.manifest.definition(), 3).getFirst();
+    try (Network flooder = board.client.withOwnConnections()) {
+      for (int round = 0; round < 12; round++) {
+        IntStream.range(0, 20)
+            .mapToObj(_ -> flooder.send(target, early, TestBoard.PATIENCE))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+      long began = System.nanoTime();
+      var flood =
+          IntStream.range(0, 250)
+              .mapToObj(_ -> flooder.send(target, bad, TestBoard.PATIENCE))
+              .toList();
+      long verified = flood.stream().filter(answer -> answer.join().status() == 422).count();
+      double seconds = (System.nanoTime() - began) / 1e9;
+      assertTrue(verified <= 240 * (seconds + 0.2), verified + " in " + seconds + " s");
     }
   }
 
