@@ -19,7 +19,7 @@ ramp and compilation, so they overstate a long run's p99.
   round and was the largest gain. Slowing the pace to 20 ms on the shared machines had saved little.
 - **Large batches are always cheaper.** A 2-core counter that verified 1,024 ballots at once used 200 µs a ballot and fell behind, so
   the tally took 26 s. The decoded points outlived young collections. With 128 at once and a larger young generation it keeps up.
-- **Less gathering will close the gap.** It took 17 ms off the mean time in the booth, for 11% more CPU there, and only 5 ms off the
+- **Less gathering will close the gap.** It took 16 ms off the mean time in the booth, for 11% more CPU there, and only 5 ms off the
   p99. The tail is the board's. One replica shared a machine with its sequencer, to stay within 128 cores, and was 89% busy; it leads every tenth
   round. The next thing to try is taking those two cores from the authorities.
 - **Three crashed authorities hurt through cold code.** The p99 was 1,648 ms. We made nodes rehearse outage ballots at start, and it
@@ -28,7 +28,7 @@ ramp and compilation, so they overstate a long run's p99.
   the same two runs.
 - **Over long links the counter needs more ranges in flight.** With 61 ms round trips the tally came 130 s after the close. Four times the
   ranges gave 122 s. A delaying relay on one machine then showed it at once: 565 KB took 885 ms to download and 68 to upload. The
-  library's option for the HTTP/2 connection window does nothing for unpooled connections. One call fixed it. WANJ
+  library's option for the HTTP/2 connection window does nothing for unpooled connections. With one more call, the tally took 3.8 s.
   Reproducing it locally first would have saved a run.
 
 ## Power loss
