@@ -5,6 +5,7 @@ none of Quorate, with a harness of its own that is not in this repository. It is
 has checked it. It found three faults, all fixed in `afba07d`, and no wrong tally, lost ballot or fork.
 A [second pass](#the-second-pass) at `0407081` found none of those either, and failed one timing check.
 A [third pass](#the-third-pass) at `dee2697` passed every scenario, and found a way round the limit on floods.
+A [fourth pass](#the-fourth-pass) at `c95aa9b` passed every scenario, and found that way closed.
 
 ## Method
 
@@ -164,7 +165,25 @@ close entry, so four of those paid for one bad ballot. One connection posted bad
 | Five early close entries, after 1,000 at the start | 3,420, which is all that were sent | 0 |
 
 This costs a replica CPU and gives no wrong answer. Its effect on honest voters was not measured, and the flood
-scenario does not mix requests in this way. It was open at `dee2697`.
+scenario does not mix requests in this way. It was open at `dee2697`, and is fixed in `c95aa9b`.
+
+## The fourth pass
+
+A fourth model that wrote none of Quorate repeated the seven scenarios at `c95aa9b`, once each, with limits and
+workloads unchanged. This too is model-reviewed. **All seven passed**, and the judge caught the seven planted
+errors in each. They made 64,913 ballots, 116,809 recorded requests and 14,678 heads, at peak load averages of 57
+to 79. After each timed fault the first receipt came within 0.7 s and the backlog was gone within 6.1 s. The honest
+p99 was at most 0.61 s in any flood. The drills with liars and 10 replicas were not repeated.
+
+**The finding about early close entries is closed.** Only an admitted entry now raises a connection's allowance,
+and an early one costs as much as an invalid one. The third pass's reproduction ran once, unchanged, for 5 s a case:
+
+| between bad ballots | bad ballots verified | early close entries judged | requests refused unverified |
+|---|---|---|---|
+| Nothing | 1,043 | 0 | 1,357 |
+| Five early close entries, after 1,000 at the start | 193, against 3,420 before | 962 | 13,965 |
+
+Together the two kinds stay within the slow lane's 240 a second. No other mix of requests was tried.
 
 ## Not covered
 
