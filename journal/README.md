@@ -28,6 +28,6 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [batch-size-against-wait](batch-size-against-wait.md) | The replicas' pace, and when a slower one waits less |
 | [one-machine-limit](one-machine-limit.md) | What limits one machine, the baseline, and a connection for each voter |
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
-| [kestrel-on-many-machines](kestrel-on-many-machines.md) | From a p99 of 905 ms to 268, power loss, and 30,000 a second |
+| [kestrel-on-many-machines](kestrel-on-many-machines.md) | From a p99 of 905 ms to 245, power loss, and 30,000 a second |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |

@@ -1,7 +1,7 @@
 # Carrying 9,000 ballots a second, and 30,000
 
 The aim was a p99 of 250 ms at 9,000 a second, on 128 cores in small machines. The first run on separate machines
-kept every promise at that rate, with a p99 of 905 ms. It ended at 268. Each row is one run; the short ones are mostly
+kept every promise at that rate, with a p99 of 905 ms. It ended at 245, with no margin. Each row is one run; the short ones are mostly
 ramp and compilation, so they overstate a long run's p99.
 
 | step | server cores | run | p50, ms | p99 |
@@ -11,6 +11,7 @@ ramp and compilation, so they overstate a long run's p99.
 | Sequencers and counters on machines of their own; heaps touched in advance | 130 | 65 s | 166 | 295 |
 | A crowded replica yields voters; counters verify in batches of 128 | 128 | 490 s | 167 | 273 |
 | Batchers gather for less time when cores are idle; peers get their own event loops | 128 | 490 s | 151 | 268 |
+| The HTTP/2 window opened, and fixes aimed at other things; the gain may be noise | 128 | 490 s | 142 | 245 |
 
 ## What we guessed, and what it was
 
