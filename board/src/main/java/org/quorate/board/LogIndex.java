@@ -12,6 +12,7 @@ import org.quorate.consensus.Digest;
 import org.quorate.protocol.Manifest;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
+import org.quorate.sequencer.Sequencer;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
@@ -26,9 +27,6 @@ import org.quorate.tlog.Tree;
 final class LogIndex implements Closeable {
   /** From {@link #decidedAt}: the log does not yet say what becomes of an item. */
   static final long UNDECIDED = -1;
-
-  /** The ledger's bound, which keeps a lying authority from growing the log without end. */
-  private static final int OPENINGS_PER_AUTHORITY = 4;
 
   /** A committed batch, and the position of the first entry that it gave to the log. */
   record Source(Digest digest, int origin, int lane, long start) {}
@@ -47,7 +45,7 @@ final class LogIndex implements Closeable {
     int members = manifest.definition().members();
     int authorities = manifest.definition().authorities().size();
     positions = new AtomicIntegerArray(members);
-    placeInBatch = new char[members + 2 + OPENINGS_PER_AUTHORITY * authorities];
+    placeInBatch = new char[members + 2 + Sequencer.MAX_OPENINGS_PER_AUTHORITY * authorities];
     tree = MerkleTree.onScratchFile(scratch);
     tree.append(Merkle.leaf(manifest.encode()));
   }
@@ -119,7 +117,7 @@ final class LogIndex implements Closeable {
     int count = 0;
     for (Opened opened : openings) {
       if (opened.authority() == item.key()
-          && (holds(opened.position(), item) || ++count == OPENINGS_PER_AUTHORITY)) {
+          && (holds(opened.position(), item) || ++count == Sequencer.MAX_OPENINGS_PER_AUTHORITY)) {
         return opened.position();
       }
     }

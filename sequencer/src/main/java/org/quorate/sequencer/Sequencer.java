@@ -26,6 +26,9 @@ public final class Sequencer implements AutoCloseable {
   /** No message between sequencers is larger, in bytes. */
   public static final int MAX_MESSAGE_BYTES = 4 << 20;
 
+  /** The log takes no more openings than this from one authority. */
+  public static final int MAX_OPENINGS_PER_AUTHORITY = Ledger.MAX_OPENINGS_PER_AUTHORITY;
+
   /** The journal is compacted after it grows by this many bytes, so a restart reads little. */
   private static final long JOURNAL_BYTES = 16 << 20;
 
