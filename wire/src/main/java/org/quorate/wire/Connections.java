@@ -36,7 +36,7 @@ final class Connections {
     open.put(connection, new State());
     connection.closeHandler(_ -> open.remove(connection));
     connection.exceptionHandler(_ -> {});
-    Tls.consolidateWrites(connection);
+    Outflow.install(connection);
   }
 
   /** Notes a request, on the connection's own loop, and says who sent it. */

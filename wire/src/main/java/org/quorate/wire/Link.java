@@ -123,6 +123,7 @@ final class Link {
           heardAt = System.nanoTime();
           // The client's option for this applies to pooled connections only.
           made.setWindowSize(2 * Tls.WINDOW_BYTES);
+          Outflow.install(made);
           made.closeHandler(_ -> forget(attempt));
           made.goAwayHandler(_ -> forget(attempt));
           made.exceptionHandler(_ -> forget(attempt));
@@ -214,7 +215,6 @@ final class Link {
         opened.reset();
         return;
       }
-      Tls.consolidateWrites(opened.connection());
       request.headers().forEach(opened::putHeader);
       opened.response().onComplete(this::read, this::fail);
       if (request.body().length == 0) {

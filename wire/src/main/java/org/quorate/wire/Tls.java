@@ -1,15 +1,12 @@
 package org.quorate.wire;
 
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.SSLEngineOptions;
 import io.vertx.core.net.TrustOptions;
-import io.vertx.core.net.impl.ConnectionBase;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Set;
@@ -33,17 +30,6 @@ final class Tls {
     return OpenSSLEngineOptions.isAvailable()
         ? new OpenSSLEngineOptions().setSessionCacheEnabled(false)
         : new JdkSSLEngineOptions();
-  }
-
-  /** Makes the writes of one event-loop turn share a TLS record and a system call. */
-  static void consolidateWrites(HttpConnection connection) {
-    if (connection instanceof ConnectionBase base) {
-      var context = base.channelHandlerContext();
-      var pipeline = context.pipeline();
-      if (!context.isRemoved() && pipeline.get("consolidate") == null) {
-        pipeline.addBefore(context.name(), "consolidate", new FlushConsolidationHandler(256, true));
-      }
-    }
   }
 
   static TrustOptions trusting(Set<Pin> pins) {

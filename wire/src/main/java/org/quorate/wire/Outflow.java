@@ -1,0 +1,92 @@
+package org.quorate.wire;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.impl.UnpooledHttpClientConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+
+/**
+ * Keeps a connection's writes moving. Left alone, Vert.x and Netty strand HTTP/2 streams in two
+ * ways once a connection has been full; each override here closes one.
+ */
+final class Outflow extends ChannelDuplexHandler {
+  private static final int MAX_WRITES_PER_FLUSH = 256;
+
+  private final Http2RemoteFlowController flow;
+  private boolean waking;
+
+  private Outflow(Http2RemoteFlowController flow) {
+    this.flow = flow;
+  }
+
+  /**
+   * Call once for a new connection. It also makes the writes of one event-loop turn share a TLS
+   * record and a system call.
+   */
+  static void install(HttpConnection connection) {
+    Object inner =
+        connection instanceof UnpooledHttpClientConnection outer ? outer.unwrap() : connection;
+    ChannelHandlerContext http = ((ConnectionBase) inner).channelHandlerContext();
+    if (http.isRemoved()) {
+      return;
+    }
+    http.pipeline()
+        .addBefore(http.name(), null, new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true));
+    if (http.handler() instanceof Http2ConnectionHandler codec) {
+      http.pipeline().addBefore(http.name(), null, new Outflow(codec.encoder().flowController()));
+    }
+  }
+
+  /**
+   * Headers are flushed only with their body, which waits for room. Enough of them would fill the
+   * connection by themselves, for good.
+   */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    context.write(message, promise);
+    if (!context.channel().isWritable()) {
+      wakeSoon(context);
+    }
+  }
+
+  /**
+   * The TLS layer reports late that the connection is full. If there is room again by then, flow
+   * control sees no change, and never wakes the streams that found it full in between.
+   */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.fireChannelWritabilityChanged();
+    if (context.channel().isWritable()) {
+      wakeSoon(context);
+    }
+  }
+
+  /** Never at once: a stream woken in the middle of another's frame would write into it. */
+  private void wakeSoon(ChannelHandlerContext context) {
+    if (!waking) {
+      waking = true;
+      context.executor().execute(() -> wake(context));
+    }
+  }
+
+  private void wake(ChannelHandlerContext context) {
+    waking = false;
+    context.flush();
+    if (!context.channel().isWritable()) {
+      return;
+    }
+    try {
+      // Setting the window to what it is makes flow control look at every stream afresh.
+      flow.initialWindowSize(flow.initialWindowSize());
+    } catch (Http2Exception e) {
+      context.fireExceptionCaught(e);
+    }
+  }
+}
