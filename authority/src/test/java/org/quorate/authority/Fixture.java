@@ -3,14 +3,13 @@ package org.quorate.authority;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
@@ -34,9 +33,14 @@ final class Fixture {
   final Manifest manifest;
   final Definition definition;
 
+  /** For tests that open no socket: its addresses are only names. */
   Fixture(Path folder, int members) throws IOException {
+    this(folder, members, Stream.iterate(1, n -> n + 1).map(n -> "node:" + n).iterator()::next);
+  }
+
+  Fixture(Path folder, int members, Supplier<String> addresses) throws IOException {
     Group.warmUp();
-    List<String> free = freeAddresses(17);
+    List<String> free = Stream.generate(addresses).limit(17).toList();
     List<AuthorityAddresses> authorities = new ArrayList<>();
     free.subList(0, 6).forEach(address -> authorities.add(AuthorityAddresses.single(address)));
     authorities.add(new AuthorityAddresses(free.subList(6, 8), free.get(8)));
@@ -54,18 +58,6 @@ final class Fixture {
             .create(folder);
     manifest = election.folder().manifest();
     definition = manifest.definition();
-  }
-
-  static List<String> freeAddresses(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    List<String> addresses = sockets.stream().map(s -> "127.0.0.1:" + s.getLocalPort()).toList();
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return addresses;
   }
 
   Authority authority(int number) {

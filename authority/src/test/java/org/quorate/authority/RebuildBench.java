@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.quorate.election.PortBlock;
 import org.quorate.reader.AuthorityStatus;
 import org.quorate.reader.Endpoints;
 import org.quorate.wire.Endpoint;
@@ -23,10 +24,14 @@ final class RebuildBench {
   private RebuildBench() {}
 
   public static void main(String[] args) throws IOException {
-    Path folder = Path.of(args[0]);
-    int ballots = Integer.parseInt(args[1]);
-    int threads = Integer.parseInt(args[2]);
-    Fixture fixture = new Fixture(folder.resolve("election"), ballots);
+    try (PortBlock ports = PortBlock.reserve()) {
+      run(Path.of(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]), ports);
+    }
+  }
+
+  private static void run(Path folder, int ballots, int threads, PortBlock ports)
+      throws IOException {
+    Fixture fixture = new Fixture(folder.resolve("election"), ballots, ports::nextAddress);
     MockBoard board = new MockBoard(fixture.election).append(fixture.ballots(0, ballots));
     try (Network others = HttpNetwork.client(4);
         Network own = HttpNetwork.node(fixture.election.authorityKeys(7).tls(), 2)) {

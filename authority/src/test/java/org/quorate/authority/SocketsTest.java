@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.PortBlock;
 import org.quorate.reader.Endpoints;
 import org.quorate.reader.Outcome;
 import org.quorate.wire.Endpoint;
@@ -33,12 +34,14 @@ class SocketsTest {
   @TempDir Path folder;
   private final TestClock clock = new TestClock(Fixture.OPENS);
   private final Deque<AutoCloseable> running = new ArrayDeque<>();
+  private PortBlock ports;
   private Fixture fixture;
   private Network client;
 
   @BeforeEach
   void setUp() throws IOException {
-    fixture = new Fixture(folder.resolve("election"), 20);
+    ports = keep(PortBlock.reserve());
+    fixture = new Fixture(folder.resolve("election"), 20, ports::nextAddress);
     client = keep(HttpNetwork.client(1));
   }
 
@@ -60,7 +63,7 @@ class SocketsTest {
     for (int authority = 1; authority <= 6; authority++) {
       start(config(authority, "all"));
     }
-    String shard = Fixture.freeAddresses(1).getFirst();
+    String shard = ports.nextAddress();
     start(config(7, "first").withPart(new Part.Server(0)));
     start(config(7, "second").withPart(new Part.Server(1)));
     start(config(7, "shard").withPart(new Part.Shard(shard)));
@@ -90,7 +93,7 @@ class SocketsTest {
 
   @Test
   void aShardAnswersOnlyItsOwnAuthority() throws IOException {
-    String address = Fixture.freeAddresses(1).getFirst();
+    String address = ports.nextAddress();
     Network own = start(config(1, "shard").withPart(new Part.Shard(address)));
     Endpoint shard = new Endpoint(address, fixture.election.authorityKeys(1).tls().pin());
     Request nonsense = Request.post(Shard.PATH, new byte[] {'{', '}'});

@@ -39,7 +39,7 @@ class CastingTest {
   }
 
   @AfterAll
-  static void stop() {
+  static void stop() throws IOException {
     board.close();
   }
 

@@ -4,10 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -21,13 +17,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.LocalElection;
+import org.quorate.election.PortBlock;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.protocol.AuthoritySecrets;
@@ -48,16 +44,13 @@ final class TestBoard implements AutoCloseable {
   static final int SEQUENCER = 0;
   static final Duration PATIENCE = Duration.ofSeconds(90);
 
-  /** Below the range that the kernel gives to outgoing connections. */
-  private static final AtomicInteger PORTS =
-      new AtomicInteger(17_000 + (int) (ProcessHandle.current().pid() % 10) * 200);
-
   private record Running(ReplicaNode node, Network network) {}
 
   final LocalElection election;
   final Manifest manifest;
   final HttpNetwork client = HttpNetwork.client(1);
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+  private final PortBlock ports = PortBlock.reserve();
   private final Path folder;
   private final int workers;
   private final LocalBooth booth;
@@ -67,15 +60,16 @@ final class TestBoard implements AutoCloseable {
     this.folder = folder;
     this.workers = workers;
     List<AuthorityAddresses> authorities =
-        Stream.generate(() -> AuthorityAddresses.single(address())).limit(7).toList();
+        Stream.generate(() -> AuthorityAddresses.single(ports.nextAddress())).limit(7).toList();
     List<ReplicaAddresses> replicas =
         Stream.generate(
                 () ->
                     new ReplicaAddresses(
-                        Stream.generate(() -> new WorkerAddresses(address(), address()))
+                        Stream.generate(
+                                () -> new WorkerAddresses(ports.nextAddress(), ports.nextAddress()))
                             .limit(workers)
                             .toList(),
-                        address()))
+                        ports.nextAddress()))
             .limit(REPLICAS)
             .toList();
     election =
@@ -90,19 +84,6 @@ final class TestBoard implements AutoCloseable {
       secrets.add(election.authorityKeys(j).secrets());
     }
     booth = new LocalBooth(manifest, election.folder(), secrets);
-  }
-
-  private static String address() {
-    while (true) {
-      try (ServerSocket probe =
-          new ServerSocket(PORTS.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-        return "127.0.0.1:" + probe.getLocalPort();
-      } catch (BindException taken) {
-        // Try the next one.
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
   }
 
   TestBoard startAll() throws IOException {
@@ -245,9 +226,10 @@ final class TestBoard implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     IntStream.rangeClosed(1, REPLICAS).forEach(this::stop);
     client.close();
+    ports.close();
     assertEquals(List.of(), fatal);
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.drill.cluster.PortBlock;
+import org.quorate.election.PortBlock;
 import org.quorate.organiser.ElectionResult;
 import org.quorate.wire.Json;
 

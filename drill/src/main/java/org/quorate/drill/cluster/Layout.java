@@ -11,6 +11,7 @@ import org.quorate.drill.workload.Target;
 import org.quorate.drill.workload.Workload;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.LocalElection;
+import org.quorate.election.PortBlock;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
@@ -18,7 +19,7 @@ import org.quorate.election.WorkerAddresses;
 /** Every process of a drill's election. A worker's peer port is the one after its public port. */
 public record Layout(List<NodeSpec> nodes) {
   /** Each process gets this many consecutive ports. */
-  public static final int PORTS_PER_NODE = 2;
+  public static final int PORTS_PER_NODE = PortBlock.PORTS_PER_NODE;
 
   /** One process for each organisation. */
   public static Layout simple(int replicas, Supplier<String> addresses) {

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.drill.Background;
 import org.quorate.drill.Workloads;
-import org.quorate.drill.cluster.PortBlock;
 import org.quorate.drill.report.Report;
 import org.quorate.drill.report.Summary;
 import org.quorate.drill.workload.Workload;
+import org.quorate.election.PortBlock;
 
 /** The commands for separate machines, with each host a range of loopback ports and a folder. */
 @Timeout(600)

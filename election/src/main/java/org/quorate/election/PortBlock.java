@@ -1,4 +1,4 @@
-package org.quorate.drill.cluster;
+package org.quorate.election;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -8,9 +8,12 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * A block of free loopback ports that stay free while their node is down. They lie below the range
  * from which systems number outgoing connections, and the block's first port is held, so that
- * another drill passes it over.
+ * another local election passes it over.
  */
 public final class PortBlock implements AutoCloseable {
+  /** Each address comes with this many consecutive ports: a public one and one for peers. */
+  public static final int PORTS_PER_NODE = 2;
+
   private static final int FIRST_PORT = 20_000;
   private static final int BLOCKS = 96;
   private static final int BLOCK_PORTS = 128;
@@ -55,11 +58,11 @@ public final class PortBlock implements AutoCloseable {
 
   /** The next node's address; the ports that follow it, up to a node's allowance, are its too. */
   public String nextAddress() {
-    if (used + Layout.PORTS_PER_NODE > BLOCK_PORTS) {
+    if (used + PORTS_PER_NODE > BLOCK_PORTS) {
       throw new IllegalStateException("too many nodes for one block of ports");
     }
     String address = HOST + ":" + (guard.getLocalPort() + used);
-    used += Layout.PORTS_PER_NODE;
+    used += PORTS_PER_NODE;
     return address;
   }
 
