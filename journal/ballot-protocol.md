@@ -111,13 +111,11 @@ result appear with exactly four, and then post a wrong one. An opening is right 
 whoever sends it. So the tally uses the first four right ones, and names the author of any wrong one
 beside it. An authority can be in both lists.
 
-### One definition can have two election ids
+### One definition could have two election ids
 
-The id hashes the authorities' signatures, which are randomised, while codes and standby masks derive
-from the definition. So signing again gives a second valid election with the same standby masks. It does
-harm only if nodes run both and members vote in both. This is left as an operating rule: a re-run takes a
-new salt. Leaving the signatures out of the id would not remove it, since another roll root or table root
-has the same effect.
+The id hashes the authorities' signatures, which were randomised, while codes and standby masks derive
+from the definition. So signing again gave a second valid election with the same standby masks. We first
+left that as an operating rule, and later [closed it in code](second-elections.md).
 
 ## Mistakes already made once
 

@@ -22,8 +22,8 @@ catches an organiser who swapped the roll. The seed is tied to a hash of the lis
 codes cannot go to a list that changed in between.
 
 **One manifest for a definition.** Standby masks derive from the definition, which is all that exists when the tables are
-made. Our first version would sign the same definition again with another roll, and the two elections
-would have shared masks. An authority now records what it signed, beside its key file.
+made. Our first version would sign the same definition again with another roll, and any key on both
+would have had the same masks. An authority now records what it signed, beside its key file. [That was not enough](second-elections.md).
 
 **TOML, with local times and a named zone.** JSON has no comments, and YAML reads `no` as a boolean, which is
 a poor trait in a file about yes/no questions. An offset alone invites a winter offset on a summer date. So a time is local

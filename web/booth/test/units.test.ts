@@ -5,12 +5,34 @@ import { test } from "node:test";
 import { BUNDLE, bundle } from "../bundle.ts";
 import { tilePath } from "../src/client/board.ts";
 import { at, type Bytes, Invalid, times, u8 } from "../src/protocol/bytes.ts";
-import { randomScalar } from "../src/protocol/group.ts";
+import { readCode } from "../src/protocol/credential.ts";
+import { hash, randomScalar } from "../src/protocol/group.ts";
+import type { Manifest } from "../src/protocol/manifest.ts";
 import { combine, share, weights } from "../src/protocol/sharing.ts";
 import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
 
 test("the committed bundle is up to date: if not, run `npm run bundle`", async () => {
   assert.ok(readFileSync(BUNDLE, "utf8") === (await bundle()));
+});
+
+test("a code works under one election id, and the older form is still read", () => {
+  const filled = (byte: number) => new Uint8Array(32).fill(byte);
+  const manifest = { id: filled(1), definitionHash: filled(2), members: 9 } as Manifest;
+  const body = Uint8Array.from([0, 0, 0, 7, ...times(16, (i) => i)]);
+  const code = (check: Bytes) =>
+    [
+      ...BigInt(`0x${Buffer.from([...body, ...check.slice(0, 5)]).toString("hex")}`)
+        .toString(32)
+        .padStart(40, "0"),
+    ]
+      .map((digit) => "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[Number.parseInt(digit, 32)])
+      .join("");
+  const tied = code(hash("code-check", manifest.id, body));
+  const key = readCode(manifest, tied);
+  assert.equal("member" in key && key.member, 7);
+  assert.deepEqual(readCode({ ...manifest, id: filled(3) }, tied), { slip: "check" });
+  const older = code(hash("credential-check", manifest.definitionHash, body));
+  assert.deepEqual(readCode(manifest, older), key);
 });
 
 test("the weights reconstruct a sharing, and notice any one changed share", () => {

@@ -27,10 +27,13 @@ export function readCode(manifest: Manifest, typed: string): MemberKey | Mistype
   const bytes = pack(values);
   const body = bytes.slice(0, -CHECK_BYTES);
   const member = new Reader(body).u32();
-  const expected = hash("credential-check", manifest.definitionHash, body).slice(0, CHECK_BYTES);
-  if (member >= manifest.members || !equal(expected, bytes.slice(-CHECK_BYTES))) {
-    return { slip: "check" };
-  }
+  // A code is tied to one election id. The second check is the older form, of codes already sent.
+  const checks = [
+    hash("code-check", manifest.id, body),
+    hash("credential-check", manifest.definitionHash, body),
+  ];
+  const fits = checks.some((check) => equal(check.slice(0, CHECK_BYTES), bytes.slice(body.length)));
+  if (member >= manifest.members || !fits) return { slip: "check" };
   const secret = hashToScalar("credential-key", manifest.definitionHash, body);
   return { member, secret, publicKey: Point.BASE.multiply(secret).toBytes() };
 }

@@ -35,6 +35,6 @@ final class MakeElection {
             .create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());
     IntStream.range(0, members)
-        .forEach(i -> System.out.println(election.credentials().credential(i).code()));
+        .forEach(i -> System.out.println(election.credentials().credential(i).code(election.folder().manifest())));
   }
 }

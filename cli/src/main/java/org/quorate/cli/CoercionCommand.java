@@ -205,7 +205,7 @@ final class CoercionCommand implements Callable<Integer> {
       }
       ElectionFolder election = ElectionFolder.open(where.folder);
       Credential credential =
-          Credential.parse(election.definition(), new String(read(where.code), UTF_8));
+          Credential.parse(election.manifest(), new String(read(where.code), UTF_8));
       int member = credential.member();
       try (Network network = HttpNetwork.client(1);
           VotingClient client = new VotingClient(election.manifest(), network, 1)) {

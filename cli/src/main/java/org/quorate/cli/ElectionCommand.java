@@ -130,7 +130,11 @@ final class ElectionCommand {
     Manifest.Draft draft = setUp.check();
     show(setUp.definition());
     confirmation.require("Sign this as authority " + number + "?");
-    SigningRecord.claim(keys.file, draft);
+    if (!SigningRecord.claim(keys.file, draft)) {
+      System.out.println(
+          "You have signed this before, so it is the same election with the same id. To hold an"
+              + " election again, the organiser starts from `quorate election define`.");
+    }
     askToSend(List.of(setUp.sign(keyring)));
   }
 

@@ -63,7 +63,8 @@ class LiveCommandsTest {
             Progress.NONE);
     rig.awaitReady();
     election = rig.election().electionDir();
-    Files.writeString(dir.resolve("code"), rig.election().credentials().credential(0).code());
+    Files.writeString(
+        dir.resolve("code"), rig.election().credentials().credential(0).code(rig.manifest()));
     assertHolds("at position 1", recordSession(0, "transcript"));
 
     record = dir.resolve("record");

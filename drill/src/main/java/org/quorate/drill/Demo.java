@@ -128,7 +128,8 @@ public final class Demo {
       out.println("Officer's key: " + rig.election().officerKeyFile());
       for (int member = 0; member < LINKS; member++) {
         out.println(
-            "Vote at: " + site.link(rig.election().credentials().credential(member).code()));
+            "Vote at: "
+                + site.link(rig.election().credentials().credential(member).code(rig.manifest())));
       }
       out.println("Status: " + site.address().resolve("status.html"));
       out.println("Each link casts one ballot. Press Ctrl-C to stop.");

@@ -173,8 +173,8 @@ final class Decoders {
         input -> Opening.decode(manifest, input));
     add(
         "code",
-        utf8(election.credential(1).code()),
-        input -> Credential.parse(definition, text(input)));
+        utf8(election.credential(1).code(election.manifest())),
+        input -> Credential.parse(election.manifest(), text(input)));
     add(
         "roll-proof",
         election.rollProof(1).encode(),

@@ -76,6 +76,12 @@ public final class SigningKey {
     return signAll(label, List.of(message))[0];
   }
 
+  /** As {@link #sign}, with no fresh randomness: one label and message give one signature. */
+  public byte[] signRepeatably(String label, byte[] message) {
+    Scalar nonce = nonce(new byte[NONCE_ENTROPY_BYTES], label, message);
+    return signature(nonce, encodedMultiplesOfBase(new Scalar[] {nonce})[0], label, message);
+  }
+
   /** As {@link #sign} for each message, several times faster. */
   public byte[][] signAll(String label, List<byte[]> messages) {
     return signAll(Collections.nCopies(messages.size(), this), label, messages);
@@ -86,23 +92,28 @@ public final class SigningKey {
     Lengths.same(keys.size(), messages.size());
     Scalar[] nonces = new Scalar[messages.size()];
     for (int i = 0; i < nonces.length; i++) {
-      nonces[i] = keys.get(i).nonce(label, messages.get(i));
+      nonces[i] = keys.get(i).nonce(Entropy.bytes(NONCE_ENTROPY_BYTES), label, messages.get(i));
     }
     Point[] commitments = encodedMultiplesOfBase(nonces);
-    byte[][] signatures = new byte[nonces.length][Schnorr.SIGNATURE_BYTES];
+    byte[][] signatures = new byte[nonces.length][];
     for (int i = 0; i < nonces.length; i++) {
-      SigningKey key = keys.get(i);
-      commitments[i].encode(signatures[i], 0);
-      Scalar challenge = Schnorr.challenge(signatures[i], key.verifyingKey, label, messages.get(i));
-      challenge.multiplyAdd(key.secret, nonces[i]).encode(signatures[i], Point.BYTES);
+      signatures[i] = keys.get(i).signature(nonces[i], commitments[i], label, messages.get(i));
     }
     return signatures;
   }
 
-  private Scalar nonce(String label, byte[] message) {
+  private byte[] signature(Scalar nonce, Point commitment, String label, byte[] message) {
+    byte[] signature = new byte[Schnorr.SIGNATURE_BYTES];
+    commitment.encode(signature, 0);
+    Scalar challenge = Schnorr.challenge(signature, verifyingKey, label, message);
+    challenge.multiplyAdd(secret, nonce).encode(signature, Point.BYTES);
+    return signature;
+  }
+
+  private Scalar nonce(byte[] entropy, String label, byte[] message) {
     MessageDigest hash = Schnorr.sha512();
     hash.update(NONCE);
-    hash.update(Entropy.bytes(NONCE_ENTROPY_BYTES));
+    hash.update(entropy);
     hash.update(secret.encode());
     return Schnorr.finish(hash, label, message);
   }

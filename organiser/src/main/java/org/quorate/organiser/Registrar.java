@@ -18,6 +18,7 @@ import org.quorate.election.SetUp;
 import org.quorate.election.Sha256;
 import org.quorate.organiser.MemberRows.Row;
 import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
 
 /**
  * The registrar's two steps: publish the roll, and, once the manifest is signed, issue the codes.
@@ -55,7 +56,8 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
 
   /**
    * Writes the mail-merge file and then erases the secret. Nothing is written unless the manifest
-   * is signed and every code has its key in the manifest's roll.
+   * is signed and every code has its key in the manifest's roll. The codes work under that
+   * manifest's id alone.
    *
    * @param site the address of the voting page
    */
@@ -72,12 +74,15 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     }
     MemberList.Checked checked = list.check(progress);
     CredentialSeed seed = seedFor(checked, setUp);
-    ElectionFolder.openAndCheck(election, progress);
+    Manifest manifest = ElectionFolder.openAndCheck(election, progress).manifest();
     setUp.checkRollMatches(seed);
     try (PendingFile file = PendingFile.openSecret(out)) {
       Letters letters =
           new Letters(
-              seed, site, new Csv(file.stream(), "member_id", "name", "email", "code", "link"));
+              seed,
+              manifest,
+              site,
+              new Csv(file.stream(), "member_id", "name", "email", "code", "link"));
       list.forEach("Writing the codes", progress, letters::add);
       letters.finish();
       file.commitNew();
@@ -122,6 +127,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   /** Gives each row of the list the code of its place in the roll. */
   private static final class Letters {
     private final CredentialSeed seed;
+    private final Manifest manifest;
     private final String linkStart;
     private final Csv out;
     private final int[] order;
@@ -129,8 +135,9 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     private final List<Row> waiting = new ArrayList<>();
     private int written;
 
-    Letters(CredentialSeed seed, URI site, Csv out) {
+    Letters(CredentialSeed seed, Manifest manifest, URI site, Csv out) {
       this.seed = seed;
+      this.manifest = manifest;
       this.linkStart = site.toASCIIString() + "#";
       this.out = out;
       this.order = seed.rollOrder();
@@ -158,7 +165,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
           seed.credentials(Arrays.copyOfRange(order, written, written + waiting.size()));
       for (int i = 0; i < waiting.size(); i++) {
         Row row = waiting.get(i);
-        String code = credentials.get(i).code();
+        String code = credentials.get(i).code(manifest);
         out.row(row.id(), row.name(), row.email(), code, linkStart + code);
       }
       written += waiting.size();

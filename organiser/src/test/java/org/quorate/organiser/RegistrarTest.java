@@ -88,7 +88,7 @@ class RegistrarTest {
     for (CSVRecord letter : letters.subList(1, letters.size())) {
       assertEquals(SITE + "#" + letter.get(3), letter.get(4));
       MemberKey key =
-          MemberKey.derive(definition, List.of(Credential.parse(definition, letter.get(3))))
+          MemberKey.derive(definition, List.of(Credential.parse(folder.manifest(), letter.get(3))))
               .getFirst();
       assertArrayEquals(folder.rollKey(key.member()), key.publicKey());
       places.add(key.member());
@@ -156,6 +156,20 @@ class RegistrarTest {
   }
 
   @Test
+  void runningTheWholeSetUpAgainGivesTheSameElection() throws IOException {
+    registrar.publishRoll();
+    finishSetUp();
+    String first = ElectionFolder.readManifest(registrar.election()).idHex();
+
+    Path again = dir.resolve("again");
+    SetUp.define(again, definition, Progress.NONE);
+    registrar = new Registrar(registrar.list(), again, registrar.secret(), Progress.NONE);
+    registrar.publishRoll();
+    finishSetUp();
+    assertEquals(first, ElectionFolder.readManifest(again).idHex());
+  }
+
+  @Test
   void aListOfAnotherSizeIsRefused() throws IOException {
     Files.write(registrar.list().file(), rows.subList(0, MEMBERS));
     String message =
@@ -171,8 +185,8 @@ class RegistrarTest {
     Manifest.Draft second = SetUp.open(registrar.election(), Progress.NONE).check();
     Path keys = parties.authorityKeyFile(1);
 
-    SigningRecord.claim(keys, first);
-    SigningRecord.claim(keys, first);
+    assertTrue(SigningRecord.claim(keys, first));
+    assertFalse(SigningRecord.claim(keys, first));
 
     assertThrows(IllegalStateException.class, () -> SigningRecord.claim(keys, second));
   }

@@ -8,13 +8,14 @@ import java.util.random.RandomGenerator;
 import org.quorate.group.Entropy;
 
 /**
- * A member's secret: her roll index, 128 random bits, and check bits that catch typing errors. The
- * check bits authenticate nothing: a client's trust anchor is the election id.
+ * A member's secret: her roll index and 128 random bits. Its typed code adds check bits, which
+ * catch typing errors and tie it to one election id. Every manifest over one definition gives her
+ * the same standby masks, so she must not be led to make a ballot under two of them.
  */
 public final class Credential {
   private static final int SECRET_BYTES = 16;
 
-  /** Fills the code to a whole number of letters. One slip in 10^12 goes unnoticed. */
+  /** Fills the code to a whole number of letters. One slip in 2^39 goes unnoticed. */
   private static final int CHECK_BYTES = 5;
 
   private final int member;
@@ -78,16 +79,17 @@ public final class Credential {
    * @throws IllegalArgumentException if it is mistyped or is for another election; the message
    *     holds no part of the code
    */
-  public static Credential parse(Definition definition, String typed) {
+  public static Credential parse(Manifest manifest, String typed) {
     byte[] bytes = TypedCode.parse(typed);
     if (bytes[0] >= 0) {
       Credential credential =
           Reader.field(
               "code",
               Arrays.copyOf(bytes, bytes.length - CHECK_BYTES),
-              in -> new Credential(definition.hash(), in.u32(), in.raw(SECRET_BYTES)));
-      if (credential.member < definition.members()
-          && MessageDigest.isEqual(bytes, credential.bytes())) {
+              in -> new Credential(manifest.definitionHash(), in.u32(), in.raw(SECRET_BYTES)));
+      if (credential.member < manifest.definition().members()
+          && (MessageDigest.isEqual(bytes, credential.tiedTo(manifest))
+              || MessageDigest.isEqual(bytes, credential.untied()))) {
         return credential;
       }
     }
@@ -95,9 +97,9 @@ public final class Credential {
         "the code is mistyped, or is for another election: check it against your letter");
   }
 
-  /** Returns the code to type: eight groups of five letters and digits. */
-  public String code() {
-    return TypedCode.format(bytes());
+  /** Returns the code to type, for this election id only: eight groups of five characters. */
+  public String code(Manifest manifest) {
+    return TypedCode.format(tiedTo(manifest));
   }
 
   public int member() {
@@ -114,9 +116,17 @@ public final class Credential {
     return "Credential[hidden]";
   }
 
-  private byte[] bytes() {
-    byte[] check =
-        Hashes.hash(Label.CREDENTIAL_CHECK.begin().raw(definitionHash).u32(member).raw(secret));
+  private byte[] tiedTo(Manifest manifest) {
+    return bytes(Label.CODE_CHECK, manifest.idBytes());
+  }
+
+  /** The older form, which is read so that codes already sent stay good, and is never written. */
+  private byte[] untied() {
+    return bytes(Label.CREDENTIAL_CHECK, definitionHash);
+  }
+
+  private byte[] bytes(Label label, byte[] scope) {
+    byte[] check = Hashes.hash(label.begin().raw(scope).u32(member).raw(secret));
     return new Writer(TypedCode.BYTES)
         .u32(member)
         .raw(secret)

@@ -10,6 +10,7 @@ import java.util.Locale;
 enum Label {
   // Hashes and PRFs.
   GENERATOR,
+  CODE_CHECK,
   CREDENTIAL_CHECK,
   CREDENTIAL_KEY,
   STANDBY,

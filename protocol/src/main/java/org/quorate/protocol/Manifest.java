@@ -35,12 +35,15 @@ public final class Manifest {
       return write(Writer.of(Format.DRAFT)).bytes();
     }
 
-    /** Returns authority j's signature. */
+    /**
+     * Returns authority j's signature, which is the same every time. The id covers the signatures,
+     * so a new one would make a second election with the first one's standby masks.
+     */
     public byte[] sign(int authority, AuthoritySecrets secrets) {
       return secrets
           .requireOf(definition, authority)
           .signing()
-          .sign(Label.MANIFEST.text(), encode());
+          .signRepeatably(Label.MANIFEST.text(), encode());
     }
 
     /**

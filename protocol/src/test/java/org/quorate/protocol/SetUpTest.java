@@ -114,7 +114,7 @@ class SetUpTest {
   @Test
   void aCodeSurvivesCaseSpacesDashesAndLookalikes() {
     Credential credential = ELECTION.credential(33);
-    String code = credential.code();
+    String code = credential.code(MANIFEST);
     assertTrue(code.matches("([0-9A-HJKMNP-TV-Z]{5}-){7}[0-9A-HJKMNP-TV-Z]{5}"));
     for (String typed :
         List.of(
@@ -122,7 +122,7 @@ class SetUpTest {
             code.replace("-", ""),
             " " + code.replace("-", " \u2013\u00a0") + "\n",
             code.replace('0', 'O').replace('1', 'l'))) {
-      Credential parsed = Credential.parse(DEFINITION, typed);
+      Credential parsed = Credential.parse(MANIFEST, typed);
       assertEquals(33, parsed.member());
       assertArrayEquals(credential.secret(), parsed.secret());
     }
@@ -130,17 +130,17 @@ class SetUpTest {
 
   @Test
   void everySlipOfOneLetterIsCaught() {
-    String code = ELECTION.credential(33).code().replace("-", "");
+    String code = ELECTION.credential(33).code(MANIFEST).replace("-", "");
     for (int at = 0; at < code.length(); at++) {
       for (char letter : "0123456789ABCDEFGHJKMNPQRSTUVWXYZ".toCharArray()) {
         String typed = code.substring(0, at) + letter + code.substring(at + 1);
         if (!typed.equals(code)) {
-          refused(() -> Credential.parse(DEFINITION, typed));
+          refused(() -> Credential.parse(MANIFEST, typed));
         }
       }
     }
-    refused(() -> Credential.parse(DEFINITION, code.substring(1)));
-    Definition other = Rehearsal.create(STANDARD, new Random(2)).manifest().definition();
+    refused(() -> Credential.parse(MANIFEST, code.substring(1)));
+    Manifest other = Rehearsal.create(STANDARD, new Random(2)).manifest();
     refused(() -> Credential.parse(other, code));
   }
 

@@ -53,7 +53,7 @@ public record Transcript(
     Setup setup =
         new Setup(
             manifest,
-            Credential.parse(manifest.definition(), text(fields, "code")),
+            Credential.parse(manifest, text(fields, "code")),
             Program.named(text(fields, "program")),
             bytes(fields, "seed"),
             Integer.parseInt(text(fields, "sealer")));
@@ -74,7 +74,7 @@ public record Transcript(
     List<String> lines = new ArrayList<>();
     lines.add("format=" + FORMAT);
     lines.add("answers=" + Answers.format(answers));
-    lines.add("code=" + setup.credential.code());
+    lines.add("code=" + setup.credential.code(setup.manifest));
     lines.add("program=" + setup.program);
     lines.add("sealer=" + setup.sealer);
     lines.add(line("seed", setup.seed));

@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
 
 /** Asks a member for her code and her answers. Prompts go to standard error. */
 public final class Dialogue {
@@ -61,9 +61,9 @@ public final class Dialogue {
   }
 
   /** At a terminal she may try again after a slip; otherwise it is an error. */
-  Credential askCode(Definition definition) throws IOException {
+  Credential askCode(Manifest manifest) throws IOException {
     if (console == null) {
-      return Credential.parse(definition, ask("Your voting code: "));
+      return Credential.parse(manifest, ask("Your voting code: "));
     }
     while (true) {
       char[] typed = console.readPassword("Your voting code (it will not be shown): ");
@@ -71,7 +71,7 @@ public final class Dialogue {
         throw endOfInput();
       }
       try {
-        return Credential.parse(definition, new String(typed));
+        return Credential.parse(manifest, new String(typed));
       } catch (IllegalArgumentException mistyped) {
         say(String.valueOf(mistyped.getMessage()));
       }

@@ -68,7 +68,7 @@ public final class TerminalVote {
       throws IOException, InterruptedException {
     dialogue.say(SafeText.blanked(definition.title()));
     Credential credential =
-        code == null ? dialogue.askCode(definition) : Credential.parse(definition, code);
+        code == null ? dialogue.askCode(manifest) : Credential.parse(manifest, code);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       Verdict verdict = decide(credential, answers, folder);

@@ -29,7 +29,7 @@ import org.quorate.wire.Response;
 class TerminalTest extends ClientFixture {
   @TempDir Path folder;
   private final StringWriter screen = new StringWriter();
-  private final String code = election.credentials.get(7).code();
+  private final String code = election.credentials.get(7).code(election.manifest);
 
   @Test
   void asksReviewsAndSavesAReceiptThatChecks() throws Exception {
