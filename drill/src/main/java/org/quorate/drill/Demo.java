@@ -110,7 +110,30 @@ public final class Demo {
   /** Keeps an election open, with pages to vote on, until this process is stopped. */
   public static void serve(@Nullable Path keep, int port, PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
-    Path folder = keep != null ? keep : Files.createTempDirectory("quorate-demo-");
+    if (keep != null) {
+      serve(keep, false, port, out, progress);
+    } else {
+      serveUnder(Path.of(System.getProperty("java.io.tmpdir")), port, out, progress);
+    }
+  }
+
+  /** Serves from a new folder in {@code temp}, and deletes it whether or not the demo starts. */
+  static void serveUnder(Path temp, int port, PrintStream out, PrintStream progress)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory(temp, "quorate-demo-");
+    try {
+      serve(folder, true, port, out, progress);
+    } catch (IOException e) {
+      progress.println("The demo's files are deleted. To keep its logs, add --out DIR.");
+      throw e;
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private static void serve(
+      Path folder, boolean temporary, int port, PrintStream out, PrintStream progress)
+      throws IOException, InterruptedException {
     progress.println("Starting 7 authorities and 4 replicas");
     try (OutputFolder _ = OutputFolder.claim(folder);
         LocalRig rig =
@@ -121,7 +144,7 @@ public final class Demo {
                 folder.resolve("logs"),
                 Progress.NONE);
         DemoSite site = DemoSite.start(rig.manifest(), rig.network(), port)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> clearUp(rig, keep == null, folder)));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> clearUp(rig, temporary, folder)));
       rig.awaitReady();
       out.println("Election: " + rig.manifest().idHex());
       out.println("Election folder: " + rig.election().electionDir());
