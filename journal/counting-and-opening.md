@@ -52,7 +52,18 @@ authority dies. A lying authority cannot use this to stall the count, because it
 a head that honest replicas lack. Dead or stalling ones cost one second.
 
 One gap remains. An authority that opened on one branch of a fork, was then wiped, and can reach
-nobody on that branch has nothing left to tell it so.
+nobody on that branch has nothing left to tell it so. With three others on each branch, both tallies then
+appear though no authority lied. We found no sound, cheap fix. These were weighed on paper:
+
+| option | why not |
+|---|---|
+| Note the opened head beside the key file | Lost with the machine, absent from a backup made before the election, and the service cannot write there |
+| Never open from a folder that is younger than the close | Sound only if no old folder is ever restored, and a key backup would no longer bring back the fourth authority |
+| After a wipe, wait to hear from n - t + 1 other authorities | With only t left it waits for ever. It would give up the count in a case that is promised, to protect one that is not |
+| Blind each opening to its head | Shares on one head still give that tally, so two heads give two |
+
+The authority's view is the same as if it had never opened and the others were dead, and there it must open. So
+the defence is the number of replicas, and the threat model gives the exact conditions.
 
 ## Knowing that the opening landed
 
