@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.protocol.AuthorityKeys;
 import org.quorate.protocol.Definition;
+import org.quorate.tlog.Sha256;
 
 /** One party's public keys: the file that its operator sends to the organiser. */
 public final class Card {

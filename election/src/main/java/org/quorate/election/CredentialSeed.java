@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
+import org.quorate.tlog.Sha256;
 
 /**
  * The registrar's one secret. Every credential and the roll's order follow from it, so no code

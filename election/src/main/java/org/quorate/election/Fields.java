@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.quorate.tlog.Sha256;
 
 /**
  * The text format of key files, cards and signatures: a line with the kind and version, a line of

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
+import org.quorate.tlog.Sha256;
 
 /**
  * Finds repeats among millions of values in 8 bytes a value. Equal fingerprints are suspects only:

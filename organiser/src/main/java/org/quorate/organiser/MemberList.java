@@ -16,8 +16,8 @@ import java.util.stream.LongStream;
 import org.quorate.election.Fingerprints;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
-import org.quorate.election.Sha256;
 import org.quorate.organiser.MemberRows.Row;
+import org.quorate.tlog.Sha256;
 
 /**
  * A CSV file of members, as spreadsheets and membership systems save it. Every row that is not

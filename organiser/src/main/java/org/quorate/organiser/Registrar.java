@@ -15,10 +15,10 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.PendingFile;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
-import org.quorate.election.Sha256;
 import org.quorate.organiser.MemberRows.Row;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Sha256;
 
 /**
  * The registrar's two steps: publish the roll, and, once the manifest is signed, issue the codes.

@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.quorate.election.Fields;
-import org.quorate.election.Sha256;
 import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Sha256;
 
 /**
  * Keeps an authority from signing two drafts for one definition. A key that is on both rolls would
@@ -23,7 +23,7 @@ public final class SigningRecord {
    */
   public static boolean claim(Path keyFile, Manifest.Draft draft) throws IOException {
     Path file = Path.of(keyFile + ".signed").resolve(Summary.fingerprint(draft.definition()));
-    byte[] hash = Sha256.digest().digest(draft.encode());
+    byte[] hash = Sha256.of(draft.encode());
     if (!Files.exists(file)) {
       new Fields(KIND).put("draft", hash).writeSecret(file);
       return true;

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.tlog.Sha256;
 
 /**
  * An election as the organiser lays it down, before there is a roll. Times are kept to the
@@ -136,7 +137,7 @@ public record Definition(
 
   /** The SHA-256 of the encoding. It stands for the election until there is a manifest. */
   public byte[] hash() {
-    return Hashes.sha256(encode());
+    return Sha256.of(encode());
   }
 
   /** The zone to show times in, or UTC if this JDK does not know the definition's. */

@@ -8,15 +8,9 @@ import org.quorate.group.Scalar;
 
 /** The protocol's hash functions. */
 final class Hashes {
-  private static final ThreadLocal<MessageDigest> SHA512 =
-      ThreadLocal.withInitial(() -> digest("SHA-512"));
+  private static final ThreadLocal<MessageDigest> SHA512 = ThreadLocal.withInitial(Hashes::sha512);
 
   private Hashes() {}
-
-  /** Names a definition or a manifest. */
-  static byte[] sha256(byte[] input) {
-    return digest("SHA-256").digest(input);
-  }
 
   /** The specification's {@code Hash}, of an input begun by {@link Label#begin}. */
   static byte[] hash(Writer input) {
@@ -41,11 +35,11 @@ final class Hashes {
     return Scalar.reduceWide(hash(input));
   }
 
-  private static MessageDigest digest(String algorithm) {
+  private static MessageDigest sha512() {
     try {
-      return MessageDigest.getInstance(algorithm);
+      return MessageDigest.getInstance("SHA-512");
     } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this JDK lacks " + algorithm, e);
+      throw new IllegalStateException("this JDK lacks SHA-512", e);
     }
   }
 }

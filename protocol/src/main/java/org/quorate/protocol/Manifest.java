@@ -8,6 +8,7 @@ import org.quorate.group.Point;
 import org.quorate.group.VerifyingKey;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.ReplicaKeys;
+import org.quorate.tlog.Sha256;
 
 /**
  * Log entry 0: the definition and the roots of the roll and tables, signed by every authority. Its
@@ -97,7 +98,7 @@ public final class Manifest {
     this.draft = draft;
     this.entry = entry;
     Definition definition = draft.definition();
-    id = Hashes.sha256(entry);
+    id = Sha256.of(entry);
     definitionHash = definition.hash();
     parameters = definition.parameters();
     policy = Policy.of(origin(id), definition.replicas().stream().map(Manifest::logKeys).toList());
@@ -133,7 +134,7 @@ public final class Manifest {
 
   /** Reads the manifest of the election with this id, and refuses any other. */
   public static Manifest decode(byte[] entry, byte[] expectedId) {
-    if (!Arrays.equals(Hashes.sha256(entry), expectedId)) {
+    if (!Arrays.equals(Sha256.of(entry), expectedId)) {
       throw new IllegalArgumentException(
           "this manifest is not that of election "
               + HexFormat.of().formatHex(expectedId)

@@ -1,7 +1,6 @@
 package org.quorate.tlog;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /** The hashes of RFC 6962, section 2.1, and the checks of its two kinds of proof. */
@@ -9,11 +8,8 @@ public final class Merkle {
   private static final byte LEAF_PREFIX = 0;
   private static final byte NODE_PREFIX = 1;
 
-  /** Cloned for each use: cheaper than a provider look-up, and fit for virtual threads. */
-  private static final MessageDigest BLANK = lookUpSha256();
-
   /** The root of a tree with no entries. */
-  public static final Hash EMPTY = Hash.wrap(sha256().digest());
+  public static final Hash EMPTY = Hash.wrap(Sha256.digest().digest());
 
   private Merkle() {}
 
@@ -22,14 +18,14 @@ public final class Merkle {
   }
 
   public static Hash leaf(byte[] bytes, int offset, int length) {
-    MessageDigest digest = sha256();
+    MessageDigest digest = Sha256.digest();
     digest.update(LEAF_PREFIX);
     digest.update(bytes, offset, length);
     return Hash.wrap(digest.digest());
   }
 
   public static Hash node(Hash left, Hash right) {
-    MessageDigest digest = sha256();
+    MessageDigest digest = Sha256.digest();
     digest.update(NODE_PREFIX);
     digest.update(left.shared());
     digest.update(right.shared());
@@ -136,22 +132,6 @@ public final class Merkle {
     private void up() {
       node >>= 1;
       last >>= 1;
-    }
-  }
-
-  static MessageDigest sha256() {
-    try {
-      return (MessageDigest) BLANK.clone();
-    } catch (CloneNotSupportedException e) {
-      return lookUpSha256();
-    }
-  }
-
-  private static MessageDigest lookUpSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
     }
   }
 }

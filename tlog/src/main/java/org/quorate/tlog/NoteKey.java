@@ -28,7 +28,7 @@ record NoteKey(String name, Type type, VerifyingKey key, int id, int replica) {
 
   static NoteKey of(String name, Type type, VerifyingKey key, int replica) {
     requireName(name);
-    MessageDigest digest = Merkle.sha256();
+    MessageDigest digest = Sha256.digest();
     digest.update((name + "\n").getBytes(UTF_8));
     digest.update(type.code);
     return new NoteKey(

@@ -2,21 +2,13 @@ package org.quorate.protocol.lab;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.random.RandomGenerator;
+import org.quorate.tlog.Sha256;
 
 /** Random numbers that are a hash of all that was absorbed, so that a run can be repeated. */
 final class HashStream implements RandomGenerator {
-  private final MessageDigest sha256;
+  private final MessageDigest sha256 = Sha256.digest();
   private byte[] state = new byte[0];
-
-  HashStream() {
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this JDK lacks SHA-256", e);
-    }
-  }
 
   static HashStream of(byte[] seed) {
     return new HashStream().absorb(seed);
