@@ -321,6 +321,7 @@ test("the receipt page finds her ballot, and refuses changed receipts", async ()
   await page.getByText("Voting is still open").waitFor();
   const receipt = readFileSync(receiptFile(), "utf8");
   const changes = [
+    [`\uFEFF${receipt.replaceAll("\n", "\r\n")}\r\n`, "on the board, at position 1."],
     [receipt.replace(/— replica-.*\n/g, ""), "not a valid receipt"],
     [receipt.replace(/\n2\n/, "\n3\n"), "not a valid receipt"],
     [receipt.replaceAll(cluster.id, "0".repeat(64)), "for another election"],

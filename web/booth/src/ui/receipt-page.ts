@@ -8,7 +8,9 @@ import { t } from "./texts.ts";
 
 async function findings(board: Board, file: File): Promise<HTMLElement[]> {
   try {
-    const text = await file.slice(0, MAX_RECEIPT_BYTES + 1).text();
+    const saved = await file.slice(0, MAX_RECEIPT_BYTES + 1).text();
+    // An editor or a mail program may have changed the line endings.
+    const text = `${saved.replaceAll("\r\n", "\n").trim()}\n`;
     const { position, standing } = await checkReceipt(board, text);
     if (standing === "conflict") return [notice("bad", t("fork.text"))];
     if (standing === "unconfirmed") return [notice("warn", t("check.unconfirmed"))];

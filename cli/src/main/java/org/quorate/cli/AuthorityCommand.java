@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
@@ -77,6 +78,8 @@ final class AuthorityCommand {
 
     @Override
     public Integer call() throws Exception {
+      // Two saved sums give away this authority's share of the ballots between them.
+      ElectionFolder.requireOutside(node.election, node.data);
       AuthorityKeyring keys = AuthorityKeyring.read(node.keys);
       var config =
           new AuthorityNode.Config(
@@ -130,6 +133,11 @@ final class AuthorityCommand {
 
     @Override
     public Integer call() throws IOException {
+      if (!Files.isDirectory(data)) {
+        throw new IllegalArgumentException(
+            data
+                + " is not a folder. Name the one that the authority ran with, since it holds secret sums too. If that is gone, name an empty folder.");
+      }
       Erasure.erase(ElectionFolder.open(election), keys, data, force);
       System.out.println("Erased the secrets in " + keys + ". Now destroy its backups.");
       return 0;

@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -205,7 +203,8 @@ final class CoercionCommand implements Callable<Integer> {
       }
       ElectionFolder election = ElectionFolder.open(where.folder);
       Credential credential =
-          Credential.parse(election.manifest(), new String(read(where.code), UTF_8));
+          Credential.parse(
+              election.manifest(), SmallFile.readText(where.code, VoteCommand.MAX_CODE_BYTES));
       int member = credential.member();
       try (Network network = HttpNetwork.client(1);
           VotingClient client = new VotingClient(election.manifest(), network, 1)) {

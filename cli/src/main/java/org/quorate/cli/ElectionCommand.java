@@ -57,7 +57,8 @@ final class ElectionCommand {
         description = "This authority's key file.")
     private Path file;
 
-    AuthorityKeyring read() throws IOException {
+    AuthorityKeyring read(Folder folder) throws IOException {
+      ElectionFolder.requireOutside(folder.dir, file);
       return AuthorityKeyring.read(file);
     }
   }
@@ -114,7 +115,7 @@ final class ElectionCommand {
       description = "Authority: check the roll, and make and sign this authority's standby table.",
       footer = {"%nExample:", "  quorate election table --election election --keys north.key"})
   void table(@Mixin Folder folder, @Mixin Keys keys) throws IOException {
-    askToSend(folder.open().publishTable(keys.read()));
+    askToSend(folder.open().publishTable(keys.read(folder)));
   }
 
   @Command(
@@ -125,7 +126,7 @@ final class ElectionCommand {
   void sign(@Mixin Folder folder, @Mixin Keys keys, @Mixin Confirmation confirmation)
       throws IOException {
     SetUp setUp = folder.open();
-    AuthorityKeyring keyring = keys.read();
+    AuthorityKeyring keyring = keys.read(folder);
     int number = keyring.numberIn(setUp.definition());
     Manifest.Draft draft = setUp.check();
     show(setUp.definition());
@@ -174,6 +175,7 @@ final class ElectionCommand {
       verdict = "The roll and all tables are whole and signed. There is no manifest yet.";
     }
     if (keys.isPresent()) {
+      ElectionFolder.requireOutside(folder.dir, keys.get());
       verdict +=
           "\nThe keys are those of "
               + Backup.checkAgainst(Keyring.read(keys.get()), folder.dir)

@@ -65,7 +65,12 @@ final class KeysCommand {
           case OFFICER -> OfficerKeyring.generate();
         };
     keys.write(file);
-    keys.card().write(card);
+    try {
+      keys.card().write(card);
+    } catch (IOException e) {
+      Files.delete(file); // Keys without their card are of no use, and would block a second try.
+      throw e;
+    }
     System.out.printf(
         "Fingerprint %s%nKeep %s secret. Back it up now, and test the copy with `quorate keys check`.%nSend %s to the organiser.%n",
         keys.card().fingerprint(), file, card);

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -50,7 +52,9 @@ final class ReceiptCommand {
 
     @Override
     public Integer call() throws IOException {
-      byte[] receipt = SmallFile.read(file, Receipt.MAX_BYTES);
+      // An editor or a mail program may have changed the line endings.
+      String text = SmallFile.readText(file, Receipt.MAX_BYTES).replace("\r\n", "\n");
+      byte[] receipt = (text.strip() + "\n").getBytes(UTF_8);
       Manifest manifest = election.manifest();
       try (Network network = HttpNetwork.client(1);
           PublicRecord record =
@@ -75,7 +79,9 @@ final class ReceiptCommand {
       out.println(
           check.inCount()
               ? "In the count: yes, it comes before the close. `quorate audit` checks the totals."
-              : "In the count: not yet, since voting has not closed. Check again afterwards.");
+              : fromCopy
+                  ? "In the count: not known, since this copy ends before the close. Check against a later one."
+                  : "In the count: not yet, since voting has not closed. Check again afterwards.");
       out.flush();
     }
   }

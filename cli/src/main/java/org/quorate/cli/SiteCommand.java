@@ -1,13 +1,14 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.SmallFile;
-import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.PublicRecord;
 import org.quorate.voter.site.Site;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,13 +46,12 @@ final class SiteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Manifest manifest;
-    try (PublicRecord folder = PublicRecord.folder(election)) {
-      manifest = Manifest.decode(folder.read("manifest", Entry.MAX_BYTES));
-    }
+    Manifest manifest = ElectionFolder.readManifest(election);
     Site.direct(
             manifest,
-            texts == null ? Site.englishTexts() : SmallFile.read(texts, Site.MAX_TEXTS_BYTES))
+            texts == null
+                ? Site.englishTexts()
+                : SmallFile.readText(texts, Site.MAX_TEXTS_BYTES).getBytes(UTF_8))
         .writeTo(out);
     spec.commandLine()
         .getOut()

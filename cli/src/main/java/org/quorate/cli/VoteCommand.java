@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -41,7 +39,7 @@ final class VoteCommand implements Callable<Integer> {
   private static final int CLOSED = 4;
 
   /** Far longer than a code, however it is spaced. */
-  private static final int MAX_CODE_BYTES = 1024;
+  static final int MAX_CODE_BYTES = 1024;
 
   @Spec CommandSpec spec;
   @Mixin PinnedElection election;
@@ -73,7 +71,7 @@ final class VoteCommand implements Callable<Integer> {
     Manifest manifest = election.manifest();
     boolean[] given =
         answers == null ? null : Dialogue.parseAnswers(answers, manifest.parameters().questions());
-    String code = codeFile == null ? null : readCode(codeFile);
+    String code = codeFile == null ? null : SmallFile.readText(codeFile, MAX_CODE_BYTES);
     try (Network network = HttpNetwork.client(1);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
@@ -129,9 +127,5 @@ final class VoteCommand implements Callable<Integer> {
           .printf("The receipt was not copied to %s: %s.%n", to, why)
           .flush();
     }
-  }
-
-  private static String readCode(Path file) throws IOException {
-    return new String(SmallFile.read(file, MAX_CODE_BYTES), UTF_8);
   }
 }

@@ -93,6 +93,30 @@ class LiveCommandsTest {
   }
 
   @Test
+  void aCodeAndAReceiptSurviveAWindowsEditor() throws IOException {
+    String id = "--id=" + rig.manifest().idHex();
+    Path receipt = dir.resolve("receipt");
+    run(
+        3,
+        "vote",
+        "--election=" + election,
+        id,
+        "--code-file=" + resaved(dir.resolve("code")),
+        "--answers=" + REAL,
+        "--data=" + dir.resolve("state"),
+        "--receipt=" + receipt);
+    String output =
+        run(0, "receipt", "check", resaved(receipt), "--election=" + record, id, "--record");
+    assertHolds("at position 1", output);
+    assertHolds("this copy ends before the close", output);
+  }
+
+  private static Path resaved(Path file) throws IOException {
+    String text = "\uFEFF" + (Files.readString(file) + "\n").replace("\n", "\r\n");
+    return Files.writeString(Path.of(file + ".txt"), text);
+  }
+
+  @Test
   void itTakesFourKeyFilesToReadARecordedBallot() {
     assertHolds(CLAIMED + "  fits", secrecy(0, 1, 3));
     assertHolds("They read the ballot: " + REAL, secrecy(1, 1, 4));

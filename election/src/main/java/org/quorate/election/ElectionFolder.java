@@ -54,6 +54,14 @@ public final class ElectionFolder implements PublicFiles {
     return open(dir, false, progress);
   }
 
+  /** Refuses a place for secrets inside an election's folder, which is copied to other parties. */
+  public static void requireOutside(Path dir, Path secret) {
+    if (secret.toAbsolutePath().normalize().startsWith(dir.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException(
+          secret + " is secret, and the election's folder is public. Keep it outside " + dir + ".");
+    }
+  }
+
   /** Reads the manifest alone, and checks its signatures. */
   public static Manifest readManifest(Path dir) throws IOException {
     return readSmall(

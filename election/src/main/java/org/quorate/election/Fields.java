@@ -1,6 +1,7 @@
 package org.quorate.election;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -64,14 +65,23 @@ public final class Fields {
     return (body() + "check " + check() + "\n").getBytes(ISO_8859_1);
   }
 
-  /** Reads what {@link #encode} wrote. Line endings and space around lines may have changed. */
+  /**
+   * Reads what {@link #encode} wrote. An editor may have changed the line endings, or added space
+   * around lines or a byte-order mark.
+   */
   public static Fields decode(byte[] bytes) {
     List<String> lines =
-        new String(bytes, ISO_8859_1).lines().map(String::strip).filter(l -> !l.isEmpty()).toList();
+        new String(bytes, UTF_8)
+            .replaceFirst("^\uFEFF", "")
+            .lines()
+            .map(String::strip)
+            .filter(l -> !l.isEmpty())
+            .toList();
     if (bytes.length > MAX_BYTES
         || lines.size() < 2
         || !lines.getFirst().matches(PREFIX + "[a-z-]{1,40}/[0-9]{1,4}")) {
-      throw new IllegalArgumentException("it is not a Quorate key file, card or signature");
+      throw new IllegalArgumentException(
+          "it is not a Quorate key file, card or signature. Check the path, and that it is saved as plain UTF-8 text.");
     }
     String first = lines.getFirst();
     if (!first.endsWith(VERSION)) {

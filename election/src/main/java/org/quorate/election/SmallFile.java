@@ -1,13 +1,35 @@
 package org.quorate.election;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Reads a file that a user named, which may be of any size, or a folder. */
 public final class SmallFile {
   private SmallFile() {}
+
+  /** The content as UTF-8 text, without the byte-order mark that some editors add. */
+  public static String readText(Path file, int maxBytes) throws IOException {
+    byte[] bytes = read(file, maxBytes);
+    if (bytes.length > maxBytes) {
+      throw new IllegalArgumentException(
+          "%s is over %d bytes. Check that it is the right file.".formatted(file, maxBytes));
+    }
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + " is not UTF-8 text. Save it as UTF-8.", e);
+    }
+  }
 
   /** The content, cut off one byte past {@code maxBytes} so that its decoder refuses it. */
   public static byte[] read(Path file, int maxBytes) throws IOException {

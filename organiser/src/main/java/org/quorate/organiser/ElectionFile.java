@@ -1,10 +1,6 @@
 package org.quorate.organiser;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -43,6 +39,9 @@ public final class ElectionFile {
 
   /** The most that the board's consensus runs. A manifest has room for one more. */
   private static final int MAX_REPLICAS = 63;
+
+  private static final String TOML_HINT =
+      "\nPut text in straight \"quotes\", write paths with /, and numbers without commas.";
 
   private static final int DEFAULT_GRACE_SECONDS = 300;
 
@@ -86,21 +85,19 @@ public final class ElectionFile {
 
   /** Each call draws a new salt, so no two definitions are the same. */
   public static Definition read(Path file) throws IOException {
-    byte[] bytes = SmallFile.read(file, MAX_BYTES);
-    if (bytes.length > MAX_BYTES) {
-      throw new IllegalArgumentException(file + " is over 1 MiB, so it is not an election file.");
-    }
+    String text = SmallFile.readText(file, MAX_BYTES);
     try {
-      String text =
-          UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
       return new ElectionFile(file, new Section("", new TomlMapper().readTree(text), SETTINGS))
           .definition();
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(file + " is not UTF-8 text. Save it as UTF-8.", e);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
-          file + line + ": this is not TOML: " + SafeText.spelled(e.getOriginalMessage()), e);
+          file
+              + line
+              + ": this is not TOML: "
+              + SafeText.spelled(e.getOriginalMessage())
+              + TOML_HINT,
+          e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
@@ -165,7 +162,9 @@ public final class ElectionFile {
     }
   }
 
-  /** A copied address would be signed into the manifest, where nothing can correct it. */
+  /**
+   * A copied or wildcard address would be signed into the manifest, where nothing can correct it.
+   */
   private static void requireOwnAddresses(Definition definition) {
     List<String> listeners = new ArrayList<>();
     for (Definition.Authority authority : definition.authorities()) {
@@ -184,6 +183,12 @@ public final class ElectionFile {
     }
     Set<String> seen = new HashSet<>();
     for (String address : listeners) {
+      if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {
+        throw new IllegalArgumentException(
+            "nobody can connect to "
+                + address
+                + ". Give the name by which others reach that machine.");
+      }
       if (!seen.add(address.toLowerCase(Locale.ROOT))) {
         throw new IllegalArgumentException(
             "the address " + address + " is given twice. Each needs its own host or port.");

@@ -35,7 +35,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   /** Makes the secret and the roll. Run again with the same secret, it writes the same roll. */
   public MemberList.Checked publishRoll() throws IOException {
     SetUp setUp = SetUp.open(election, progress);
-    requireOutside(election, secret);
+    ElectionFolder.requireOutside(election, secret);
     if (setUp.hasRoll() && !Files.exists(secret)) {
       throw new IllegalStateException(
           "%s has a roll already, but there is no secret at %s. Name that roll's secret, or start again from `quorate election define`."
@@ -63,7 +63,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
    */
   public MemberList.Checked issueCodes(URI site, Path out) throws IOException {
     requireSafe(site);
-    requireOutside(election, out);
+    ElectionFolder.requireOutside(election, out);
     if (Files.exists(out)) {
       throw new FileAlreadyExistsException(out.toString());
     }
@@ -92,6 +92,11 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   }
 
   private CredentialSeed seedFor(MemberList.Checked checked, SetUp setUp) throws IOException {
+    if (!Files.exists(secret)) {
+      throw new IllegalStateException(
+          secret
+              + " does not exist. Name the secret that `quorate roll publish` made, or its backup. If the codes were issued already, it was erased then: use that file of codes.");
+    }
     CredentialSeed seed = CredentialSeed.read(secret, setUp.definition());
     if (!seed.isForList(checked.digest())) {
       throw listChanged();
@@ -103,13 +108,6 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     return new IllegalArgumentException(
         "the list's ids, or their order, differ from when the roll was made. Use that list;"
             + " only names and e-mail addresses may change.");
-  }
-
-  private static void requireOutside(Path election, Path secret) {
-    if (secret.toAbsolutePath().normalize().startsWith(election.toAbsolutePath().normalize())) {
-      throw new IllegalArgumentException(
-          secret + " is secret, and the election's folder is public. Choose a place outside it.");
-    }
   }
 
   private static void requireSafe(URI site) {

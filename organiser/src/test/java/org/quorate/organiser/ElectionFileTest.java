@@ -136,6 +136,8 @@ class ElectionFileTest {
           card = "a2"                 | card = "a1"         | appears twice
           s2.example                  | north.example       | north.example:443 is given twice
           north.example:443           | north.example       | not host:port
+          north.example:443           | 0.0.0.0:443         | nobody can connect to 0.0.0.0:443
+          card = "a2"                 | card = "cards\\a2"  | write paths with /
           """)
   void aMistakeIsNamed(String right, String wrong, String expected) {
     String message =

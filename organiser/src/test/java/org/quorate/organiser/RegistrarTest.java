@@ -97,6 +97,11 @@ class RegistrarTest {
     assertEquals(listOrder, places.stream().sorted().toList());
     assertNotEquals(listOrder, places);
     assertFalse(Files.exists(registrar.secret()));
+    Path again = dir.resolve("again.csv");
+    String message =
+        assertThrows(IllegalStateException.class, () -> registrar.issueCodes(SITE, again))
+            .getMessage();
+    assertTrue(message.contains("issued already"), message);
     assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(codes)));
   }
 
