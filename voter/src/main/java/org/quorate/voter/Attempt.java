@@ -148,7 +148,7 @@ final class Attempt {
       if (masks.size() == enough) {
         pace = letter.arrived() - start;
         pass.leaveWithMasks(pace);
-        deadline = letter.arrived() + Math.max(leastWait, Timing.SLOWNESS_FACTOR * pace);
+        deadline = letter.arrived() + Timing.forLastMasks(pace, suspicions.patience());
       }
     }
     pending.forEach(
@@ -160,9 +160,7 @@ final class Attempt {
   }
 
   private byte[] askSealer(String path, byte[] request) throws InterruptedException, Failed {
-    long timeout =
-        Math.min(Timing.SEALER_REPLY + 2 * Timing.SLOWNESS_FACTOR * pace, Timing.MAX_SILENCE)
-            * suspicions.patience();
+    long timeout = Timing.forSealer(pace, suspicions.patience());
     Mailbox<Response> mail = new Mailbox<>();
     CompletableFuture<Response> sent =
         parts.booth().sendUntilServed(session.sealer(), session.member(), path, request, timeout);

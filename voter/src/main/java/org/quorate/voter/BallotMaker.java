@@ -85,6 +85,7 @@ final class BallotMaker {
           return ballot;
         }
       }
+      pass.leaveUnserved();
       return Optional.empty();
     } finally {
       pass.leave();

@@ -96,7 +96,11 @@ final class Inquiry {
     return run(judge, false).orElseThrow();
   }
 
-  /** Asks each replica at most once, and stops when all that are left have been silent a while. */
+  /**
+   * Asks each replica at most once, and stops when all that are left have been silent a while. It
+   * asks no further after a failure that the retry budget does not cover, so that a crowd spares
+   * replicas that are starting.
+   */
   <T> Optional<T> tryOnce(Judge<T> judge) throws InterruptedException {
     return run(judge, true);
   }
@@ -140,6 +144,8 @@ final class Inquiry {
         if (!once) {
           turns.add(letter.from());
           nextAsk += pauseAfter(++failures, reply == null ? Duration.ZERO : reply.retryAfter());
+        } else if (!turns.isEmpty() && !mayRetry()) {
+          turns.clear();
         }
       }
     }

@@ -55,6 +55,24 @@ final class Timing {
 
   private Timing() {}
 
+  /** How long she waits for the last masks, once enough to cast with have come in {@code pace}. */
+  static long forLastMasks(long pace, int patience) {
+    return bounded(Math.max(LAST_MASKS * patience, SLOWNESS_FACTOR * pace), pace);
+  }
+
+  /** How long she waits for a commit or respond reply, after masks that took {@code pace}. */
+  static long forSealer(long pace, int patience) {
+    return bounded((SEALER_REPLY + 2 * SLOWNESS_FACTOR * pace) * patience, pace);
+  }
+
+  /**
+   * Masks that met a restart overstate how slow things are, and a stalling authority costs her the
+   * whole wait. Twice their time is still allowed, so that a very slow link gets through.
+   */
+  private static long bounded(long wait, long pace) {
+    return Math.min(wait, Math.max(MAX_SILENCE, 2 * pace));
+  }
+
   /** The pause after this many failures in a row, from 1: up to 100, 200, 400 ... 2,000 ms. */
   static long afterFailure(int failures, Duration hint) {
     long grown = Math.min(MAX_OUTAGE_PAUSE, (50 * MS) << Math.min(failures, 8));

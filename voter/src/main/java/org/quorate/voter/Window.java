@@ -54,6 +54,11 @@ final class Window {
       leave(tookNanos > Timing.CONGESTED ? -1 : 1);
     }
 
+    /** Too few authorities served her. They may be restarting, and are slow when they return. */
+    void leaveUnserved() {
+      leave(-1);
+    }
+
     private void leave(int change) {
       if (inside) {
         inside = false;

@@ -27,6 +27,18 @@ class WindowTest {
     assertEquals(Window.LEAST, fill().size());
   }
 
+  @Test
+  void anOutageNarrowsItButOneUnservedVoterInACrowdCostsOnePlace() throws InterruptedException {
+    List<Window.Pass> inside = fill();
+    inside.getFirst().leaveUnserved();
+    inside.forEach(Window.Pass::leave);
+
+    inside = fill();
+    assertEquals(Window.AT_FIRST - 1, inside.size());
+    inside.forEach(Window.Pass::leaveUnserved);
+    assertEquals(Window.LEAST, fill().size());
+  }
+
   /** Lets voters in until one has to wait, and cancels that one. */
   private List<Window.Pass> fill() throws InterruptedException {
     List<Window.Pass> inside = new CopyOnWriteArrayList<>();
