@@ -1,7 +1,7 @@
 # Sourced, after jdk.sh. build_if_changed sets $lib to a folder of jars that match the sources.
 #
-# Each build is copied to .build/CHECKSUM and never changed, so that a rebuild cannot swap the jars
-# under a node that is running.
+# Each build is copied to .build/CHECKSUM, where its jars never change, so that a rebuild cannot
+# swap them under a node that is running.
 
 readonly BUILDS=$home/.build
 readonly BUILDS_KEPT=4
@@ -40,6 +40,28 @@ unlock_builds() {
   trap - EXIT
 }
 
+# Checking this jar's signature costs each process a quarter of a second, and keeps its classes out
+# of the class archive. It protects nothing, since no code asks who signed.
+unsign_bouncy_castle() {
+  local jar files=$1/unsigned
+  for jar in "$1"/bcprov-*.jar; do
+    [[ -f $jar ]] || continue
+    mkdir "$files"
+    (cd "$files" && "$JAVA_HOME/bin/jar" -xf "$jar" && rm META-INF/*.{SF,MF} META-INF/*.[RD]SA)
+    "$JAVA_HOME/bin/jar" -c -f "$jar" -m <(echo 'Multi-Release: true') -C "$files" .
+    rm -r "$files"
+  done
+}
+
+# The names of the classes that nodes load, for quick-start.sh. Without them, nodes start slower.
+list_classes() {
+  "$JAVA_HOME/bin/java" "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" \
+    -XX:DumpLoadedClassList="$1/classes.list" -cp "$1/*" org.quorate.cli.ClassTour \
+    >"$BUILDS/class-tour.log" 2>&1 </dev/null && return
+  rm -f "$1/classes.list"
+  echo "quorate: nodes of this build will start more slowly; see $BUILDS/class-tour.log" >&2
+}
+
 build_into() {
   echo "quorate: building (the first build also downloads libraries)" >&2
   rm -rf "$home/cli/target/lib" "$BUILDS/partial"
@@ -47,6 +69,9 @@ build_into() {
     die "the build failed; Maven's messages are above."
   cp -R "$home/cli/target/lib" "$BUILDS/partial"
   cp "$home"/cli/target/quorate-cli-*.jar "$BUILDS/partial"
+  unsign_bouncy_castle "$BUILDS/partial"
+  list_classes "$BUILDS/partial"
+  mkdir "$BUILDS/partial/cache" # now, since the folder's time of change says which build is newest
   touch "$BUILDS/partial"
   mv "$BUILDS/partial" "$1"
   (cd "$BUILDS" && ls -td [0-9]* | tail -n "+$((BUILDS_KEPT + 1))" | xargs rm -rf)

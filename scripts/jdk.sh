@@ -1,6 +1,8 @@
 # Sourced. find_jdk exports JAVA_HOME as a JDK that is new enough, or exits with advice.
 
 readonly NEEDED_JAVA=25
+readonly JAVA_VECTORS=--add-modules=jdk.incubator.vector
+readonly JAVA_ACCESS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
 
 die() {
   printf 'quorate: %s\n' "$1" >&2

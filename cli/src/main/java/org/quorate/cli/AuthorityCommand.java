@@ -12,6 +12,7 @@ import org.quorate.authority.Erasure;
 import org.quorate.authority.Part;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
+import org.quorate.group.Group;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,6 +81,7 @@ final class AuthorityCommand {
     public Integer call() throws Exception {
       // Two saved sums give away this authority's share of the ballots between them.
       ElectionFolder.requireOutside(node.election, node.data);
+      Group.warmUpInBackground();
       AuthorityKeyring keys = AuthorityKeyring.read(node.keys);
       var config =
           new AuthorityNode.Config(

@@ -64,7 +64,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true);
   }
 
-  private static void configureLogging() {
+  static void configureLogging() {
     String level = System.getenv().getOrDefault("QUORATE_LOG", "info").toLowerCase(Locale.ROOT);
     logSetting("defaultLogLevel", level);
     logSetting("showDateTime", "true");

@@ -23,7 +23,8 @@ class LauncherTest {
   @BeforeEach
   void layOut() throws IOException {
     checkout = dir.resolve("a checkout");
-    for (String script : List.of("quorate", "scripts/jdk.sh", "scripts/build.sh")) {
+    for (String script :
+        List.of("quorate", "scripts/jdk.sh", "scripts/build.sh", "scripts/quick-start.sh")) {
       write(checkout.resolve(script), Files.readString(Path.of("..", script)));
     }
     write(checkout.resolve("pom.xml"), "");
@@ -41,7 +42,7 @@ class LauncherTest {
         """);
   }
 
-  private static void write(Path file, String text) throws IOException {
+  static void write(Path file, String text) throws IOException {
     Files.createDirectories(file.getParent());
     Files.writeString(file, text);
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A node's part of this machine, and the JVM options that hold it to that. */
 public record Jvm(int threads, long heapMib, boolean crowded) {
@@ -23,6 +24,10 @@ public record Jvm(int threads, long heapMib, boolean crowded) {
 
   private static final long MIN_HEAP_MIB = 384;
   private static final long MAX_HEAP_MIB = 8192;
+
+  /** The launcher's options for a quick start, which the nodes take from the drill's own JVM. */
+  private static final Pattern INHERITED =
+      Pattern.compile("-XX:.?\\w*(Inline|Shared)\\w*(=.*)?|-Xlog:\\S*cds.*");
 
   /** The part for each of this many processes on this machine. */
   public static Jvm sharedBy(int processes) {
@@ -56,6 +61,9 @@ public record Jvm(int threads, long heapMib, boolean crowded) {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(INHERITED.asMatchPredicate())
+        .forEach(command::add);
     if (crowded) {
       command.add("-Dquorate.pace.ms=" + CROWDED_PACE_MS);
     }

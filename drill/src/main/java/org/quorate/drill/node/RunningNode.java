@@ -1,0 +1,89 @@
+package org.quorate.drill.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.quorate.authority.AuthorityNode;
+import org.quorate.board.ReplicaNode;
+import org.quorate.drill.cluster.NodeSpec;
+import org.quorate.drill.workload.Lie;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.LocalElection;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import org.quorate.wire.TlsIdentity;
+
+/**
+ * The same authority or replica as operators run, behind a network that can be cut or made to lie.
+ */
+public final class RunningNode {
+  /** As in an operator's node. */
+  private static final int CORES_PER_EVENT_LOOP = 4;
+
+  private final Supplier<Conduct> conduct;
+  private final Deque<AutoCloseable> running = new ArrayDeque<>();
+
+  /** Serves the election that {@code first} names, and asks {@code conduct} how to behave. */
+  public RunningNode(NodeSpec spec, Conduct first, Supplier<Conduct> conduct) throws IOException {
+    this.conduct = conduct;
+    LocalElection election = LocalElection.open(Path.of(first.election()));
+    Path data = Path.of(first.data());
+    int number = spec.owner().number();
+    running.push(
+        spec.owner().isAuthority()
+            ? startAuthority(election.folder(), election.authorityKeys(number), data, spec)
+            : startReplica(election.folder(), election.replicaKeys(number), data, spec));
+  }
+
+  public void stop() throws Exception {
+    while (!running.isEmpty()) {
+      running.pop().close();
+    }
+  }
+
+  private AuthorityNode startAuthority(
+      ElectionFolder folder, AuthorityKeyring keys, Path data, NodeSpec spec) throws IOException {
+    org.quorate.authority.Part part =
+        switch (spec.part()) {
+          case COUNTER -> new org.quorate.authority.Part.Counter();
+          case SHARD -> new org.quorate.authority.Part.Shard(spec.address());
+          default -> new org.quorate.authority.Part.Server(spec.index());
+        };
+    return AuthorityNode.start(
+        AuthorityNode.Config.of(folder, keys, data).withPart(part).withShards(spec.shards()),
+        network(keys.tls(), AuthorityLies.of(folder.manifest(), keys.secrets())));
+  }
+
+  private ReplicaNode startReplica(
+      ElectionFolder folder, ReplicaKeyring keys, Path data, NodeSpec spec) throws IOException {
+    org.quorate.board.Part part =
+        spec.part() == NodeSpec.Part.SEQUENCER
+            ? org.quorate.board.Part.SEQUENCER
+            : org.quorate.board.Part.worker(spec.index() + 1);
+    return ReplicaNode.start(
+        new ReplicaNode.Config(folder, keys, data, part, Clock.systemUTC(), null),
+        network(keys.tls(), ReplicaLies.of(folder.manifest(), keys)));
+  }
+
+  private Network network(TlsIdentity identity, Map<Lie, Meddler> lies) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    Network network =
+        new IsolatedNetwork(
+            HttpNetwork.node(identity, Math.ceilDiv(cores, CORES_PER_EVENT_LOOP)),
+            () -> conduct.get().isolated());
+    for (var lie : new TreeMap<>(lies).entrySet()) {
+      network =
+          new MeddledNetwork(
+              network, lie.getValue(), () -> conduct.get().lies().contains(lie.getKey()));
+    }
+    running.push(network);
+    return network;
+  }
+}
