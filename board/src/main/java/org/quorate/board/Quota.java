@@ -1,7 +1,10 @@
 package org.quorate.board;
 
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.quorate.wire.TokenBucket;
 
 /**
  * How many bytes each replica may have this worker store. A replica earns them with entries that
@@ -18,37 +21,23 @@ final class Quota {
   /** Lets an honest replica that ran out earn again; 2.8 GB of a liar's in 48 hours. */
   static final int FREE_BYTES_PER_SECOND = 16 << 10;
 
-  private final LongSupplier nanos;
-  private final double[] balance;
-  private long refilledAt;
+  private final List<TokenBucket> balances;
 
   Quota(int replicas, LongSupplier nanos) {
-    this.nanos = nanos;
-    balance = new double[replicas + 1];
-    Arrays.fill(balance, BURST_BYTES);
-    refilledAt = nanos.getAsLong();
+    long trickleNanos = Duration.ofSeconds(1).toNanos() / FREE_BYTES_PER_SECOND;
+    balances =
+        Stream.generate(() -> new TokenBucket(BURST_BYTES, trickleNanos, nanos))
+            .limit(replicas)
+            .toList();
   }
 
   /** Charges for a batch, unless the replica is in debt. */
-  synchronized boolean spend(int origin, int bytes) {
-    long now = nanos.getAsLong();
-    for (int replica = 1; replica < balance.length; replica++) {
-      add(replica, (now - refilledAt) / 1e9 * FREE_BYTES_PER_SECOND);
-    }
-    refilledAt = now;
-    if (balance[origin] <= 0) {
-      return false;
-    }
-    balance[origin] -= bytes;
-    return true;
+  boolean spend(int origin, int bytes) {
+    return balances.get(origin - 1).trySpend(bytes);
   }
 
   /** Credits the replica whose entries of this total size have reached the log. */
-  synchronized void earn(int origin, long bytes) {
-    add(origin, (double) bytes * EARNED_PER_BYTE);
-  }
-
-  private void add(int origin, double bytes) {
-    balance[origin] = Math.min(BURST_BYTES, balance[origin] + bytes);
+  void earn(int origin, long bytes) {
+    balances.get(origin - 1).earn(bytes * EARNED_PER_BYTE);
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.voter;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import org.quorate.wire.TokenBucket;
 
 /**
  * Keeps one client's backlog from becoming the load. Each retry spends a token, and each success
@@ -19,27 +20,17 @@ final class RetryBudget {
   /** One token this often, whatever happens, so that the end of an outage is noticed at once. */
   static final long TRICKLE_NANOS = Duration.ofMillis(50).toNanos();
 
-  private final LongSupplier clock;
-  private long tokens = MOST;
-  private long trickledAt;
+  private final TokenBucket tokens;
 
   RetryBudget(LongSupplier clock) {
-    this.clock = clock;
-    this.trickledAt = clock.getAsLong();
+    tokens = new TokenBucket(MOST, TRICKLE_NANOS, clock);
   }
 
-  synchronized void succeeded() {
-    tokens = Math.min(MOST, tokens + PER_SUCCESS);
+  void succeeded() {
+    tokens.earn(PER_SUCCESS);
   }
 
-  synchronized boolean trySpend() {
-    long due = (clock.getAsLong() - trickledAt) / TRICKLE_NANOS;
-    trickledAt += due * TRICKLE_NANOS;
-    tokens = Math.min(MOST, tokens + due);
-    if (tokens == 0) {
-      return false;
-    }
-    tokens--;
-    return true;
+  boolean trySpend() {
+    return tokens.trySpend(1);
   }
 }
