@@ -1,8 +1,9 @@
 # Sourced, after jdk.sh. use_quick_start fills $quick_start with the JVM options that get a node
 # back to work soon after a restart. journal/restart-recovery.md has the measurements.
 
-# With its usual inlining, the optimising compiler takes as much CPU as a cold node's real work.
-readonly COMPILER_OPTIONS=(-XX:FreqInlineSize=50 -XX:MaxInlineLevel=4 -XX:InlineSmallCode=500)
+# The optimising compiler takes a third of a cold node's CPU, much of it to inline large methods
+# that it has compiled already. Tighter limits than this one slow the warm code.
+readonly COMPILER_OPTIONS=(-XX:InlineSmallCode=1000)
 
 # An attempt that failed or was killed keeps others from trying for this long.
 readonly ARCHIVE_RETRY_MINUTES=10
