@@ -1,6 +1,7 @@
 package org.quorate.wire;
 
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -28,6 +29,14 @@ final class Exchanges {
   /** A message of this size or less is never refused for that reason, so that voters get by. */
   private static final int SMALL_BYTES = 16 << 10;
 
+  /** What the HTTP library keeps for one request, and for one more piece of its body. */
+  static final int STREAM_BYTES = 4 << 10;
+
+  private static final int CHUNK_BYTES = 128;
+
+  /** What it reads ahead of a file that is being sent, rounded up. It also keeps the file open. */
+  static final int DOWNLOAD_BYTES = 256 << 10;
+
   /** A reader must take a large response this soon. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -53,9 +62,12 @@ final class Exchanges {
   }
 
   void serve(Context loop, HttpServerRequest request) {
+    Connections.Account account = connections.of(request.connection());
+    if (account == null) {
+      return;
+    }
     try {
-      new Exchange(loop, request, connections.used(request.connection(), options.peers() != null))
-          .read();
+      new Exchange(loop, request, account, account.used(options.peers() != null)).read();
     } catch (SSLPeerUnverifiedException e) {
       request.connection().close();
     }
@@ -75,11 +87,14 @@ final class Exchanges {
   private final class Exchange {
     private final Context loop;
     private final HttpServerRequest request;
+    private final Connections.Account account;
     private final Caller caller;
+    private long heldForRequest;
     private @Nullable Body body = new Body();
     private Cancel timer = () -> {};
 
-    Exchange(Context loop, HttpServerRequest request, Caller caller) {
+    Exchange(Context loop, HttpServerRequest request, Connections.Account account, Caller caller) {
+      this.account = account;
       this.loop = loop;
       this.request = request;
       this.caller = caller;
@@ -91,9 +106,22 @@ final class Exchanges {
               loop,
               BODY_TIMEOUT,
               () -> refuse(Response.text(408, "the request took too long to arrive")));
-      request.exceptionHandler(_ -> stopReading());
+      request.exceptionHandler(_ -> requestOver());
       request.handler(this::add);
       request.endHandler(_ -> dispatch());
+      holdForRequest(STREAM_BYTES);
+    }
+
+    private void holdForRequest(long bytes) {
+      heldForRequest += bytes;
+      account.hold(bytes);
+    }
+
+    /** A refused request still holds its stream, until it ends or is reset. */
+    private @Nullable Body requestOver() {
+      account.release(heldForRequest);
+      heldForRequest = 0;
+      return stopReading();
     }
 
     private void add(Buffer chunk) {
@@ -110,6 +138,8 @@ final class Exchanges {
         refuse(Response.text(413, "the body is over " + options.maxBodyBytes() + " bytes"));
       } else if (total > MAX_BUFFERED_BYTES && !wholeAtOnce) {
         refuse(Response.busy(RETRY));
+      } else {
+        holdForRequest((long) CHUNK_BYTES + chunk.length());
       }
     }
 
@@ -133,13 +163,14 @@ final class Exchanges {
             () -> {
               if (!request.isEnded()) {
                 request.response().reset();
+                requestOver();
               }
             });
       }
     }
 
     private void dispatch() {
-      Body read = stopReading();
+      Body read = requestOver();
       if (read == null) {
         return;
       }
@@ -170,7 +201,7 @@ final class Exchanges {
 
     private void write(Response response) {
       HttpServerResponse out = request.response();
-      if (out.closed() || out.ended()) {
+      if (account.closed() || out.closed() || out.ended()) {
         return;
       }
       int length = response.body().length;
@@ -193,15 +224,20 @@ final class Exchanges {
       } else if (large) {
         leaving.addAndGet(length);
         Cancel stuck = Timers.after(loop, WRITE_TIMEOUT, request.connection()::close);
-        out.end(Buffer.buffer(response.body()))
+        holdUntil(out.end(Buffer.buffer(response.body())), length)
             .onComplete(
                 _ -> {
                   stuck.cancel();
                   leaving.addAndGet(-length);
                 });
       } else {
-        out.end(Buffer.buffer(response.body()));
+        holdUntil(out.end(Buffer.buffer(response.body())), length);
       }
+    }
+
+    private Future<Void> holdUntil(Future<Void> sent, long bytes) {
+      account.hold(STREAM_BYTES + bytes);
+      return sent.andThen(_ -> account.release(STREAM_BYTES + bytes));
     }
 
     private void writeFile(HttpServerResponse out, Path file) {
@@ -214,13 +250,14 @@ final class Exchanges {
         from = Long.parseLong(asked.group(1));
         to = asked.group(2) == null ? size : Math.min(size, Long.parseLong(asked.group(2)) + 1);
         if (from >= to) {
-          out.setStatusCode(416).putHeader("content-range", "bytes */" + size).end();
+          holdUntil(out.setStatusCode(416).putHeader("content-range", "bytes */" + size).end(), 0);
           return;
         }
         out.setStatusCode(206)
             .putHeader("content-range", "bytes " + from + "-" + (to - 1) + "/" + size);
       }
-      out.sendFile(file.toAbsolutePath().toString(), from, to - from).onFailure(_ -> out.reset());
+      holdUntil(out.sendFile(file.toAbsolutePath().toString(), from, to - from), DOWNLOAD_BYTES)
+          .onFailure(_ -> out.reset());
     }
   }
 }

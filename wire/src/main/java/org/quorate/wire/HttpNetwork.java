@@ -7,6 +7,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.internal.VertxInternal;
+import java.nio.channels.AsynchronousCloseException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The real network: HTTP/2 over pinned TLS, with one connection per event loop and server. */
 public final class HttpNetwork implements Network {
@@ -42,6 +44,7 @@ public final class HttpNetwork implements Network {
                     new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
                         .setFileCachingEnabled(false)));
+    vertx.exceptionHandler(HttpNetwork::logUnhandled);
     List<Context> all =
         Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
             .limit((long) threads + apart)
@@ -49,6 +52,13 @@ public final class HttpNetwork implements Network {
     this.loops = all.subList(0, threads);
     this.publicLoops = all.subList(apart, all.size());
     this.shared = new Links(loops);
+  }
+
+  /** A reader who leaves in the middle of a file closes it under a read, and that is no fault. */
+  private static void logUnhandled(Throwable failure) {
+    if (!(failure instanceof AsynchronousCloseException)) {
+      LoggerFactory.getLogger(HttpNetwork.class).error("a network task failed", failure);
+    }
   }
 
   /** For a client, which presents no key. */

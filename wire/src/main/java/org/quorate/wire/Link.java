@@ -123,10 +123,9 @@ final class Link {
           heardAt = System.nanoTime();
           // The client's option for this applies to pooled connections only.
           made.setWindowSize(2 * Tls.WINDOW_BYTES);
-          Outflow.install(made);
+          Outflow.install(made, () -> forget(attempt));
           made.closeHandler(_ -> forget(attempt));
           made.goAwayHandler(_ -> forget(attempt));
-          made.exceptionHandler(_ -> forget(attempt));
         },
         _ -> failedAt = System.nanoTime());
     return attempt;

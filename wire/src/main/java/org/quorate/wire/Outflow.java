@@ -12,8 +12,8 @@ import io.vertx.core.http.impl.UnpooledHttpClientConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 
 /**
- * Keeps a connection's writes moving. Left alone, Vert.x and Netty strand HTTP/2 streams in two
- * ways once a connection has been full; each override here closes one.
+ * Keeps a connection's writes moving. Left alone, Vert.x and Netty strand HTTP/2 streams once a
+ * connection has been full, and take seconds to end one that fails while it is full.
  */
 final class Outflow extends ChannelDuplexHandler {
   private static final int MAX_WRITES_PER_FLUSH = 256;
@@ -28,11 +28,16 @@ final class Outflow extends ChannelDuplexHandler {
   /**
    * Call once for a new connection. It also makes the writes of one event-loop turn share a TLS
    * record and a system call.
+   *
+   * @param failed runs, perhaps many times, when the connection has failed
    */
-  static void install(HttpConnection connection) {
-    Object inner =
-        connection instanceof UnpooledHttpClientConnection outer ? outer.unwrap() : connection;
-    ChannelHandlerContext http = ((ConnectionBase) inner).channelHandlerContext();
+  static void install(HttpConnection connection, Runnable failed) {
+    ChannelHandlerContext http = context(connection);
+    connection.exceptionHandler(
+        _ -> {
+          closeStreams(http);
+          failed.run();
+        });
     if (http.isRemoved()) {
       return;
     }
@@ -43,15 +48,53 @@ final class Outflow extends ChannelDuplexHandler {
     }
   }
 
+  /** Closes at once and drops what is unsent, where a polite close would wait for the reader. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void cut(HttpConnection connection) {
+    ChannelHandlerContext lowest = context(connection).pipeline().firstContext();
+    if (lowest != null) {
+      lowest.close();
+    }
+  }
+
   /**
-   * Headers are flushed only with their body, which waits for room. Enough of them would fill the
-   * connection by themselves, for good.
+   * Vert.x tells every open stream of every failed write. With thousands of each, that would stop
+   * the event loop for seconds, so the first failure ends them all.
    */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void closeStreams(ChannelHandlerContext http) {
+    if (http.handler() instanceof Http2ConnectionHandler codec) {
+      codec.connection().close(http.newPromise());
+    }
+  }
+
+  private static ChannelHandlerContext context(HttpConnection connection) {
+    Object inner =
+        connection instanceof UnpooledHttpClientConnection outer ? outer.unwrap() : connection;
+    return ((ConnectionBase) inner).channelHandlerContext();
+  }
+
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (!context.channel().isActive()) {
+      // Closing a stream may write and flush. Let those fail only after all streams are closed.
+      context.executor().execute(() -> context.writeAndFlush(message, promise));
+      return;
+    }
     context.write(message, promise);
+    // Headers are flushed only with their body, which waits for room. Enough of them would fill
+    // the connection by themselves, for good.
     if (!context.channel().isWritable()) {
+      wakeSoon(context);
+    }
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    if (context.channel().isActive()) {
+      context.flush();
+    } else {
       wakeSoon(context);
     }
   }

@@ -1,0 +1,188 @@
+package org.quorate.wire;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpConnectOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clients that stop reading or sending can make a server hold only so much. */
+@Timeout(120)
+class StalledClientTest {
+  private static final Duration PATIENT = Duration.ofSeconds(60);
+
+  private final TlsIdentity identity = TlsIdentity.generate();
+  // With one thread each and no key of their own, `after` runs on the connections' loop.
+  private final Network server = HttpNetwork.client(1);
+  private final HttpNetwork stalled = HttpNetwork.client(1);
+  private final Network honest = HttpNetwork.client(1);
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final HttpClientAgent raw = Link.client(vertx, identity.pin(), null);
+
+  @AfterEach
+  void close() {
+    vertx.close().await();
+    List.of(honest, stalled, server).forEach(Network::close);
+  }
+
+  private Endpoint serve(Handler handler) {
+    Routes routes =
+        new Routes()
+            .get("/", handler)
+            .get("/who", request -> Response.text(200, "" + request.caller().connection()).now());
+    int port = server.listen(ListenOptions.open("127.0.0.1:0", identity, 1 << 20), routes).port();
+    return new Endpoint("127.0.0.1:" + port, identity.pin());
+  }
+
+  private String honestConnection(Endpoint to) {
+    return honest.send(to, Request.get("/who"), PATIENT).join().text();
+  }
+
+  /** Asks on several connections and stops reading. Returns how many answers still arrive. */
+  private long answersLeft(int connections, int each, Response answer) throws InterruptedException {
+    CountDownLatch arrived = new CountDownLatch(connections * each);
+    CompletableFuture<Response> held = new CompletableFuture<>();
+    Endpoint to =
+        serve(
+            _ -> {
+              arrived.countDown();
+              return held;
+            });
+    String before = honestConnection(to);
+    var calls =
+        IntStream.range(0, connections)
+            .mapToObj(_ -> stalled.withOwnConnections())
+            .flatMap(own -> IntStream.range(0, each).mapToObj(_ -> ask(own, to)))
+            .toList();
+    arrived.await();
+
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    stalled.after(
+        Duration.ZERO,
+        () -> {
+          server.after(Duration.ZERO, () -> answered.complete(held.complete(answer)));
+          answered.join();
+        });
+    long left = calls.stream().filter(CompletableFuture::join).count();
+    assertEquals(before, honestConnection(to));
+    return left;
+  }
+
+  private static CompletableFuture<Boolean> ask(Network network, Endpoint to) {
+    return network
+        .send(to, Request.get("/"), PATIENT)
+        .handle((response, _) -> response != null && response.status() == 200);
+  }
+
+  @Test
+  void smallAnswersThatAreNotTakenAreBounded() throws InterruptedException {
+    int length = 16 << 10;
+    long left = answersLeft(8, 3000, Response.ok(new byte[length]));
+    assertTrue(left > 0 && left * length <= Connections.MAX_HELD_BYTES, left + " answers");
+  }
+
+  @Test
+  void downloadsThatAreNotTakenAreBounded(@TempDir Path folder) throws Exception {
+    Path file = Files.write(folder.resolve("roll"), new byte[100_000]);
+    long left = answersLeft(8, 200, Response.ofFile(file));
+    assertTrue(
+        left > 0 && left * Exchanges.DOWNLOAD_BYTES <= Connections.MAX_HELD_BYTES, left + " files");
+  }
+
+  @Test
+  void whatHasBeenTakenNoLongerCounts(@TempDir Path folder) throws IOException {
+    Path file = Files.write(folder.resolve("roll"), new byte[10]);
+    Endpoint to = serve(_ -> Response.ofFile(file).now());
+    String before = honestConnection(to);
+    for (int i = 0; i < 2 * Connections.MAX_HELD_BYTES / Exchanges.DOWNLOAD_BYTES; i++) {
+      assertTrue(ask(honest, to).join());
+    }
+    assertEquals(before, honestConnection(to));
+  }
+
+  @Test
+  void requestsThatNeverEndAreBounded() {
+    Endpoint to = serve(_ -> Response.text(200, "").now());
+    String before = honestConnection(to);
+    CompletableFuture<Void> cut = new CompletableFuture<>();
+    int each = 4096;
+    for (long held = 0;
+        held <= Connections.MAX_HELD_BYTES;
+        held += (long) each * Exchanges.STREAM_BYTES) {
+      HttpClientConnection connection = connect(to);
+      Outflow.install(connection, () -> {});
+      connection.closeHandler(_ -> cut.complete(null));
+      begin(connection, each, request -> request.setChunked(true).writeHead());
+    }
+    // Nothing else closes such a connection for ten minutes.
+    cut.orTimeout(PATIENT.toSeconds(), TimeUnit.SECONDS).join();
+    assertEquals(before, honestConnection(to));
+  }
+
+  @Test
+  void theFirstFailedWriteEndsEveryStreamSoThatTheOthersCostNothing() {
+    HttpClientConnection connection = connect(serve(_ -> Response.text(200, "").now()));
+    CompletableFuture<Long> streamsLeft = new CompletableFuture<>();
+    Outflow.install(connection, () -> streamsLeft.complete(connection.activeStreams()));
+    // By its answer, the server's flow-control window has come too.
+    connection.ping(Buffer.buffer(new byte[8])).await();
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    server.after(
+        Duration.ZERO,
+        () -> {
+          paused.complete(null);
+          streamsLeft.join();
+        });
+    paused.join();
+    try {
+      // More than the sockets buffer.
+      String body = "b".repeat(4000);
+      begin(connection, 3000, request -> request.end(body)).await();
+      assertTrue(connection.activeStreams() > 0);
+      Outflow.cut(connection);
+      assertEquals(0, streamsLeft.orTimeout(PATIENT.toSeconds(), TimeUnit.SECONDS).join());
+    } finally {
+      streamsLeft.complete(-1L);
+    }
+  }
+
+  private HttpClientConnection connect(Endpoint to) {
+    int port = Addresses.parse(to.address()).port();
+    return raw.connect(new HttpConnectOptions().setHost("127.0.0.1").setPort(port)).await();
+  }
+
+  private static Future<?> begin(
+      HttpClientConnection connection, int requests, Consumer<HttpClientRequest> write) {
+    RequestOptions post = new RequestOptions().setMethod(HttpMethod.POST);
+    return Future.all(
+        Stream.generate(() -> connection.request(post))
+            .limit(requests)
+            .map(
+                opened ->
+                    opened.onSuccess(request -> write.accept(request.exceptionHandler(_ -> {}))))
+            .toList());
+  }
+}
