@@ -34,11 +34,17 @@ does not claim to resist a timing observer on the same device.
 
 ## Never a second ballot
 
-The finished ballot goes into local storage before it is posted, under a Web Lock, and the first one
+The finished ballot goes into IndexedDB before it is posted, in one synced transaction, and the first one
 saved stands. It stays after the receipt. Deleting it then looks tidier, but a second tab that was
 still at its review would find nothing and post a different ballot, which the protocol forbids even
 though the board refuses it. The ballot is public by then, so keeping it reveals only that this device
 cast it.
+
+It was first kept in local storage under a Web Lock. We assumed that `setItem` had saved it, and tested
+only reloads. The independent check killed Chromium 0.3 s and 4.4 s after the post, and both times she
+was asked again and posted a second ballot: Chromium writes local storage seconds later. The second
+time, the page had already told her that her ballot was safe. Local storage is now only read, for
+ballots saved before the change.
 
 Answers and booth messages are never stored, so a reload before the ballot exists asks the questions
 again. Saving the answers would be kinder, and would leave her vote on the disk. The code is kept in

@@ -4,7 +4,19 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
-import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import {
+  answer,
+  cast,
+  crash,
+  heading,
+  launch,
+  launchOnDisk,
+  newDevice,
+  PHONE,
+  press,
+  scan,
+  stored,
+} from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
@@ -15,7 +27,7 @@ const QUESTIONS = [
   `${"Unbroken".repeat(20)}?`,
   ...Array.from({ length: 15 }, (_, i) => `Adopt motion ${i + 4}?`),
 ];
-const MEMBERS = 20;
+const MEMBERS = 23;
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -121,9 +133,12 @@ test("a member goes from a typed code to a saved receipt, by keyboard", async (t
     [...hosts].filter((host) => !known.includes(host)),
     [],
   );
-  const stored = await page.evaluate(() => Object.values({ ...localStorage, ...sessionStorage }));
   const ballot = Buffer.from(at([...ballots], 0), "hex").toString("base64");
-  assert.deepEqual(stored, [ballot, "0"], "only the public ballot and her roll index are kept");
+  assert.deepEqual(
+    await stored(page),
+    [ballot, "0"],
+    "only the public ballot and her roll index are kept",
+  );
   assert.match(await quorate("receipt", "check", receiptFile(), ...pinned()), /position 1 of/);
   t.diagnostic(`slot kinds ${slotKinds(ballots)}`);
 });
@@ -216,6 +231,53 @@ test("without a quorum it never looks finished, and a reload posts the same ball
   await heading(page, "Your ballot is cast");
   voted.push(3);
   assert.equal(ballots.size, 1);
+});
+
+/** Takes her up to her first post, which never arrives, and returns its bytes. */
+async function postInVain(page: Page, member: number): Promise<Buffer> {
+  await review(page, member);
+  await page.route("**/ballots", () => {});
+  const [post] = await Promise.all([
+    page.waitForRequest("**/ballots"),
+    press(page, "Cast my ballot"),
+  ]);
+  return post.postDataBuffer() ?? assert.fail("the post has no body");
+}
+
+async function assertCastsUnasked(page: Page, member: number, ballot: Buffer): Promise<void> {
+  const ballots = watchBallots(page);
+  await page.goto(link(member));
+  await heading(page, "Your ballot is cast");
+  voted.push(member);
+  assert.deepEqual([...ballots], [ballot.toString("hex")]);
+}
+
+test("a browser that is killed as it posts sends the same ballot when it is back", async () => {
+  const start = () => launchOnDisk(cluster.path("profile"), cluster.certificateHash);
+  const killed = await start();
+  const ballot = await postInVain(killed, 20).finally(() => crash(killed));
+  const page = await start();
+  await assertCastsUnasked(page, 20, ballot).finally(() => page.context().close());
+});
+
+test("a ballot that release 0.1.0 saved in local storage is the one that is sent", async () => {
+  const first = await newDevice(browser);
+  const ballot = await postInVain(first, 21);
+  await first.close();
+  const page = await newDevice(browser);
+  await page.addInitScript(
+    `localStorage.setItem("quorate/1/${cluster.id}/ballot/21", "${ballot.toString("base64")}")`,
+  );
+  await assertCastsUnasked(page, 21, ballot);
+});
+
+test("a browser that refuses storage still casts", async () => {
+  const page = await newDevice(browser);
+  await page.addInitScript(`for (const name of ["indexedDB", "localStorage", "sessionStorage"])
+    Object.defineProperty(window, name, { get() { throw new Error("refused"); } });`);
+  await review(page, 22);
+  await cast(page);
+  voted.push(22);
 });
 
 test("a reload inside the booth asks again, and casts once", async () => {

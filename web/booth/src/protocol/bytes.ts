@@ -33,10 +33,6 @@ export const u32 = (value: number) => unsigned(value, 4);
 export const utf8 = (text: string): Bytes => new TextEncoder().encode(text);
 export const fromUtf8 = (bytes: Bytes) => new TextDecoder().decode(bytes);
 
-export function toBase64(bytes: Bytes): string {
-  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
-}
-
 export function fromBase64(text: string): Bytes {
   check(text.length % 4 === 0 && /^[A-Za-z0-9+/]*={0,2}$/.test(text), "not base64");
   return Uint8Array.from(atob(text), (letter) => letter.charCodeAt(0));

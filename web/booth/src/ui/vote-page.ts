@@ -1,5 +1,6 @@
 // From code to questions to review to receipt. Only a verified receipt makes the page look finished.
 import { BallotMaker, type Delay } from "../client/ballot-maker.ts";
+import { SavedBallots } from "../client/ballots.ts";
 import type { Board, Logged, Verdict } from "../client/board.ts";
 import { Store } from "../client/store.ts";
 import { type Bytes, equal } from "../protocol/bytes.ts";
@@ -14,6 +15,7 @@ const SLOW_POST = 4000;
 
 export class VotePage {
   private readonly store: Store;
+  private readonly ballots: SavedBallots;
   private readonly stop = new AbortController();
   private readonly progress = h("p", { role: "status" });
   /** "held" is too early, too late or an unknown code. From "posting" on, one ballot exists. */
@@ -22,6 +24,7 @@ export class VotePage {
 
   constructor(private readonly board: Board) {
     this.store = new Store(board.manifest.idHex);
+    this.ballots = new SavedBallots(board.manifest.idHex);
   }
 
   start(): void {
@@ -50,17 +53,24 @@ export class VotePage {
   private enter(code: string): Mistyped | undefined {
     const key = readCode(this.board.manifest, code);
     if ("slip" in key) return key;
+    this.run(this.begin(key, code));
+    return undefined;
+  }
+
+  private async begin(key: MemberKey, code: string): Promise<void> {
+    show({ title: "check.working", mark: "spinner", body: [] });
     const reloaded = this.store.member === key.member;
     this.store.member = key.member;
-    const saved = this.store.ballot(key.member);
-    this.store.code = saved ? undefined : code;
-    this.run(saved ? this.post(key.member, saved, !reloaded) : this.vote(key));
-    return undefined;
+    this.store.code = code;
+    const saved = await this.ballots.get(key.member);
+    if (!saved) return this.vote(key);
+    this.store.code = undefined;
+    return this.post(key.member, saved, !reloaded);
   }
 
   /** After a reload, when the tab no longer holds her code. */
   private async showAgain(member: number): Promise<void> {
-    const saved = this.store.ballot(member);
+    const saved = await this.ballots.get(member);
     if (saved) return this.post(member, saved, false);
     show({ title: "check.working", mark: "spinner", body: [] });
     const verdict = await this.board.lookUp(member);
@@ -96,7 +106,7 @@ export class VotePage {
     if (this.stage === "done") return;
     if ("kind" in made) return this.conclude(made, false);
     this.stage = "posting";
-    const ballot = await this.store.keepFirst(key.member, made);
+    const ballot = await this.ballots.keepFirst(key.member, made);
     this.store.code = undefined;
     await this.post(key.member, ballot, !equal(ballot, made));
   }
@@ -135,12 +145,14 @@ export class VotePage {
 
   private async post(member: number, ballot: Bytes, madeEarlier: boolean): Promise<void> {
     this.wait("posting");
-    const slow = setTimeout(() => {
-      this.progress.textContent = t(this.store.ballot(member) ? "wait.slow" : "wait.unsaved");
+    const slow = setTimeout(async () => {
+      this.progress.textContent = t(
+        (await this.ballots.get(member)) ? "wait.slow" : "wait.unsaved",
+      );
     }, SLOW_POST);
     const verdict = await this.board.post(member, ballot);
     clearTimeout(slow);
-    if (verdict.kind === "invalid") this.store.dropBallot(member);
+    if (verdict.kind === "invalid") await this.ballots.drop(member);
     this.conclude(verdict, madeEarlier);
   }
 

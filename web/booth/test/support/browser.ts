@@ -16,10 +16,48 @@ function findChromium(): string {
 }
 
 /** `trusted` is the hash of the one extra certificate that the browser accepts. */
-export function launch(trusted?: string): Promise<Browser> {
+function settings(trusted?: string) {
   const trust = trusted ? [`--ignore-certificate-errors-spki-list=${trusted}`] : [];
   const quiet = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
-  return chromium.launch({ executablePath: findChromium(), args: [...quiet, ...trust] });
+  return { executablePath: findChromium(), args: [...quiet, ...trust] };
+}
+
+export const launch = (trusted?: string): Promise<Browser> => chromium.launch(settings(trusted));
+
+/** A page in a browser of its own, which keeps its storage in that folder. */
+export async function launchOnDisk(folder: string, trusted: string): Promise<Page> {
+  const context = await chromium.launchPersistentContext(folder, settings(trusted));
+  context.setDefaultTimeout(60_000);
+  return context.newPage();
+}
+
+/** Kills all processes of the page's browser, as a flat battery would. */
+export async function crash(page: Page): Promise<void> {
+  const browser = page.context().browser();
+  assert.ok(browser);
+  const session = await browser.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  const leader = processInfo.find(({ type }) => type === "browser");
+  assert.ok(leader);
+  const closed = page.context().waitForEvent("close");
+  process.kill(-leader.id, "SIGKILL");
+  await closed;
+}
+
+/** The values that the page's site has in local storage, IndexedDB and the tab's own storage. */
+export function stored(page: Page): Promise<unknown[]> {
+  return page.evaluate(`(async () => {
+    const result = (request) => new Promise((give) => (request.onsuccess = () => give(request.result)));
+    const values = Object.values(localStorage);
+    for (const { name } of await indexedDB.databases()) {
+      const database = await result(indexedDB.open(name));
+      for (const store of database.objectStoreNames) {
+        const all = await result(database.transaction(store).objectStore(store).getAll());
+        values.push(...all.map((bytes) => btoa(String.fromCharCode(...bytes))));
+      }
+    }
+    return [...values, ...Object.values(sessionStorage)];
+  })()`);
 }
 
 export const PHONE = { viewport: { width: 375, height: 760 }, isMobile: true, hasTouch: true };
