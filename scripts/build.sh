@@ -40,19 +40,6 @@ unlock_builds() {
   trap - EXIT
 }
 
-# Checking this jar's signature costs each process a quarter of a second, and keeps its classes out
-# of the class archive. It protects nothing, since no code asks who signed.
-unsign_bouncy_castle() {
-  local jar files=$1/unsigned
-  for jar in "$1"/bcprov-*.jar; do
-    [[ -f $jar ]] || continue
-    mkdir "$files"
-    (cd "$files" && "$JAVA_HOME/bin/jar" -xf "$jar" && rm META-INF/*.{SF,MF} META-INF/*.[RD]SA)
-    "$JAVA_HOME/bin/jar" -c -f "$jar" -m <(echo 'Multi-Release: true') -C "$files" .
-    rm -r "$files"
-  done
-}
-
 # The names of the classes that nodes load, for quick-start.sh. Without them, nodes start slower.
 list_classes() {
   "$JAVA_HOME/bin/java" "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" \
@@ -69,7 +56,6 @@ build_into() {
     die "the build failed; Maven's messages are above."
   cp -R "$home/cli/target/lib" "$BUILDS/partial"
   cp "$home"/cli/target/quorate-cli-*.jar "$BUILDS/partial"
-  unsign_bouncy_castle "$BUILDS/partial"
   list_classes "$BUILDS/partial"
   mkdir "$BUILDS/partial/cache" # now, since the folder's time of change says which build is newest
   touch "$BUILDS/partial"

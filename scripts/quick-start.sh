@@ -1,10 +1,6 @@
 # Sourced, after jdk.sh. use_quick_start fills $quick_start with the JVM options that get a node
 # back to work soon after a restart. journal/restart-recovery.md has the measurements.
 
-# The optimising compiler takes a third of a cold node's CPU, much of it to inline large methods
-# that it has compiled already. Tighter limits than this one slow the warm code.
-readonly COMPILER_OPTIONS=(-XX:InlineSmallCode=1000)
-
 # An attempt that failed or was killed keeps others from trying for this long.
 readonly ARCHIVE_RETRY_MINUTES=10
 
@@ -24,7 +20,6 @@ make_archive() {
 
 # $1 says how to make a missing archive: in the foreground, or in the background for the next start.
 use_quick_start() {
-  quick_start=("${COMPILER_OPTIONS[@]}")
   [[ -f $lib/classes.list ]] || return 0
 
   # An archive fits one JDK, one set of jars and one layout of objects, which the heap's size sets.
@@ -47,5 +42,5 @@ use_quick_start() {
   fi
   # The JVM checks the archive, and starts without it if it is damaged or does not fit.
   [[ -r $archive ]] || return 0
-  quick_start+=(-XX:SharedArchiveFile="$archive" -XX:+VerifySharedSpaces '-Xlog:cds*=off,aot*=off')
+  quick_start=(-XX:SharedArchiveFile="$archive" -XX:+VerifySharedSpaces '-Xlog:cds*=off,aot*=off')
 }

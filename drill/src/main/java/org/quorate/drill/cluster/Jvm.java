@@ -25,9 +25,9 @@ public record Jvm(int threads, long heapMib, boolean crowded) {
   private static final long MIN_HEAP_MIB = 384;
   private static final long MAX_HEAP_MIB = 8192;
 
-  /** The launcher's options for a quick start, which the nodes take from the drill's own JVM. */
+  /** The launcher's options for its class archive, which nodes take from the drill's own JVM. */
   private static final Pattern INHERITED =
-      Pattern.compile("-XX:.?\\w*(Inline|Shared)\\w*(=.*)?|-Xlog:\\S*cds.*");
+      Pattern.compile("-XX:.?\\w*Shared\\w*(=.*)?|-Xlog:\\S*cds.*");
 
   /** The part for each of this many processes on this machine. */
   public static Jvm sharedBy(int processes) {
