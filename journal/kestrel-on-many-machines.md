@@ -37,7 +37,7 @@ ramp and compilation, so they overstate a long run's p99.
 Seven 2-core machines, each with a replica and an authority, lost power together twice at 400 voters a second, with unsynced writes
 dropped. Both runs lost nothing. In the first, receipts came back after 22 and 43 s: 15,000 waiting voters made a million requests to
 JVMs that were still compiling. With a retry budget in the client and separate event loops for peers it was 16 and 19 s, and 223,000 requests.
-About half of each process's CPU went to the compiler. An archive of loaded classes cut the start by 40% in a trial, and is not built in.
+About half of each process's CPU went to the compiler. An archive of loaded classes cut the start by 40% in a trial, and was [built in later](restart-recovery.md#restarting-cold).
 
 ## Slow tails after random faults
 
@@ -45,7 +45,7 @@ About half of each process's CPU went to the compiler. An archive of loaded clas
 voters waited for a silent sealer although four authorities had said "closed"; reads spent retry tokens and never earned any, so 3,847 voters
 needing a standby entry left at the trickle of 20 a second; and a sealer's time-out grew without bound with the time that masks had taken.
 With these fixed, seed 215 drained in 63 s against 134, and seed 213 in 69 against 124. Seed 209 still took 177 s, against 238. It has a
-stalling sealer, and a voter's patience multiplies the capped time-out; that was not looked into further.
+stalling sealer, and a voter's patience multiplied the capped time-out, which was [bounded later](restart-recovery.md#the-client).
 
 ## Scale
 

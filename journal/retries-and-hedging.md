@@ -13,7 +13,7 @@ oversubscribed. They show behaviour, not capacity.
 |---|---|---|
 | Open | After 300 ms of silence, open at another sealer too. At most t in flight. | With 3 of 7 stalling, 2.9% of voters draw all three first, so three waits are inside the p99. One of any t is honest. |
 | Masks | Once n - t + 1 have come, wait 400 ms or 4 times as long as those took. | A time-out relative to the others puts nobody on standby when all are slow. |
-| Commit, respond | Wait 700 ms plus 8 times what the masks took, then change sealer. | A session lives at one sealer, so these cannot be hedged. |
+| Commit, respond | Wait 700 ms plus 8 times what the masks took, then change sealer. Like the wait for masks, it stops at 8 s or twice what the masks took, whichever is longer. | A session lives at one sealer, so these cannot be hedged. |
 | Busy sealer | Pause up to 30, 120, 480 ... 6,000 ms. Hints count from the t-th refusal, up to 2 s. | The first t - 1 may be lying, or just restarted. |
 | Post | After a refusal or one of the first f failures, ask the next replica at once. After 800 ms of silence, ask it too. At most f + 1 in flight. | Every copy is verified by every replica, so a hedge must outlast a change of leader. |
 | Outage | Pause up to 2 s. After 12 s, up to a quarter of the time waited, and at most 10 s. | Receipts flow soon after a short outage, and a long one's backlog stays quiet. |
