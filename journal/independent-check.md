@@ -6,6 +6,8 @@ has checked it. It found three faults, all fixed in `afba07d`, and no wrong tall
 A [second pass](#the-second-pass) at `0407081` found none of those either, and failed one timing check.
 A [third pass](#the-third-pass) at `dee2697` passed every scenario, and found a way round the limit on floods.
 A [fourth pass](#the-fourth-pass) at `c95aa9b` passed every scenario, and found that way closed.
+A [fifth pass](#the-fifth-pass) at `424969e` added the browser, slow readers and an upgrade. It found five faults,
+of which two were open at that commit, and again no wrong tally, lost ballot or fork.
 
 ## Method
 
@@ -185,6 +187,55 @@ and an early one costs as much as an invalid one. The third pass's reproduction 
 
 Together the two kinds stay within the slow lane's 240 a second. No other mix of requests was tried.
 
+## The fifth pass
+
+A fifth model that wrote none of Quorate added ten scenarios to the seven, and ran all at `424969e`, once each.
+This too is model-reviewed. **Fifteen passed, and two failed**, for findings 4 and 5 below. They made 174,896
+ballots on 10 shared cores, at peak load averages of 41 to 207. Every log held exactly the receipted ballots, and
+every tally was right. The first seven kept their limits and workloads: after each timed fault the first receipt
+came within 1.3 s, and the backlog was gone within 17.2 s.
+
+| scenario | what happens | seen at `424969e` |
+|---|---|---|
+| browser | Members in Chromium reload, go offline, close the tab, use two tabs, and lose or get forged receipts. Nodes are killed, paused and restarted under load. | 109 members: 100 cast, and 9 came too late. 3,835 requests, and 70 receipts lost or forged |
+| browsercrash | With no quorum, Chromium quits or is killed after the post, and she comes back | All three post the same ballot |
+| upgrade | `f5079a2` starts an election. Both releases run side by side, and then the new one finishes it. | Keys, codes, folders, a receipt, a mirror and the old page's saved ballots all open. Both releases' audits agree |
+| ceremony | The same by commands alone, with a vote interrupted before its receipt | Her first answers count. A new code is refused under a second id |
+| archive | Nodes restart on a missing, whole, flipped, truncated or empty class archive | All start, and only the whole one is mapped |
+| congest | Slow, paused and cancelling HTTP/2 readers, and bursts at a paused replica: 38,000 requests | **Failed**: finding 4 |
+| stalled | Up to 90,000 downloads or small answers that nobody reads | At most 658 MiB resident; honest p99 at most 1.5 s |
+| stalledreads | The same for entry bundles, standby entries and members' ballots | **Failed**: finding 5 |
+| liars, liarsclose | The second pass's two drills with 10 replicas, judged in the same way | 16,048 and 15,425 ballots. Exactly the authorities with wrong sums are excluded, and only liars signed false heads |
+
+For the browser, the harness records every request and every heading that the page shows. A device must post one
+ballot only. A page that looks finished must hold a receipt that the judge verifies for her ballot. No request may
+leave the site and the nodes, and the tally must hold the answers that she chose. Whenever she is asked again she
+answers differently, so that a second ballot shows. The judge caught three more planted errors here: a third
+party, a tick without a receipt, and a second ballot.
+
+As a control, `congest` ran at `f5079a2`, where thousands of requests never got an answer. At `b519177`, after
+[the fix](congested-connections.md), all did.
+
+### Findings
+
+| | fault | at `424969e` |
+|---|---|---|
+| 1 | **A killed browser made a second ballot.** It was killed 0.3 s and 4.4 s after the post, the second time after the page had called her ballot saved. A clean quit kept it. | Fixed in `424969e` |
+| 2 | Signing again what `f5079a2` had signed says "the same id", and gives another. By reading, codes from that release work under both. | The threat model says so |
+| 3 | **A client that stopped reading ended a node** with a 512 MiB heap: a replica after 8,000 downloads of the roll or 38,001 small answers, and an authority after 52,501. | Fixed in `2519739` |
+| 4 | That fix counts 256 KiB for any file, even a manifest of 3,300 bytes. A fast reader gets all of 700 concurrent manifests, and none of 800. Another client's connection can be the one that is cut. | Open |
+| 5 | **Unread entry bundles still end a replica.** Two connections asked for one 8,000 times each. It ran out of memory after 119 answers and 2,642 refusals. | Open |
+
+### What went wrong in the check
+
+- Two new checks were wrong at first. One took a cancelled download's bytes as the true ones. The other wanted an
+  authority to resume from its checkpoint with no board, which it rightly refuses; it now looks in all seven logs.
+- Two trial runs at `b519177` shared the 10 cores with other scenarios. In `congest` the honest p99 was 3.64 s against
+  a limit of 3 s, and 0.47 s when it ran alone. `liars` fell 15,000 voters behind. It closed with 5,466 ballots, and 857
+  voters still awaited a verdict 145 s later, when the harness's time ran out. That recording was not judged.
+
+One changed test was read too. The page's test of what it stores now lists IndexedDB as well, and is as strict as before.
+
 ## Not covered
 
 By any pass:
@@ -195,5 +246,6 @@ By any pass:
 - Shards, high rates, large rolls and the published figures. No run was meant to reach the bound of 1,024.
 - Whether the quota holds back honest replicas in a long overload.
 - The cryptography, secrecy against colluders, receipt-freeness and key erasure.
-- The browser, the commands for organisers and members, the mirror and the second verifier.
+- Browsers other than Chromium, or one that refuses storage. The second verifier.
+- Clients that stop reading, against a node with a heap larger than 512 MiB.
 - A damaged roll or table, and restoring a node from a backup of its keys.
