@@ -34,8 +34,11 @@ final class Exchanges {
 
   private static final int CHUNK_BYTES = 128;
 
-  /** What it reads ahead of a file that is being sent, rounded up. It also keeps the file open. */
+  /** The most that it reads ahead of a file that is being sent, rounded up. */
   static final int DOWNLOAD_BYTES = 256 << 10;
+
+  /** The least that a file counts for, which bounds how many are open. */
+  private static final int OPEN_FILE_BYTES = 16 << 10;
 
   /** A reader must take a large response this soon. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
@@ -256,7 +259,8 @@ final class Exchanges {
         out.setStatusCode(206)
             .putHeader("content-range", "bytes " + from + "-" + (to - 1) + "/" + size);
       }
-      holdUntil(out.sendFile(file.toAbsolutePath().toString(), from, to - from), DOWNLOAD_BYTES)
+      long held = Math.clamp(to - from, OPEN_FILE_BYTES, DOWNLOAD_BYTES);
+      holdUntil(out.sendFile(file.toAbsolutePath().toString(), from, to - from), held)
           .onFailure(_ -> out.reset());
     }
   }

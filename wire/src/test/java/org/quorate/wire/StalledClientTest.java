@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientRequest;
@@ -106,15 +105,21 @@ class StalledClientTest {
 
   @Test
   void downloadsThatAreNotTakenAreBounded(@TempDir Path folder) throws Exception {
-    Path file = Files.write(folder.resolve("roll"), new byte[100_000]);
+    Path file = Files.write(folder.resolve("roll"), new byte[Exchanges.DOWNLOAD_BYTES]);
     long left = answersLeft(8, 200, Response.ofFile(file));
     assertTrue(
         left > 0 && left * Exchanges.DOWNLOAD_BYTES <= Connections.MAX_HELD_BYTES, left + " files");
   }
 
   @Test
+  void thousandsOfSmallFilesFit(@TempDir Path folder) throws Exception {
+    Path file = Files.write(folder.resolve("manifest"), new byte[3300]);
+    assertEquals(2000, answersLeft(1, 2000, Response.ofFile(file)));
+  }
+
+  @Test
   void whatHasBeenTakenNoLongerCounts(@TempDir Path folder) throws IOException {
-    Path file = Files.write(folder.resolve("roll"), new byte[10]);
+    Path file = Files.write(folder.resolve("roll"), new byte[Exchanges.DOWNLOAD_BYTES]);
     Endpoint to = serve(_ -> Response.ofFile(file).now());
     String before = honestConnection(to);
     for (int i = 0; i < 2 * Connections.MAX_HELD_BYTES / Exchanges.DOWNLOAD_BYTES; i++) {
@@ -148,7 +153,7 @@ class StalledClientTest {
     CompletableFuture<Long> streamsLeft = new CompletableFuture<>();
     Outflow.install(connection, () -> streamsLeft.complete(connection.activeStreams()));
     // By its answer, the server's flow-control window has come too.
-    connection.ping(Buffer.buffer(new byte[8])).await();
+    connection.request(new RequestOptions()).compose(HttpClientRequest::send).await();
     CompletableFuture<Void> paused = new CompletableFuture<>();
     server.after(
         Duration.ZERO,
