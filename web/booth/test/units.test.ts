@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { BUNDLE, bundle } from "../bundle.ts";
 import { tilePath } from "../src/client/board.ts";
+import { bounded } from "../src/client/timing.ts";
 import { at, type Bytes, Invalid, times, u8 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/credential.ts";
 import { hash, randomScalar } from "../src/protocol/group.ts";
@@ -104,4 +105,10 @@ test("Merkle proofs hold only for their own position and history", () => {
 test("tiles are named as C2SP names them", () => {
   assert.equal(tilePath(7, 256), "/tile/0/007");
   assert.equal(tilePath(16_406, 5), "/tile/0/x016/406.p/5");
+});
+
+test("a stalling authority's wait is capped, except on a very slow link", () => {
+  assert.equal(bounded(2500, 0), 2500);
+  assert.equal(bounded(170_000, 5000), 12_000);
+  assert.equal(bounded(170_000, 15_000), 30_000);
 });

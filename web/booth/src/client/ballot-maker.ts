@@ -173,7 +173,7 @@ export class BallotMaker {
       if (masks.size === authorities.length - threshold + 1) {
         this.pace = performance.now() - start;
         const more = Math.max(Timing.LAST_MASKS * patience, Timing.SLOWNESS_FACTOR * this.pace);
-        deadline = performance.now() + more;
+        deadline = performance.now() + Timing.bounded(more, this.pace);
       }
     }
     done.abort();
@@ -186,7 +186,7 @@ export class BallotMaker {
 
   private async askSealer(session: Session, path: string, request: Bytes) {
     const least = Timing.SEALER_REPLY + 2 * Timing.SLOWNESS_FACTOR * this.pace;
-    const timeout = least * this.suspicions.patience;
+    const timeout = Timing.bounded(least * this.suspicions.patience, this.pace);
     const reply = await this.booth.sendUntilServed(session.sealer, path, timeout, request);
     if (reply.status === 200) return reply.body;
     this.suspicions.failedAsSealer.add(session.sealer);

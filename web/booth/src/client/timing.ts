@@ -16,6 +16,7 @@ export const POST_REQUEST = 12_000;
 /** Silence after which she also asks another replica. */
 export const NEXT_REPLICA = 800;
 
+const MAX_SILENCE = 12_000;
 const MAX_PAUSE = 2000;
 const LONG_OUTAGE = 12_000;
 const MAX_LONG_OUTAGE_PAUSE = 10_000;
@@ -32,6 +33,13 @@ export function afterFailure(failures: number, hint = 0, waited = 0): number {
   const grown = Math.max(stretched, Math.min(MAX_PAUSE, 50 * 2 ** failures));
   return Math.max(jitter(grown), Math.min(MAX_PAUSE, hint));
 }
+
+/**
+ * Caps the wait for an authority that may be stalling, since masks that met a restart overstate how
+ * slow things are. Twice their time, `pace`, is still allowed, so that a very slow link gets through.
+ */
+export const bounded = (wait: number, pace: number) =>
+  Math.min(wait, Math.max(MAX_SILENCE, 2 * pace));
 
 /** The pause after this many sealers were busy. */
 export function afterBusy(refusals: number, hint: number): number {
