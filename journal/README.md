@@ -11,7 +11,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [group-arithmetic](group-arithmetic.md) | A ristretto255 of our own, shaped for batches |
 | [scalar-against-vector](scalar-against-vector.md) | What the Vector API gains, and its traps |
 | [consensus-choice](consensus-choice.md) | Simplex, with dead leaders skipped early |
-| [restart-recovery](restart-recovery.md) | How a replica rejoins without trusting its disk |
+| [restart-recovery](restart-recovery.md) | How a replica rejoins without trusting its disk, and what makes a cold restart slow |
 | [simulator](simulator.md) | What seeded faults found in consensus and the sequencer |
 | [record-and-receipts](record-and-receipts.md) | The tree, heads, receipts and fork evidence |
 | [reading-the-log](reading-the-log.md) | Following the log from replicas that may lie |
@@ -29,5 +29,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [one-machine-limit](one-machine-limit.md) | What limits one machine, the baseline, and a connection for each voter |
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [kestrel-on-many-machines](kestrel-on-many-machines.md) | From a p99 of 905 ms to 245, power loss, and 30,000 a second |
+| [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
+| [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |

@@ -51,7 +51,7 @@ list_classes() {
 
 build_into() {
   echo "quorate: building (the first build also downloads libraries)" >&2
-  rm -rf "$home/cli/target/lib" "$BUILDS/partial"
+  rm -rf "$home"/cli/target/{lib,quorate-cli-*.jar} "$BUILDS/partial"
   maven -q -T1C -Dquick -Dmaven.test.skip=true -pl cli -am package >&2 </dev/null ||
     die "the build failed; Maven's messages are above."
   cp -R "$home/cli/target/lib" "$BUILDS/partial"

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quorate</groupId>
     <artifactId>quorate</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>quorate-sequencer</artifactId>
   <description>Orders certified batches into the log and certifies its heads</description>
