@@ -41,6 +41,9 @@ bytes counted as held. The other two were found by reading that run's log and by
   reset, whose failure was again told to all the rest.
 - **Every file counts as a full read-ahead, 256 KiB.** The manifest is a file too, so 800 requests for it at once cut
   a reader that kept up. The independent check caught it. A file now counts by its size.
+- **An answer needs counting only once it is written.** 16,000 unread requests for an entry bundle still ended a replica with a
+  512 MiB heap, in the independent check. Bundles were built faster than the busy event loop could refuse them. They now count
+  from the moment that they are made.
 - **Clients share a flush among a turn's requests.** The code for it tested for a class that only servers'
   connections have, and did nothing for clients.
 - **The stranded answers explain our tails.** Perhaps some. On one AVX2 machine at 1,800 a second, run in turn, the p99 was 862, 494

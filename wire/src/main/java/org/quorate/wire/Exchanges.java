@@ -87,6 +87,10 @@ final class Exchanges {
     };
   }
 
+  private static int largeBytes(Response response) {
+    return response.body().length > SMALL_BYTES ? response.body().length : 0;
+  }
+
   private final class Exchange {
     private final Context loop;
     private final HttpServerRequest request;
@@ -159,7 +163,7 @@ final class Exchanges {
     /** Answers before the body has ended. The client gets a moment to read the answer. */
     private void refuse(Response response) {
       if (stopReading() != null) {
-        write(response);
+        reply(response);
         Timers.after(
             loop,
             BODY_TIMEOUT,
@@ -178,7 +182,7 @@ final class Exchanges {
         return;
       }
       if (request.method().equals(HttpMethod.OPTIONS)) {
-        write(PREFLIGHT);
+        reply(PREFLIGHT);
         return;
       }
       String range = request.getHeader("range");
@@ -194,23 +198,26 @@ final class Exchanges {
                     caller)),
             (response, failure) -> reply(response == null ? refusal(failure) : response));
       } catch (RuntimeException e) {
-        write(refusal(e));
+        reply(refusal(e));
       }
     }
 
+    /** A large answer counts from here, on its maker's thread, since the loop may be far behind. */
     private void reply(Response response) {
+      if (largeBytes(response) > 0 && leaving.get() > MAX_BUFFERED_BYTES) {
+        reply(Response.busy(RETRY));
+        return;
+      }
+      leaving.addAndGet(largeBytes(response));
       ((ContextInternal) loop).emit(response, this::write);
     }
 
     private void write(Response response) {
       HttpServerResponse out = request.response();
-      if (account.closed() || out.closed() || out.ended()) {
-        return;
-      }
       int length = response.body().length;
-      boolean large = length > SMALL_BYTES;
-      if (large && leaving.get() > MAX_BUFFERED_BYTES) {
-        write(Response.busy(RETRY));
+      int large = largeBytes(response);
+      if (account.closed() || out.closed() || out.ended()) {
+        leaving.addAndGet(-large);
         return;
       }
       out.setStatusCode(response.status()).putHeader("content-type", response.type());
@@ -224,14 +231,13 @@ final class Exchanges {
       }
       if (response.file() != null) {
         writeFile(out, response.file());
-      } else if (large) {
-        leaving.addAndGet(length);
+      } else if (large > 0) {
         Cancel stuck = Timers.after(loop, WRITE_TIMEOUT, request.connection()::close);
         holdUntil(out.end(Buffer.buffer(response.body())), length)
             .onComplete(
                 _ -> {
                   stuck.cancel();
-                  leaving.addAndGet(-length);
+                  leaving.addAndGet(-large);
                 });
       } else {
         holdUntil(out.end(Buffer.buffer(response.body())), length);

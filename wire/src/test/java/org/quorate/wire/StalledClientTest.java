@@ -13,12 +13,16 @@ import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -112,6 +116,52 @@ class StalledClientTest {
   }
 
   @Test
+  void largeAnswersThatWaitForABusyEventLoopAreBounded() throws InterruptedException {
+    int count = 200;
+    int length = 1 << 20;
+    BlockingQueue<CompletableFuture<Response>> held = new LinkedBlockingQueue<>();
+    Endpoint to =
+        serve(
+            _ -> {
+              CompletableFuture<Response> answer = new CompletableFuture<>();
+              held.add(answer);
+              return answer;
+            });
+    var calls = Stream.generate(() -> ask(honest, to)).limit(count).toList();
+    while (held.size() < count) {
+      Thread.sleep(10);
+    }
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    List<WeakReference<byte[]>> bodies = new ArrayList<>();
+    try {
+      pauseServerUntil(resumed);
+      while (!held.isEmpty()) {
+        byte[] body = new byte[length];
+        bodies.add(new WeakReference<>(body));
+        held.remove().complete(Response.ok(body));
+      }
+      System.gc();
+      long kept = bodies.stream().filter(body -> body.get() != null).count();
+      // The last one in may pass the bound, and this thread may still hold another.
+      assertTrue((kept - 2) * length <= Exchanges.MAX_BUFFERED_BYTES, kept + " kept");
+    } finally {
+      resumed.complete(null);
+    }
+    assertTrue(calls.stream().filter(CompletableFuture::join).count() > 0);
+  }
+
+  private void pauseServerUntil(CompletableFuture<?> resumed) {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    server.after(
+        Duration.ZERO,
+        () -> {
+          paused.complete(null);
+          resumed.join();
+        });
+    paused.join();
+  }
+
+  @Test
   void thousandsOfSmallFilesFit(@TempDir Path folder) throws Exception {
     Path file = Files.write(folder.resolve("manifest"), new byte[3300]);
     assertEquals(2000, answersLeft(1, 2000, Response.ofFile(file)));
@@ -154,14 +204,7 @@ class StalledClientTest {
     Outflow.install(connection, () -> streamsLeft.complete(connection.activeStreams()));
     // By its answer, the server's flow-control window has come too.
     connection.request(new RequestOptions()).compose(HttpClientRequest::send).await();
-    CompletableFuture<Void> paused = new CompletableFuture<>();
-    server.after(
-        Duration.ZERO,
-        () -> {
-          paused.complete(null);
-          streamsLeft.join();
-        });
-    paused.join();
+    pauseServerUntil(streamsLeft);
     try {
       // More than the sockets buffer.
       String body = "b".repeat(4000);
