@@ -8,6 +8,7 @@ A [third pass](#the-third-pass) at `dee2697` passed every scenario, and found a 
 A [fourth pass](#the-fourth-pass) at `c95aa9b` passed every scenario, and found that way closed.
 A [fifth pass](#the-fifth-pass) at `424969e` added the browser, slow readers and an upgrade. It found five faults,
 of which two were open at that commit, and again no wrong tally, lost ballot or fork.
+A [sixth pass](#the-sixth-pass) at `c72807f` found those two closed. One scenario failed, for a fault in the harness.
 
 ## Method
 
@@ -236,6 +237,54 @@ As a control, `congest` ran at `f5079a2`, where thousands of requests never got 
 
 One changed test was read too. The page's test of what it stores now lists IndexedDB as well, and is as strict as before.
 
+## The sixth pass
+
+A sixth model that wrote none of Quorate ran the 17 scenarios at `c72807f`, once each, with limits and workloads
+unchanged. This too is model-reviewed. **Sixteen passed, and `stalledreads` failed for a fault in the harness.** They
+made 171,123 ballots on 32 cores, at peak load averages of up to 99. Every log held exactly the receipted ballots, and
+every tally was right. After each timed fault the first receipt came within 1.1 s, and the backlog was gone within
+4.0 s. The honest p99 was at most 1.93 s in any flood.
+
+The failure was one "false refusal". A spoiled ballot had been cut to exactly 6 bytes, which still name the member, but
+the recorder read a member only from 7 or more. A slow replica got to that post after her real ballot was logged, and
+rightly answered 409 with its proof. With that one field corrected in a copy, the unchanged judge passes the same
+recording. The scenario was not run again.
+
+| fifth pass's finding | at `c72807f` |
+|---|---|
+| 4, small files cut a fast reader | Closed by `f63b037`. In `congest` every request that was not cancelled got a 200, all 6,060 of the fast reader's among them. |
+| 5, unread bundles end a replica | Closed by `c72807f`. The same 16,000 requests left it running, at 661 MiB resident. |
+
+Two more runs tried other unread answers, under the same load: 90,000 full bundles, 45,000 manifests, and up to 180,000
+partial bundles on either side of the 16 KiB that makes an answer large. Every replica lived, at 678 MiB resident or less.
+
+### What remains
+
+Neither gives a wrong tally, and both are open at `c72807f`.
+
+- **One stalled reader can keep a replica's bundles from everyone.** The 64 MiB for large answers is shared by the port.
+  While one connection left 150 bundles unread, another reader's request for a bundle got 503. It got 200 once that
+  connection had gone, and voters were unaffected. Authorities count from these bundles, so doing it to every replica,
+  again after each 30 s time-out, should delay the result; that was not staged. Release 0.1.0 has the same rule.
+- **A page of release 0.1.0 does not see a ballot that the new page saved.** The old one reads only local storage, and
+  the new one writes only IndexedDB. If the site is upgraded during voting, a tab that was already open can make a second
+  ballot while the first is not yet on the board. This is by reading, and was not reproduced.
+
+Reading the changes to `wire` found no leak in the byte counts, and no request left unanswered on an open connection.
+
+### Changed tests
+
+`0bbdd5b` changes where fixtures get their ports, and no assertion. The changes to `StalledClientTest` in `f63b037` and
+`c72807f` are as strict as before: each changed or added check on a bound failed when the code that it guards was removed.
+
+| removed | test | result |
+|---|---|---|
+| Counting a file | Downloads are bounded, now with a file of 256 KiB | Fails |
+| Releasing what was taken | What is taken no longer counts, with the same size | Fails |
+| Closing streams at the first failure | The one whose ping became a request | Fails |
+| Counting a large answer when it is made | The new one, with a busy event loop | Fails |
+| The floor of 16 KiB for a file, which bounds open files | All seven | **Pass**: none of them covers the floor |
+
 ## Not covered
 
 By any pass:
@@ -247,5 +296,6 @@ By any pass:
 - Whether the quota holds back honest replicas in a long overload.
 - The cryptography, secrecy against colluders, receipt-freeness and key erasure.
 - Browsers other than Chromium, or one that refuses storage. The second verifier.
-- Clients that stop reading, against a node with a heap larger than 512 MiB.
+- Clients that stop reading, against a node with a heap larger than 512 MiB, over HTTP/1.1, or across the close.
+- The systemd units, the checks on member lists and election files, and translations.
 - A damaged roll or table, and restoring a node from a backup of its keys.
