@@ -44,6 +44,8 @@ bytes counted as held. The other two were found by reading that run's log and by
 - **An answer needs counting only once it is written.** 16,000 unread requests for an entry bundle still ended a replica with a
   512 MiB heap, in the independent check. Bundles were built faster than the busy event loop could refuse them. They now count
   from the moment that they are made.
+- **One allowance for a port's large answers is fair enough.** One connection that left 150 bundles unread made everyone else get
+  503, and authorities count from those bundles. A connection that holds under 1 MiB is now served regardless.
 - **Clients share a flush among a turn's requests.** The code for it tested for a class that only servers'
   connections have, and did nothing for clients.
 - **The stranded answers explain our tails.** Perhaps some. On one AVX2 machine at 1,800 a second, run in turn, the p99 was 862, 494

@@ -68,6 +68,10 @@ final class Connections {
       add(-bytes);
     }
 
+    long held() {
+      return held;
+    }
+
     boolean closed() {
       return closed;
     }

@@ -29,6 +29,9 @@ final class Exchanges {
   /** A message of this size or less is never refused for that reason, so that voters get by. */
   private static final int SMALL_BYTES = 16 << 10;
 
+  /** Nor is one of a connection that holds less than this, so that none can shut others out. */
+  private static final int SHARE_BYTES = 1 << 20;
+
   /** What the HTTP library keeps for one request, and for one more piece of its body. */
   static final int STREAM_BYTES = 4 << 10;
 
@@ -143,11 +146,16 @@ final class Exchanges {
       long total = arriving.addAndGet(chunk.length());
       if (body.length() > options.maxBodyBytes()) {
         refuse(Response.text(413, "the body is over " + options.maxBodyBytes() + " bytes"));
-      } else if (total > MAX_BUFFERED_BYTES && !wholeAtOnce) {
+      } else if (tooMuch(total) && !wholeAtOnce) {
         refuse(Response.busy(RETRY));
       } else {
         holdForRequest((long) CHUNK_BYTES + chunk.length());
       }
+    }
+
+    private boolean tooMuch(long buffered) {
+      return buffered
+          > (account.held() < SHARE_BYTES ? Connections.MAX_HELD_BYTES : MAX_BUFFERED_BYTES);
     }
 
     private @Nullable Body stopReading() {
@@ -204,11 +212,15 @@ final class Exchanges {
 
     /** A large answer counts from here, on its maker's thread, since the loop may be far behind. */
     private void reply(Response response) {
-      if (largeBytes(response) > 0 && leaving.get() > MAX_BUFFERED_BYTES) {
+      if (account.closed()) {
+        return;
+      }
+      if (largeBytes(response) > 0 && tooMuch(leaving.get())) {
         reply(Response.busy(RETRY));
         return;
       }
       leaving.addAndGet(largeBytes(response));
+      account.hold(largeBytes(response));
       ((ContextInternal) loop).emit(response, this::write);
     }
 
@@ -216,6 +228,7 @@ final class Exchanges {
       HttpServerResponse out = request.response();
       int length = response.body().length;
       int large = largeBytes(response);
+      account.release(large);
       if (account.closed() || out.closed() || out.ended()) {
         leaving.addAndGet(-large);
         return;

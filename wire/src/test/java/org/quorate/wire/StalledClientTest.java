@@ -134,7 +134,7 @@ class StalledClientTest {
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     List<WeakReference<byte[]>> bodies = new ArrayList<>();
     try {
-      pauseServerUntil(resumed);
+      pause(server, resumed);
       while (!held.isEmpty()) {
         byte[] body = new byte[length];
         bodies.add(new WeakReference<>(body));
@@ -150,9 +150,38 @@ class StalledClientTest {
     assertTrue(calls.stream().filter(CompletableFuture::join).count() > 0);
   }
 
-  private void pauseServerUntil(CompletableFuture<?> resumed) {
+  @Test
+  void aStalledReaderDoesNotKeepLargeAnswersFromOthers() throws InterruptedException {
+    int count = 100;
+    Response bundle = Response.ok(new byte[1 << 20]);
+    CountDownLatch arrived = new CountDownLatch(count);
+    CompletableFuture<Response> held = new CompletableFuture<>();
+    Endpoint to =
+        serve(
+            _ -> {
+              arrived.countDown();
+              return held;
+            });
+    var calls = Stream.generate(() -> ask(stalled, to)).limit(count).toList();
+    arrived.await();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    try {
+      pause(stalled, resumed);
+      pause(server, CompletableFuture.completedFuture(null));
+      held.complete(bundle);
+      for (int i = 0; i < 10; i++) {
+        assertTrue(ask(honest, to).join());
+      }
+    } finally {
+      resumed.complete(null);
+    }
+    assertTrue(calls.stream().anyMatch(call -> !call.join()), "the stalled one met its bound");
+  }
+
+  /** Returns once the network's loop has done its earlier work and has stopped. */
+  private static void pause(Network network, CompletableFuture<?> resumed) {
     CompletableFuture<Void> paused = new CompletableFuture<>();
-    server.after(
+    network.after(
         Duration.ZERO,
         () -> {
           paused.complete(null);
@@ -204,7 +233,7 @@ class StalledClientTest {
     Outflow.install(connection, () -> streamsLeft.complete(connection.activeStreams()));
     // By its answer, the server's flow-control window has come too.
     connection.request(new RequestOptions()).compose(HttpClientRequest::send).await();
-    pauseServerUntil(streamsLeft);
+    pause(server, streamsLeft);
     try {
       // More than the sockets buffer.
       String body = "b".repeat(4000);
