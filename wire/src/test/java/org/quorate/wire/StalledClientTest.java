@@ -120,25 +120,17 @@ class StalledClientTest {
     int count = 200;
     int length = 1 << 20;
     BlockingQueue<CompletableFuture<Response>> held = new LinkedBlockingQueue<>();
-    Endpoint to =
-        serve(
-            _ -> {
-              CompletableFuture<Response> answer = new CompletableFuture<>();
-              held.add(answer);
-              return answer;
-            });
+    Endpoint to = serveInto(held);
     var calls = Stream.generate(() -> ask(honest, to)).limit(count).toList();
-    while (held.size() < count) {
-      Thread.sleep(10);
-    }
+    List<CompletableFuture<Response>> answers = take(held, count);
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     List<WeakReference<byte[]>> bodies = new ArrayList<>();
     try {
       pause(server, resumed);
-      while (!held.isEmpty()) {
+      while (!answers.isEmpty()) {
         byte[] body = new byte[length];
         bodies.add(new WeakReference<>(body));
-        held.remove().complete(Response.ok(body));
+        answers.removeLast().complete(Response.ok(body));
       }
       System.gc();
       long kept = bodies.stream().filter(body -> body.get() != null).count();
@@ -154,28 +146,41 @@ class StalledClientTest {
   void aStalledReaderDoesNotKeepLargeAnswersFromOthers() throws InterruptedException {
     int count = 100;
     Response bundle = Response.ok(new byte[1 << 20]);
-    CountDownLatch arrived = new CountDownLatch(count);
-    CompletableFuture<Response> held = new CompletableFuture<>();
-    Endpoint to =
-        serve(
-            _ -> {
-              arrived.countDown();
-              return held;
-            });
+    BlockingQueue<CompletableFuture<Response>> held = new LinkedBlockingQueue<>();
+    Endpoint to = serveInto(held);
     var calls = Stream.generate(() -> ask(stalled, to)).limit(count).toList();
-    arrived.await();
+    List<CompletableFuture<Response>> unread = take(held, count);
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     try {
       pause(stalled, resumed);
-      pause(server, CompletableFuture.completedFuture(null));
-      held.complete(bundle);
-      for (int i = 0; i < 10; i++) {
-        assertTrue(ask(honest, to).join());
+      for (CompletableFuture<Response> answer : unread) {
+        answer.complete(bundle);
+        CompletableFuture<Boolean> served = ask(honest, to);
+        held.take().complete(bundle);
+        assertTrue(served.join());
       }
     } finally {
       resumed.complete(null);
     }
     assertTrue(calls.stream().anyMatch(call -> !call.join()), "the stalled one met its bound");
+  }
+
+  /** A server that leaves each answer to the test. */
+  private Endpoint serveInto(BlockingQueue<CompletableFuture<Response>> held) {
+    return serve(
+        _ -> {
+          CompletableFuture<Response> answer = new CompletableFuture<>();
+          held.add(answer);
+          return answer;
+        });
+  }
+
+  private static <T> List<T> take(BlockingQueue<T> queue, int count) throws InterruptedException {
+    List<T> taken = new ArrayList<>();
+    while (taken.size() < count) {
+      taken.add(queue.take());
+    }
+    return taken;
   }
 
   /** Returns once the network's loop has done its earlier work and has stopped. */
