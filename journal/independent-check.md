@@ -9,6 +9,7 @@ A [fourth pass](#the-fourth-pass) at `c95aa9b` passed every scenario, and found 
 A [fifth pass](#the-fifth-pass) at `424969e` added the browser, slow readers and an upgrade. It found five faults,
 of which two were open at that commit, and again no wrong tally, lost ballot or fork.
 A [sixth pass](#the-sixth-pass) at `c72807f` found those two closed. One scenario failed, for a fault in the harness.
+A [seventh pass](#the-seventh-pass) at `c91e3e6` passed every scenario. One finding, about an old page, remains.
 
 ## Method
 
@@ -285,6 +286,44 @@ Reading the changes to `wire` found no leak in the byte counts, and no request l
 | Counting a large answer when it is made | The new one, with a busy event loop | Fails |
 | The floor of 16 KiB for a file, which bounds open files | All seven | **Pass**: none of them covers the floor |
 
+## The seventh pass
+
+A seventh model that wrote none of Quorate ran the 17 scenarios at `c91e3e6`, once each, with limits and workloads
+unchanged. This too is model-reviewed. **All 17 passed**, and the judges caught every planted error. They made 171,236
+ballots on 32 cores, at peak load averages of up to 113. After each timed fault the first receipt came within 0.6 s, and
+the backlog was gone within 3.9 s. The honest p99 was at most 2.06 s in any flood.
+
+The recorder was corrected first, to read a member from 6 bytes: a ballot starts with a 2-byte header and her `u32`.
+The judge is unchanged, and a 409 must still prove that member's own ballot.
+
+| sixth pass's finding | at `c91e3e6` |
+|---|---|
+| One stalled reader keeps bundles from everyone | Closed by `c0962ec`, as measured below. |
+| An open page of 0.1.0 does not see a ballot that the new page saved | **Not fixed in code.** The only answer is an upgrade step in the changelog: do not replace the pages while voting is open. Nothing enforces it. It has still not been reproduced. |
+
+Stalled connections asked a replica with a 512 MiB heap for a full bundle and read nothing. Another reader asked for it
+20 times in turn, and then 16 times at once, with up to 25 tries each, 0.2 s apart.
+
+| commit | stalled connections × requests | in turn | at once |
+|---|---|---|---|
+| `c72807f`, the control | 1 × 150 | 0 of 20 | 0 of 16 |
+| `c91e3e6` | 1 × 150, 20 × 150, 200 × 2, 600 × 1, 600 × 4 and 1,500 × 2 | 20 of 20 in each | 16 of 16 in each, within 1.1 s |
+
+The other reader was never cut, and no replica passed 671 MiB resident. A reader that asks for many at once still gets
+some 503s, 8 to 30 here, since its share is 1 MiB. In one more run, each of the four replicas got four new stalled
+connections a second, of 150 requests each, across the close of 3,932 ballots. All seven authorities had the right result
+4.5 s after the officer's command began, one of them from an empty folder. A large log was not tried in this way.
+
+`StalledClientTest` is as strict as before: its older tests keep their sizes and assertions, and only share new helpers.
+
+| change to the product | test of a busy event loop | new test of a stalled reader |
+|---|---|---|
+| No share | Passes | Fails |
+| A share of 1 GiB | Fails | Fails |
+| An answer that waits for the loop is not charged to its connection | Fails | Passes |
+
+The share also applies to bodies that are arriving. That was read, and the new test does not cover it.
+
 ## Not covered
 
 By any pass:
@@ -296,6 +335,6 @@ By any pass:
 - Whether the quota holds back honest replicas in a long overload.
 - The cryptography, secrecy against colluders, receipt-freeness and key erasure.
 - Browsers other than Chromium, or one that refuses storage. The second verifier.
-- Clients that stop reading, against a node with a heap larger than 512 MiB, over HTTP/1.1, or across the close.
+- Clients that stop reading, against a node with a heap larger than 512 MiB, over HTTP/1.1, or while a large log is counted.
 - The systemd units, the checks on member lists and election files, and translations.
 - A damaged roll or table, and restoring a node from a backup of its keys.
