@@ -19,7 +19,7 @@ windows were open, and nothing was queued in Netty. The bodies were in Vert.x's 
 | Memory without bound | 5,000 stalled downloads on one connection held 695 MB of heap and 5,000 descriptors. Small answers had no limit either. | One bound for all that waits on clients. The same run ends with 25 MB. |
 
 The first two were separated by removing each fix in turn; `CongestionTest` then fails at once. After them, 400
-rounds of the loop had no hang. 600 rounds of random sizes, files, time-outs and pauses on the final code had none, and left no
+rounds of the loop had no hang. With all four fixes, 600 rounds of random sizes, files, time-outs and pauses had none, and left no
 bytes counted as held. The other two were found by reading that run's log and by testing the bound.
 
 ## Options

@@ -32,12 +32,32 @@ ramp and compilation, so they overstate a long run's p99.
   library's option for the HTTP/2 connection window does nothing for unpooled connections. With one more call, the tally took 3.8 s.
   Reproducing it locally first would have saved a run.
 
+## The hosts' noise
+
+We expected that giving the tenth replica its own sequencer, with two cores taken from the authorities, would give the p99 a
+margin. It did not. All rows have that layout, and each is one run.
+
+| code | run | p50, ms | p99 | server CPU, ms a ballot | most time that a load generator lost to its host |
+|---|---|---|---|---|---|
+| [Congestion fixed](congested-connections.md) | 140 s | 86 | 400 | 5.4 | not sampled; the same machines as the next row |
+| Not fixed | 140 s | 87 | 284 | 5.5 | 30% |
+| Fixed, that generator replaced | 140 s | 96 | 220 | 5.7 | 14% |
+| c72807f, on new machines | 490 s | 136 | 323 | 6.6 | 37% |
+| The same, two generators replaced | 490 s | 144 | 248 | 6.9 | 10% |
+
+The median moved by 50 ms between two sets of machines, and the tail fell each time that starved generators were replaced: one of them plays an eighth
+of the voters. In quiet seconds of the third run the p99 was 120 to 150 ms. The longer runs also have a larger roll and later code, so the machines are only the
+likely cause of the higher median. Run in turn on one machine at 3,000 a second, the p99 was 388, 319 and 282 ms for 0.1.0, and 334, 303 and 269 for
+c91e3e6, with the same CPU. Three more pairs on an AVX2 machine were swamped by its host: 2,032, 485 and 7,262 against 763, 2,275 and 4,374.
+Read the steal time before believing a difference of this size.
+
 ## Power loss
 
 Seven 2-core machines, each with a replica and an authority, lost power together twice at 400 voters a second, with unsynced writes
 dropped. Both runs lost nothing. In the first, receipts came back after 22 and 43 s: 15,000 waiting voters made a million requests to
 JVMs that were still compiling. With a retry budget in the client and separate event loops for peers it was 16 and 19 s, and 223,000 requests.
 About half of each process's CPU went to the compiler. An archive of loaded classes cut the start by 40% in a trial, and was [built in later](restart-recovery.md#restarting-cold).
+With it and the client's changes, receipts came back after 13 and 15 s, and the backlog was gone after 35 and 37.
 
 ## Slow tails after random faults
 

@@ -59,3 +59,6 @@ With `--connection-per-voter`, at 500 a second (8e298f3, a pace of 20 ms, three 
 A voter's own connections, to seven authorities and a replica, add 6–11 ms at the servers and 6–7 ms on her side. That
 saturated the machine, so the waits show queueing, and are no measure of a handshake's delay. Queues also make batches
 larger and cheaper, so the added CPU may be understated.
+
+Alone, a warm server on an AVX-512 machine spends 435 to 560 µs on a new connection with one request, against 8 µs on a shared one. A quarter of the profile was the hybrid
+post-quantum key exchange, which guards the masks, and the rest was flat. We found nothing cheap to cut.
