@@ -5,6 +5,7 @@ import { Parameters, signed } from "./algebra.ts";
 import { type Bytes, type Element, hex, nth, Reader, Tag, times, VERSION } from "./bytes.ts";
 import { evaluate } from "./equations.ts";
 import { demand } from "./fault.ts";
+import { readTerms } from "./terms.ts";
 
 const MAX_ENTRY_BYTES = 65_535;
 const LAST_CLOSE_MS = BigInt(Date.parse("9999-12-31T23:59:59Z"));
@@ -41,7 +42,8 @@ export function readManifest(bytes: Bytes) {
 
 function readDefinition(bytes: Bytes) {
   const r = new Reader(bytes);
-  demand(r.header() === Tag.definition, "the definition has another format's tag");
+  const version = r.number(1, "the version", 1, 2);
+  demand(r.number(1, "the tag") === Tag.definition, "the definition has another format's tag");
   r.text("the title", 1, 4096);
   const Q = r.number(2, "the number of questions", 1, 256);
   times(Q, () => r.text("a question", 1, 4096));
@@ -77,6 +79,7 @@ function readDefinition(bytes: Bytes) {
     times(2 * r.number(1, "the number of workers", 1) + 1, () => readAddress(r));
     return { logKey, cosignerKey };
   });
+  const terms = readTerms(r, version, members);
   r.end("the definition");
   demand(new Set(keys.map(hex)).size === keys.length, "a key appears twice in the definition");
   demand(new Set(pins.map(hex)).size === pins.length, "two replicas have one pin");
@@ -85,7 +88,7 @@ function readDefinition(bytes: Bytes) {
   demand(ballotBytes <= MAX_ENTRY_BYTES, "a ballot would be too long");
   const parameters = new Parameters(n, t, Q, A, members);
   demand(A * parameters.b <= 252, "a lane holds too many answers");
-  return { parameters, officer, authorities, replicas };
+  return { version, ...terms, parameters, officer, authorities, replicas };
 }
 
 function readAddress(r: Reader): void {

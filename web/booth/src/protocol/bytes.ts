@@ -72,7 +72,11 @@ export class Reader {
 
   static of(tag: number, bytes: Bytes): Reader {
     const input = new Reader(bytes);
-    check(equalBytes(input.raw(2), header(tag)), "another format or version");
+    const [version, latest] = [input.u8(), tag === Tag.definition ? 2 : VERSION];
+    check(
+      VERSION <= version && version <= latest && input.u8() === tag,
+      "another format or version",
+    );
     return input;
   }
 
@@ -82,6 +86,7 @@ export class Reader {
     return this.bytes.slice(this.position - count, this.position);
   }
 
+  version = () => at(this.bytes, 0);
   rest = () => this.raw(this.bytes.length - this.position);
   bytes32 = () => this.raw(32);
   u8 = () => this.unsigned(1);

@@ -66,8 +66,18 @@ function readDefinition(input: Reader) {
   input.raw(32 * input.u8()); // The officer's key, if there is one.
   const authorities = times(input.u8(), () => readAuthority(input));
   const replicas = times(input.u8(), () => readReplica(input));
-  const election = { title, questions, members, opens, closes, zone };
+  const version = input.version();
+  const terms = readTerms(version === 1 ? 0 : input.u8(), input);
+  const minimumTurnout = terms.get(Term.minimumTurnout)?.u32() ?? 0;
+  const election = { version, title, questions, members, opens, closes, zone, minimumTurnout };
   return { ...election, threshold, answersPerLane, authorities, replicas };
+}
+
+/** The tags of the terms that the page needs, at the end of a version 2 definition. */
+const Term = { minimumTurnout: 0x01 } as const;
+
+function readTerms(count: number, input: Reader): Map<number, Reader> {
+  return new Map(times(count, () => [input.u8(), new Reader(input.raw(input.u32()))]));
 }
 
 function readAuthority(input: Reader): Authority {

@@ -19,6 +19,8 @@ import org.quorate.tlog.Sha256;
  * @param grace how long after {@code closes} the board still takes ballots
  * @param salt 32 random bytes, which make every derived secret this election's own
  * @param officerKey the key whose signed order may close the election early, if there is one
+ * @param version 1 for an election that release 0.2.0 defined, and otherwise {@link #VERSION}
+ * @param terms the fields that version 2 adds
  */
 public record Definition(
     String title,
@@ -33,7 +35,15 @@ public record Definition(
     byte[] salt,
     byte @Nullable [] officerKey,
     List<Authority> authorities,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    int version,
+    Terms terms) {
+
+  /** The version of every new definition. */
+  public static final int VERSION = 2;
+
+  /** An early close needs a tenth of the roll by default, and on a small roll this many. */
+  private static final int SMALL_TURNOUT = 10;
 
   /**
    * An authority.
@@ -89,9 +99,10 @@ public record Definition(
     DefinitionRules.checkTexts(title, questions);
     DefinitionRules.checkTimes(opens, closes, grace);
     DefinitionRules.checkParties(authorities, replicas, officerKey);
+    DefinitionRules.checkTerms(version, terms, members);
   }
 
-  /** A new definition, in a zone that is known here. */
+  /** A new definition, in a zone that is known here, with the default terms. */
   public Definition(
       String title,
       List<String> questions,
@@ -119,7 +130,46 @@ public record Definition(
         salt,
         officerKey,
         authorities,
-        replicas);
+        replicas,
+        VERSION,
+        Terms.NONE.with(Term.MINIMUM_TURNOUT, defaultMinimumTurnout(members)));
+  }
+
+  /** A tenth of the roll, and at least ten ballots or half the roll, whichever is less. */
+  public static int defaultMinimumTurnout(int members) {
+    return Math.max(Math.ceilDiv(members, 10), Math.min(SMALL_TURNOUT, Math.ceilDiv(members, 2)));
+  }
+
+  /** This definition with one term set. */
+  public <T> Definition with(Term<T> term, T value) {
+    return with(version, terms.with(term, value));
+  }
+
+  /** This definition with another version and other terms. */
+  public Definition with(int newVersion, Terms newTerms) {
+    return new Definition(
+        title,
+        questions,
+        threshold,
+        answersPerLane,
+        members,
+        opens,
+        closes,
+        zoneName,
+        grace,
+        salt,
+        officerKey,
+        authorities,
+        replicas,
+        newVersion,
+        newTerms);
+  }
+
+  /**
+   * How many ballots the log must hold before the officer may close it. Version 1 asks for none.
+   */
+  public int minimumTurnout() {
+    return terms.get(Term.MINIMUM_TURNOUT).orElse(0);
   }
 
   /** The most answers that fit in a lane, which is the default. */

@@ -11,7 +11,7 @@ final class DefinitionCodec {
   private DefinitionCodec() {}
 
   static byte[] encode(Definition definition) {
-    Writer out = Writer.of(Format.DEFINITION).text(definition.title());
+    Writer out = Writer.of(Format.DEFINITION, definition.version()).text(definition.title());
     out.u16(definition.questions().size());
     definition.questions().forEach(out::text);
     out.u8(definition.threshold()).u8(definition.answersPerLane()).u32(definition.members());
@@ -27,6 +27,9 @@ final class DefinitionCodec {
     definition.authorities().forEach(authority -> write(out, authority));
     out.u8(definition.replicas().size());
     definition.replicas().forEach(replica -> write(out, replica));
+    if (definition.version() > 1) {
+      definition.terms().write(out);
+    }
     return out.bytes();
   }
 
@@ -48,7 +51,9 @@ final class DefinitionCodec {
                 in.bytes32(),
                 in.flag() ? in.bytes32() : null,
                 in.list(in.u8(), DefinitionCodec::authority),
-                in.list(in.u8(), DefinitionCodec::replica)));
+                in.list(in.u8(), DefinitionCodec::replica),
+                in.version(),
+                in.version() > 1 ? Terms.read(in) : Terms.NONE));
   }
 
   private static void write(Writer out, Authority authority) {

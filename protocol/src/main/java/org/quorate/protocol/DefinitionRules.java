@@ -54,6 +54,21 @@ final class DefinitionRules {
     }
   }
 
+  static void checkTerms(int version, Terms terms, int members) {
+    Parameters.within(version, 1, Definition.VERSION, "the definition's version");
+    if (version == 1) {
+      if (!terms.isEmpty()) {
+        throw new IllegalArgumentException("a version 1 definition has no terms");
+      }
+      return;
+    }
+    int turnout =
+        terms
+            .get(Term.MINIMUM_TURNOUT)
+            .orElseThrow(() -> new IllegalArgumentException("the minimum turnout is missing"));
+    Parameters.within(turnout, 0, members, "the minimum turnout");
+  }
+
   /** No key may appear twice, or one party would count as two. */
   static void checkParties(
       List<Definition.Authority> authorities,

@@ -1,6 +1,6 @@
 package org.quorate.protocol;
 
-/** Every stored or sent format. Each begins with {@link #VERSION} and then its tag. */
+/** Every stored or sent format. Each begins with its version and then its tag. */
 enum Format {
   MANIFEST(0x00, "manifest", 8192),
   BALLOT(0x01, "ballot", 2400),
@@ -19,6 +19,7 @@ enum Format {
   PUBLIC_SUMS(0x31, "public sums", 1024),
   PRIVATE_SUMS(0x32, "private sums", 192);
 
+  /** The first version of every format, and the only one of most. */
   static final int VERSION = 1;
 
   private final int tag;
@@ -33,6 +34,10 @@ enum Format {
 
   int tag() {
     return tag;
+  }
+
+  int latestVersion() {
+    return this == DEFINITION ? Definition.VERSION : VERSION;
   }
 
   /** What error messages call it. */

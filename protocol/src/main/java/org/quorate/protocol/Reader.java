@@ -27,8 +27,10 @@ final class Reader {
   static Reader of(Format format, byte[] bytes) {
     Reader in = new Reader(bytes, format.noun());
     int version = in.u8();
-    if (version != Format.VERSION) {
-      throw in.malformed("its version is " + version + ", and this program reads version 1");
+    if (version < Format.VERSION || version > format.latestVersion()) {
+      throw in.malformed(
+          "its version is %d, and this program reads none later than version %d"
+              .formatted(version, format.latestVersion()));
     }
     if (in.u8() != format.tag()) {
       throw in.malformed("these bytes are of another kind");
@@ -52,6 +54,11 @@ final class Reader {
       throw malformed(remaining() + " bytes follow its end");
     }
     return value;
+  }
+
+  /** The version in the header, for a reader that began with one. */
+  int version() {
+    return Byte.toUnsignedInt(bytes[0]);
   }
 
   int remaining() {

@@ -20,7 +20,11 @@ final class Writer {
 
   /** Starts a format: the version, then the byte that tells it from every other format. */
   static Writer of(Format format) {
-    return new Writer(format.typicalBytes()).u8(Format.VERSION).u8(format.tag());
+    return of(format, Format.VERSION);
+  }
+
+  static Writer of(Format format, int version) {
+    return new Writer(format.typicalBytes()).u8(version).u8(format.tag());
   }
 
   Writer u8(int value) {

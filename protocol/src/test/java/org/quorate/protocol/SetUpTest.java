@@ -77,7 +77,9 @@ class SetUpTest {
                 d.salt(),
                 null,
                 d.authorities(),
-                d.replicas())
+                d.replicas(),
+                d.version(),
+                d.terms())
             .encode();
     assertArrayEquals(bytes, Definition.decode(bytes).encode());
     assertEquals(ZoneOffset.UTC, Definition.decode(bytes).zone());

@@ -1,0 +1,50 @@
+package org.quorate.protocol;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * One kind of field at the end of a version 2 definition. To add one, declare it here, list it in
+ * {@link #ALL}, and put its rules in {@link DefinitionRules#checkTerms}.
+ *
+ * @param <T> the field's value, which must be immutable and have exactly one encoding
+ */
+public final class Term<T> {
+  /** How many ballots the log must hold before the officer may close it. */
+  public static final Term<Integer> MINIMUM_TURNOUT =
+      new Term<>(0x01, "minimum turnout", Reader::u32, (out, ballots) -> out.u32(ballots));
+
+  static final List<Term<?>> ALL = List.of(MINIMUM_TURNOUT);
+
+  private final int tag;
+  private final String noun;
+  private final Function<Reader, T> read;
+  private final BiConsumer<Writer, T> write;
+
+  private Term(int tag, String noun, Function<Reader, T> read, BiConsumer<Writer, T> write) {
+    this.tag = tag;
+    this.noun = noun;
+    this.read = read;
+    this.write = write;
+  }
+
+  int tag() {
+    return tag;
+  }
+
+  T decode(byte[] bytes) {
+    return Reader.field(noun, bytes, read);
+  }
+
+  byte[] encode(T value) {
+    Writer out = new Writer();
+    write.accept(out, value);
+    return out.bytes();
+  }
+
+  @Override
+  public String toString() {
+    return noun;
+  }
+}

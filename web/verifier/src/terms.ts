@@ -1,0 +1,30 @@
+// Specification, section 3: the terms at the end of a version 2 definition.
+import { type Bytes, Reader } from "./bytes.ts";
+import { demand } from "./fault.ts";
+
+export const TermTag = { minimumTurnout: 0x01 };
+
+export function readTerms(r: Reader, version: number, members: number) {
+  const unread = new Map<number, Bytes>();
+  let previous = 0;
+  for (let left = version === 1 ? 0 : r.number(1, "the number of terms"); left > 0; left--) {
+    previous = r.number(1, "a term's tag", previous + 1);
+    unread.set(previous, r.bytes(r.number(4, "a term's length"), "a term"));
+  }
+  function term<T>(tag: number, read: (field: Reader) => T): T | undefined {
+    const bytes = unread.get(tag);
+    if (!bytes) return undefined;
+    unread.delete(tag);
+    const field = new Reader(bytes);
+    const value = read(field);
+    field.end(`term ${tag}`);
+    return value;
+  }
+
+  const turnout = term(TermTag.minimumTurnout, (f) =>
+    f.number(4, "the minimum turnout", 0, members),
+  );
+  demand(version === 1 || turnout !== undefined, "the minimum turnout is missing");
+  demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
+  return { minimumTurnout: turnout ?? 0 };
+}
