@@ -44,7 +44,7 @@ import picocli.CommandLine.Spec;
     })
 final class DrillCommand implements Callable<Integer> {
   private static final String CONNECTION_PER_VOTER =
-      "Each voter makes her own TLS connections, as at home.";
+      "Vote from home, as \"voters\": \"home\" in the workload does.";
   private static final String PLAN = "The folder that `drill plan` wrote.";
   private static final String NAME = "This machine, as the list of hosts names it.";
   private static final String DATA = "A folder for this machine's files.";
@@ -69,15 +69,8 @@ final class DrillCommand implements Callable<Integer> {
     if (file == null || out == null) {
       throw new ParameterException(spec.commandLine(), "Give a workload FILE and --out DIR");
     }
-    Workload workload = WorkloadFile.read(file);
-    return show(
-        LocalDrill.run(
-            workload,
-            workload.questionTexts(),
-            out,
-            new LocalDrill.Options(connectionPerVoter, cold),
-            System.err),
-        out);
+    Workload workload = read(file, connectionPerVoter);
+    return show(LocalDrill.run(workload, workload.questionTexts(), out, cold, System.err), out);
   }
 
   @Command(
@@ -128,10 +121,10 @@ final class DrillCommand implements Callable<Integer> {
           Path folder,
       @Option(names = "--connection-per-voter", description = CONNECTION_PER_VOTER) boolean own)
       throws IOException {
-    Workload workload = WorkloadFile.read(workloadFile);
+    Workload workload = read(workloadFile, own);
     Plan plan =
         PlanFolder.write(
-            folder, workload, HostList.parse(Files.readString(hosts), workload.replicas()), own);
+            folder, workload, HostList.parse(Files.readString(hosts), workload.replicas()));
     System.out.printf(
         "%d processes on %d hosts, and %d load generators. Copy %s to each, and run there:%n"
             + "  sh %s PATH_TO_QUORATE DATA_FOLDER%n",
@@ -187,6 +180,11 @@ final class DrillCommand implements Callable<Integer> {
           @Nullable Path faults)
       throws IOException, InterruptedException {
     return show(FleetCheck.run(PlanFolder.read(plan), folder, faults, System.err), folder);
+  }
+
+  private static Workload read(Path file, boolean fromHome) throws IOException {
+    Workload workload = WorkloadFile.read(file);
+    return fromHome ? workload.with("voters", Workload.Voters.HOME) : workload;
   }
 
   private static int show(Report report, Path folder) {

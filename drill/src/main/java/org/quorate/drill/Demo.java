@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.drill.judge.OutputFolder;
 import org.quorate.drill.report.Report;
@@ -14,6 +15,7 @@ import org.quorate.drill.report.Summary;
 import org.quorate.drill.report.Waits;
 import org.quorate.drill.workload.Workload;
 import org.quorate.drill.workload.Workload.Phase;
+import org.quorate.drill.workload.WorkloadFile;
 import org.quorate.election.Progress;
 import org.quorate.voter.site.DemoSite;
 
@@ -46,22 +48,26 @@ public final class Demo {
 
   /** About 1,200 voters, slowly enough for a two-core machine. */
   private static final Workload WORKLOAD =
-      new Workload(
-          "demo",
-          1,
-          2000,
-          4,
-          MOTIONS.stream().map(Motion::yesShare).toList(),
-          List.of(new Phase(8, 50, 250)),
-          0,
-          0.01,
-          0,
-          0,
-          0.003,
-          0.01,
-          0,
-          null,
-          List.of());
+      WorkloadFile.of(
+          Map.of(
+              "name",
+              "demo",
+              "seed",
+              1,
+              "members",
+              2000,
+              "replicas",
+              4,
+              "yes_share",
+              MOTIONS.stream().map(Motion::yesShare).toList(),
+              "phases",
+              List.of(new Phase(8, 50, 250)),
+              "repeat_share",
+              0.01,
+              "malformed_share",
+              0.003,
+              "abandon_share",
+              0.01));
 
   /** Enough for a few people, or a few tries. */
   private static final int LINKS = 8;
@@ -76,8 +82,7 @@ public final class Demo {
   public static boolean run(@Nullable Path keep, PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
     Path folder = keep != null ? keep : Files.createTempDirectory("quorate-demo-");
-    Report report =
-        LocalDrill.run(WORKLOAD, QUESTIONS, folder, new LocalDrill.Options(false, true), progress);
+    Report report = LocalDrill.run(WORKLOAD, QUESTIONS, folder, true, progress);
     List<Long> yes = report.yes();
     if (!report.ok() || yes == null) {
       out.println(Summary.render(report) + "The logs and the report are in " + folder);

@@ -3,10 +3,12 @@ package org.quorate.drill;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.quorate.drill.load.LoadGenerator;
 import org.quorate.drill.workload.Workload;
 import org.quorate.drill.workload.Workload.Phase;
+import org.quorate.drill.workload.WorkloadFile;
 
 /**
  * A throwaway election that the same JVMs play first. A real election's peak meets servers that
@@ -33,27 +35,32 @@ final class DressRehearsal {
     }
     double rate = Math.min(peak, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
     return Optional.of(
-        new Workload(
-            "warm-up",
-            0,
-            (int) (rate * SECONDS),
-            real.replicas(),
-            real.yesShare(),
-            List.of(new Phase(SECONDS, rate / 10, rate)),
-            0,
-            0.03,
-            0,
-            0.005,
-            0.005,
-            0.01,
-            0.005,
-            null,
-            List.of()));
+        WorkloadFile.of(
+            Map.of(
+                "members",
+                (int) (rate * SECONDS),
+                "replicas",
+                real.replicas(),
+                "yes_share",
+                real.yesShare(),
+                "phases",
+                List.of(new Phase(SECONDS, rate / 10, rate)),
+                "voters",
+                real.voters(),
+                "repeat_share",
+                0.03,
+                "race_share",
+                0.005,
+                "malformed_share",
+                0.005,
+                "abandon_share",
+                0.01,
+                "lost_reply_share",
+                0.005)));
   }
 
-  static void play(Workload workload, LocalRig rig, boolean connectionPerVoter)
-      throws IOException, InterruptedException {
-    try (LoadGenerator generator = rig.readyGenerator(workload, connectionPerVoter)) {
+  static void play(Workload workload, LocalRig rig) throws IOException, InterruptedException {
+    try (LoadGenerator generator = rig.readyGenerator(workload)) {
       generator.run(new LoadClock(Instant.now()), _ -> {});
     }
   }

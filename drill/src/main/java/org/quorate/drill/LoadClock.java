@@ -2,6 +2,8 @@ package org.quorate.drill;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Time since the start of the load. Machines agree on the start; after that it is monotonic. */
@@ -18,6 +20,14 @@ public final class LoadClock {
 
   public double seconds() {
     return millis() / 1000.0;
+  }
+
+  /** Completes at this microsecond, or at once if it has passed. What follows it must be brief. */
+  public CompletableFuture<Boolean> at(long micros) {
+    long left = startNanos + micros * 1000 - System.nanoTime();
+    return left <= 0
+        ? CompletableFuture.completedFuture(true)
+        : new CompletableFuture<Boolean>().completeOnTimeout(true, left, TimeUnit.NANOSECONDS);
   }
 
   public void sleepUntil(double seconds) throws InterruptedException {

@@ -27,24 +27,19 @@ public final class LocalDrill {
   /** Time for the threads that play the load and the faults to start. */
   private static final long LEAD_MS = 300;
 
-  /**
-   * How to play.
-   *
-   * @param cold whether to start the load on JVMs that have done nothing yet
-   */
-  public record Options(boolean connectionPerVoter, boolean cold) {}
-
   private LocalDrill() {}
 
   /**
    * Runs the workload and fills {@code out}. The nodes' keys and data are in {@code out/cluster}
    * meanwhile, and stay there if a promise is broken.
+   *
+   * @param cold whether to start the load on JVMs that have done nothing yet
    */
   public static Report run(
-      Workload workload, List<String> questions, Path out, Options options, PrintStream progress)
+      Workload workload, List<String> questions, Path out, boolean cold, PrintStream progress)
       throws IOException, InterruptedException {
     Path work = out.resolve("cluster");
-    Optional<Workload> warmUp = options.cold() ? Optional.empty() : DressRehearsal.before(workload);
+    Optional<Workload> warmUp = cold ? Optional.empty() : DressRehearsal.before(workload);
     try (OutputFolder _ = OutputFolder.claim(out)) {
       progress.printf(
           "Setting up %d members, %d authorities and %d replicas%n",
@@ -60,11 +55,11 @@ public final class LocalDrill {
         List<String> notes = List.of();
         if (warmUp.isPresent()) {
           progress.println("Warming up the JVMs on a throwaway election");
-          DressRehearsal.play(warmUp.get(), rig, options.connectionPerVoter());
+          DressRehearsal.play(warmUp.get(), rig);
           rig.moveOn(workload, questions, work, Progress.to(progress));
           notes = List.of("The JVMs had first played a throwaway election.");
         }
-        report = play(workload, rig, out, options.connectionPerVoter(), notes, progress::println);
+        report = play(workload, rig, out, notes, progress::println);
       }
       if (report.ok()) {
         Folders.delete(work);
@@ -75,14 +70,9 @@ public final class LocalDrill {
 
   /** Plays the workload on a rig that has been started and has not been voted on. */
   static Report play(
-      Workload workload,
-      LocalRig rig,
-      Path out,
-      boolean connectionPerVoter,
-      List<String> notes,
-      Consumer<String> lines)
+      Workload workload, LocalRig rig, Path out, List<String> notes, Consumer<String> lines)
       throws IOException, InterruptedException {
-    try (LoadGenerator generator = rig.readyGenerator(workload, connectionPerVoter)) {
+    try (LoadGenerator generator = rig.readyGenerator(workload)) {
       UsageMeter meter = new UsageMeter();
       meter.add(rig.cluster().samples());
       meter.loadBegins();

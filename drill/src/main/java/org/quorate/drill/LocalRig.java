@@ -99,14 +99,9 @@ public final class LocalRig implements AutoCloseable {
   }
 
   /** A generator of the whole workload, once it and the nodes are ready. The caller closes it. */
-  LoadGenerator readyGenerator(Workload workload, boolean connectionPerVoter)
-      throws IOException, InterruptedException {
+  LoadGenerator readyGenerator(Workload workload) throws IOException, InterruptedException {
     LoadGenerator generator =
-        new LoadGenerator(
-            workload,
-            manifest(),
-            election.credentials()::credential,
-            new LoadGenerator.Options(1, 1, connectionPerVoter));
+        new LoadGenerator(workload, manifest(), election.credentials()::credential, 1, 1);
     try {
       generator.warmUp();
       awaitReady();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.quorate.drill.cluster.Layout;
 import org.quorate.drill.cluster.NodeSpec;
 import org.quorate.drill.judge.Probe;
@@ -14,6 +15,7 @@ import org.quorate.drill.node.Conduct;
 import org.quorate.drill.node.RunningNode;
 import org.quorate.drill.workload.Workload;
 import org.quorate.drill.workload.Workload.Phase;
+import org.quorate.drill.workload.WorkloadFile;
 import org.quorate.election.LocalElection;
 import org.quorate.election.PortBlock;
 import org.quorate.election.Progress;
@@ -29,22 +31,28 @@ import org.quorate.wire.Network;
  */
 public final class Miniature {
   private static final Workload WORKLOAD =
-      new Workload(
-          "miniature",
-          0,
-          100,
-          4,
-          List.of(0.5, 0.5),
-          List.of(new Phase(0.2, 200, 200)),
-          0,
-          0.1,
-          0,
-          0.1,
-          0.1,
-          0.1,
-          0.1,
-          null,
-          List.of());
+      WorkloadFile.of(
+          Map.of(
+              "name",
+              "miniature",
+              "members",
+              100,
+              "replicas",
+              4,
+              "yes_share",
+              List.of(0.5, 0.5),
+              "phases",
+              List.of(new Phase(0.2, 200, 200)),
+              "repeat_share",
+              0.1,
+              "race_share",
+              0.1,
+              "malformed_share",
+              0.1,
+              "abandon_share",
+              0.1,
+              "lost_reply_share",
+              0.1));
 
   private static final Duration START_LIMIT = Duration.ofMinutes(1);
   private static final Duration POLL = Duration.ofMillis(50);
@@ -71,15 +79,11 @@ public final class Miniature {
     Manifest manifest = election.folder().manifest();
     List<RunningNode> nodes = new ArrayList<>();
     try (LoadGenerator voters =
-        new LoadGenerator(
-            WORKLOAD,
-            manifest,
-            election.credentials()::credential,
-            new LoadGenerator.Options(half, 2, false))) {
+        new LoadGenerator(WORKLOAD, manifest, election.credentials()::credential, half, 2)) {
       for (NodeSpec spec : specs) {
         String data = work.resolve(spec.name()).toString();
         Conduct honest =
-            asSent(new Conduct(work.resolve("set-up").toString(), data, false, List.of()));
+            asSent(new Conduct(work.resolve("set-up").toString(), data, false, 0, List.of()));
         nodes.add(new RunningNode(asSent(spec), honest, () -> honest));
       }
       awaitReady(manifest, missing);

@@ -53,7 +53,7 @@ class FaultDrillTest {
             out.resolve("cluster"),
             out.resolve("logs"),
             Progress.NONE)) {
-      report = LocalDrill.play(WORKLOAD, rig, out, false, List.of(), _ -> {});
+      report = LocalDrill.play(WORKLOAD, rig, out, List.of(), _ -> {});
       assertTrue(report.ok(), Summary.render(report));
     }
 

@@ -45,7 +45,12 @@ public final class VotingClient implements AutoCloseable {
    */
   public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
     this(
-        assemble(manifest, network, threads, choices),
+        assemble(
+            manifest,
+            network,
+            new Curve(manifest, threads, choices),
+            new Counters(),
+            new ForkWatch(manifest, network)),
         ConcurrentHashMap.newKeySet(),
         new AtomicBoolean());
   }
@@ -57,13 +62,12 @@ public final class VotingClient implements AutoCloseable {
   }
 
   private static Parts assemble(
-      Manifest manifest, Network network, int threads, RandomGenerator choices) {
-    Counters counters = new Counters();
+      Manifest manifest, Network network, Curve curve, Counters counters, ForkWatch forks) {
     Board board =
         new Board(
             manifest,
             network,
-            new ForkWatch(manifest, network),
+            forks,
             new Pace(Timing.NEXT_REPLICA_POST),
             new ReplicaLoad(manifest.definition().replicas().size()),
             new RetryBudget(System::nanoTime),
@@ -71,7 +75,7 @@ public final class VotingClient implements AutoCloseable {
     Booth booth = new Booth(manifest.definition(), network);
     return new Parts(
         manifest,
-        new Curve(manifest, threads, choices),
+        curve,
         booth,
         board,
         new Pace(Timing.NEXT_SEALER),
@@ -82,6 +86,16 @@ public final class VotingClient implements AutoCloseable {
   /** This same client, with its voters' requests going through other connections. */
   public VotingClient over(Network other) {
     return new VotingClient(parts.over(other), running, closed);
+  }
+
+  /**
+   * A client for one member on her own device. It shares no connection, nonce or measure of load.
+   */
+  public VotingClient atHome(Network own) {
+    return new VotingClient(
+        assemble(parts.manifest(), own, parts.curve(), parts.counters(), parts.board().forks()),
+        running,
+        closed);
   }
 
   /**

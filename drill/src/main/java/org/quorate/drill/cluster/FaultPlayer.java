@@ -33,7 +33,7 @@ public final class FaultPlayer implements AutoCloseable {
     this.say = say;
     for (int i = 0; i < faults.size(); i++) {
       int index = i;
-      if (!cluster.of(faults.get(i).target()).isEmpty()) {
+      if (!hit(faults.get(i), faults.get(i).target()).isEmpty()) {
         players.add(new Background<>("fault-" + i, () -> play(index, faults.get(index))));
       }
     }
@@ -43,7 +43,7 @@ public final class FaultPlayer implements AutoCloseable {
     Double ageS = fault.ageS();
     if (ageS != null) {
       clock.sleepUntil(fault.atS() - ageS);
-      for (NodeProcess node : cluster.of(fault.target())) {
+      for (NodeProcess node : hit(fault, fault.target())) {
         node.keepCopy(fault);
       }
     }
@@ -52,14 +52,14 @@ public final class FaultPlayer implements AutoCloseable {
     double startS = clock.seconds();
     Fault begun = fault.happened(target, startS, null);
     happened.put(index, begun);
-    for (NodeProcess node : cluster.of(target)) {
+    for (NodeProcess node : hit(fault, target)) {
       node.begin(fault);
     }
     say.accept(begun.label());
     Double forS = fault.forS();
     if (forS != null) {
       clock.sleepUntil(startS + forS);
-      for (NodeProcess node : cluster.of(target)) {
+      for (NodeProcess node : hit(fault, target)) {
         node.end(fault);
       }
       double lastedS = Math.round((clock.seconds() - startS) * 1000) / 1000.0;
@@ -67,6 +67,13 @@ public final class FaultPlayer implements AutoCloseable {
       say.accept("end of " + begun.label());
     }
     return true;
+  }
+
+  private List<NodeProcess> hit(Fault fault, Target target) {
+    Integer only = fault.process();
+    return cluster.of(target).stream()
+        .filter(node -> only == null || node.spec().servesVotersAs(only))
+        .toList();
   }
 
   /** Whether every fault has started, and every one with an end has ended. */

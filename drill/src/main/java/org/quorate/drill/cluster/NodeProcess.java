@@ -117,6 +117,7 @@ public final class NodeProcess {
             election.toString(),
             data.toString(),
             inForce.stream().anyMatch(fault -> fault.kind() == Kind.ISOLATE),
+            inForce.stream().map(Fault::delayMs).filter(Objects::nonNull).reduce(0, Integer::sum),
             inForce.stream().map(Fault::how).filter(Objects::nonNull).toList());
     try {
       input.write((Json.MAPPER.writeValueAsString(conduct) + "\n").getBytes(UTF_8));

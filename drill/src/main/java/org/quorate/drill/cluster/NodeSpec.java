@@ -40,6 +40,11 @@ public record NodeSpec(Target owner, Part part, int index, String address, List<
     return main() ? owner.role().toString() : part.toString();
   }
 
+  /** Whether it is its organisation's worker or server of this number, from 1. */
+  boolean servesVotersAs(int number) {
+    return main() && index + 1 == number;
+  }
+
   private boolean main() {
     return part == Part.WORKER || part == Part.SERVER;
   }

@@ -95,12 +95,14 @@ public final class LoadHost {
       throws IOException, InterruptedException {
     Manifest manifest = exchange.fetchManifest(data);
     Path seed = exchange.fetchFromSetUp(data, exchange.election().credentialSeedFile());
-    var options =
-        new LoadGenerator.Options(
-            host.loadShare(), plan.loadHosts().size(), plan.connectionPerVoter());
     CredentialSeed credentials = CredentialSeed.read(seed, manifest.definition());
     try (LoadGenerator generator =
-        new LoadGenerator(plan.workload(), manifest, credentials::credential, options)) {
+        new LoadGenerator(
+            plan.workload(),
+            manifest,
+            credentials::credential,
+            host.loadShare(),
+            plan.loadHosts().size())) {
       playing = generator;
       generator.warmUp();
       warm = true;

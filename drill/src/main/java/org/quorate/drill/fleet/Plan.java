@@ -11,15 +11,9 @@ import org.quorate.drill.workload.Workload;
  * @param election names the set-up's files, which a later plan for the same hosts, members and
  *     questions uses again
  */
-public record Plan(
-    int version,
-    String run,
-    String election,
-    Workload workload,
-    boolean connectionPerVoter,
-    List<Host> hosts) {
+public record Plan(int version, String run, String election, Workload workload, List<Host> hosts) {
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   public Plan {
     if (version != VERSION) {

@@ -32,9 +32,7 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
   }
 
   /** Writes a plan for a new run. It keeps the folder's key, if there is one. */
-  public static Plan write(
-      Path folder, Workload workload, List<Host> hosts, boolean connectionPerVoter)
-      throws IOException {
+  public static Plan write(Path folder, Workload workload, List<Host> hosts) throws IOException {
     Files.createDirectories(folder.resolve("start"));
     if (!Files.exists(folder.resolve(KEY))) {
       var ownerOnly = PosixFilePermissions.fromString("rw-------");
@@ -54,7 +52,6 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             "run-" + UUID.randomUUID().toString().substring(0, NAME_DIGITS),
             "election-" + Merkle.leaf(setUp).hex().substring(0, NAME_DIGITS),
             withNamedLeaders(workload),
-            connectionPerVoter,
             hosts);
     Files.writeString(folder.resolve(PLAN), DrillJson.pretty(plan));
     for (Host host : hosts) {

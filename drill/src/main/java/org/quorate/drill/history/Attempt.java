@@ -7,7 +7,8 @@ import org.quorate.drill.Words;
 
 /**
  * One line of a history: an attempt as the client saw it. Times are milliseconds from the start of
- * the load, and {@code arrivedMs} is the scheduled time. Only a receipt has a position.
+ * the load, and {@code arrivedMs} and {@code castMs} are the scheduled ones. Only a receipt has a
+ * position.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Attempt(
@@ -15,6 +16,7 @@ public record Attempt(
     Kind kind,
     String answers,
     int arrivedMs,
+    int castMs,
     int endedMs,
     Outcome outcome,
     @Nullable Long position) {
@@ -60,7 +62,8 @@ public record Attempt(
     return outcome == Outcome.RECEIPT;
   }
 
+  /** From her pressing Cast to the end, with every retry. */
   public int waitMs() {
-    return endedMs - arrivedMs;
+    return endedMs - castMs;
   }
 }

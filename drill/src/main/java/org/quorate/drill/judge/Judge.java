@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.quorate.audit.Mirror;
 import org.quorate.drill.Background;
 import org.quorate.drill.LoadClock;
@@ -106,7 +105,7 @@ public record Judge(
             usage,
             officer.closeToTallyS(),
             counters(loads),
-            Stream.concat(Stream.of(connections(loads)), notes.stream()).toList());
+            notes(loads, notes));
     Reports.write(report, out);
     return report;
   }
@@ -200,9 +199,15 @@ public record Judge(
     return counters;
   }
 
-  private static String connections(List<LoadSummary> loads) {
-    return loads.stream().allMatch(LoadSummary::connectionPerVoter)
-        ? "Each voter made her own TLS connections."
-        : "Voters shared their booth's open connections.";
+  private List<String> notes(List<LoadSummary> loads, List<String> given) {
+    List<String> notes = new ArrayList<>();
+    notes.add(
+        switch (workload.voters()) {
+          case BOOTH -> "Voters shared their booth's open connections.";
+          case HOME -> "Each voter was at home, with her own TLS connections and nothing shared.";
+        });
+    notes.addAll(given);
+    loads.forEach(load -> notes.addAll(load.shortages()));
+    return notes;
   }
 }

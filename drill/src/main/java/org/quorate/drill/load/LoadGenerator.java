@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.quorate.drill.Background;
 import org.quorate.drill.LoadClock;
 import org.quorate.drill.cluster.Sample;
 import org.quorate.drill.history.Attempt;
@@ -38,30 +39,35 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Which share to play, from 1, and whether each voter makes her own TLS connections. */
-  public record Options(int share, int shares, boolean connectionPerVoter) {}
-
   private final Workload workload;
   private final Manifest manifest;
   private final IntFunction<Credential> credentials;
-  private final Options options;
+  private final int share;
   private final List<Arrival> arrivals;
   private final HttpNetwork network;
   private final VotingClient client;
   private final List<Network> booths;
   private volatile LongSupplier receipts = () -> 0;
 
+  /** Prepares to play one of several equal shares, counted from 1. */
   public LoadGenerator(
-      Workload workload, Manifest manifest, IntFunction<Credential> credentials, Options options) {
+      Workload workload,
+      Manifest manifest,
+      IntFunction<Credential> credentials,
+      int share,
+      int shares) {
     this.workload = workload;
     this.manifest = manifest;
     this.credentials = credentials;
-    this.options = options;
+    this.share = share;
     int cores = Runtime.getRuntime().availableProcessors();
-    arrivals = Schedule.draw(workload, options.share(), options.shares());
+    arrivals = Schedule.draw(workload, share, shares);
     network = HttpNetwork.client(Math.clamp(cores / 4, Math.min(2, cores), 8));
     client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
-    booths = Stream.generate(network::withOwnConnections).limit(Schedule.booths(workload)).toList();
+    booths =
+        Stream.generate(network::withOwnConnections)
+            .limit(atHome() ? 0 : Schedule.booths(workload))
+            .toList();
   }
 
   /** Gets the code compiled. Nothing that it computes is of use to any voter. */
@@ -81,7 +87,7 @@ public final class LoadGenerator implements AutoCloseable {
       endpoints.addAll(Endpoints.workers(definition, r));
     }
     Request health = Request.get("/health");
-    for (Network booth : options.connectionPerVoter() ? booths.subList(0, 1) : booths) {
+    for (Network booth : booths) {
       CompletableFuture.allOf(
               endpoints.stream()
                   .map(to -> booth.send(to, health, CONNECT_TIMEOUT).handle((_, _) -> true))
@@ -92,6 +98,15 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Plays the share and returns when every voter has finished, or has been given up as lost. */
   public LoadSummary.WithHistory run(LoadClock clock, Consumer<String> say)
+      throws InterruptedException {
+    clock.sleepUntil(-1);
+    Shortages shortages = new Shortages("load-" + share);
+    try (Background<Boolean> _ = new Background<>("shortages", shortages::watch)) {
+      return play(clock, say, shortages);
+    }
+  }
+
+  private LoadSummary.WithHistory play(LoadClock clock, Consumer<String> say, Shortages shortages)
       throws InterruptedException {
     long scheduled =
         arrivals.stream().mapToLong(a -> a.behaviour() == Behaviour.RACE ? 2 : 1).sum();
@@ -106,15 +121,17 @@ public final class LoadGenerator implements AutoCloseable {
     for (Arrival arrival : arrivals) {
       clock.sleepUntil(arrival.atMicros() / 1e6);
       maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
-      if (options.connectionPerVoter()) {
+      if (atHome()) {
         Network own = network.withOwnConnections();
-        Futures.then(visitors.visit(arrival, client.over(own)), (_, _) -> own.close());
+        Futures.then(visitors.visit(arrival, client.atHome(own)), (_, _) -> own.close());
       } else {
         var _ = visitors.visit(arrival, boothClients.get(arrival.booth()));
       }
       ticker.tick();
     }
-    int overMs = Math.max(clock.millis(), (int) (workload.lastEventS() * 1000));
+    long lastCastMs = arrivals.stream().mapToLong(Arrival::castMicros).max().orElse(0) / 1000;
+    long overMs =
+        Math.max(Math.max(clock.millis(), lastCastMs), (long) (workload.lastEventS() * 1000));
     while (recorder.waiting() > 0
         && clock.millis() < Math.max(overMs, recorder.lastEndedMs()) + PATIENCE_MS) {
       Thread.sleep(POLL);
@@ -136,7 +153,7 @@ public final class LoadGenerator implements AutoCloseable {
             client.counters(),
             usage,
             maxLagMs,
-            options.connectionPerVoter()),
+            shortages.found()),
         history);
   }
 
@@ -145,8 +162,12 @@ public final class LoadGenerator implements AutoCloseable {
     return receipts.getAsLong();
   }
 
+  private boolean atHome() {
+    return workload.voters() == Workload.Voters.HOME;
+  }
+
   private Sample sample() {
-    return Sample.of("voters", "load-" + options.share(), ProcessHandle.current());
+    return Sample.of("voters", "load-" + share, ProcessHandle.current());
   }
 
   @Override

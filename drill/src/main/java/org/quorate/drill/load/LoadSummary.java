@@ -15,6 +15,7 @@ import org.quorate.drill.report.Usage;
  * @param receipts some of the receipts as the voters got them, by position
  * @param counters the client's own counts of sessions, retries and the like
  * @param maxLagMs the most by which it started a voter late; that time counts as her wait
+ * @param shortages what it ran short of, in words; its figures then say little about the servers
  */
 public record LoadSummary(
     long scheduled,
@@ -23,7 +24,7 @@ public record LoadSummary(
     Map<String, Long> counters,
     Usage usage,
     int maxLagMs,
-    boolean connectionPerVoter) {
+    List<String> shortages) {
 
   /** All that one load generator saw. */
   public record WithHistory(LoadSummary summary, List<Attempt> history) {}

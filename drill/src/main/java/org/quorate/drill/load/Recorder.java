@@ -84,7 +84,10 @@ final class Recorder {
       if (pending.remove(this)) {
         int now = clock.millis();
         int arrivedMs = (int) (arrival.atMicros() / 1000);
-        ended.add(new Attempt(arrival.member(), kind, answers, arrivedMs, now, outcome, position));
+        int castMs = (int) (arrival.castMicros() / 1000);
+        ended.add(
+            new Attempt(
+                arrival.member(), kind, answers, arrivedMs, castMs, now, outcome, position));
         lastEndedMs = now;
         waiting.decrementAndGet();
       }

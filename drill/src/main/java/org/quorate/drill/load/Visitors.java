@@ -3,6 +3,7 @@ package org.quorate.drill.load;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import org.quorate.drill.workload.Schedule;
 import org.quorate.drill.workload.Workload;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
+import org.quorate.voter.Observer;
 import org.quorate.voter.Prepared;
 import org.quorate.voter.Verdict;
 import org.quorate.voter.VotingClient;
@@ -107,18 +109,24 @@ final class Visitors {
       member = arrival.member();
       credential = credentials.apply(member);
       answers = Schedule.answers(workload, member);
-      replica = arrival.booth() % workload.replicas() + 1;
+      replica =
+          workload.voters() == Workload.Voters.HOME
+              ? client.anyReplica()
+              : arrival.booth() % workload.replicas() + 1;
     }
 
     CompletableFuture<Void> vote() {
-      return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
+      if (workload.voters() == Workload.Voters.BOOTH && workload.readingS() == 0) {
+        return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
+      }
+      return begin(Kind.FIRST, answers).endWith(readAndCast().thenCompose(b -> post(b, replica)));
     }
 
     CompletableFuture<Void> loseReply() {
       Function<byte[], CompletableFuture<Verdict>> post =
           ballot -> client.postLosingFirstReply(member, ballot, replica);
       return begin(Kind.FIRST, answers)
-          .endWith(prepare(answers).thenCompose(ballot -> unlessRefused(ballot, post)));
+          .endWith(readAndCast().thenCompose(ballot -> unlessRefused(ballot, post)));
     }
 
     /** Makes two ballots, one after the other, and then posts both at once. */
@@ -127,7 +135,9 @@ final class Visitors {
       Pending first = begin(Kind.RACE, answers);
       Pending second = begin(Kind.RACE, other);
       CompletableFuture<List<Prepared>> both =
-          prepare(answers).thenCompose(a -> prepare(other).thenApply(b -> List.of(a, b)));
+          prepare(answers)
+              .thenCompose(a -> prepare(other).thenApply(b -> List.of(a, b)))
+              .thenCombine(clock.at(arrival.castMicros()), (ballots, _) -> ballots);
       int otherReplica = replica % workload.replicas() + 1;
       return CompletableFuture.allOf(
           first.endWith(both.thenCompose(ballots -> post(ballots.get(0), replica))),
@@ -170,6 +180,21 @@ final class Visitors {
           };
       return begin(Kind.MALFORMED, answers)
           .endWith(prepare(answers).thenComposeAsync(ballot -> unlessRefused(ballot, post)));
+    }
+
+    /** Begins her session as she arrives, and has her ballot once she has pressed Cast. */
+    private CompletableFuture<Prepared> readAndCast() {
+      CompletableFuture<boolean[]> cast =
+          clock.at(arrival.castMicros()).thenApply(_ -> bits(answers));
+      CompletableFuture<Optional<Verdict>> lookUp =
+          workload.voters() == Workload.Voters.HOME
+              ? client.lookUp(member, replica)
+              : CompletableFuture.completedFuture(Optional.empty());
+      return lookUp.thenCompose(
+          found ->
+              found.isPresent()
+                  ? CompletableFuture.<Prepared>completedFuture(new Prepared.Refused(found.get()))
+                  : client.prepare(credential, cast, Observer.NONE));
     }
 
     private Pending begin(Kind kind, String chosen) {

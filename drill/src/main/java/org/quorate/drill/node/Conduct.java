@@ -8,5 +8,7 @@ import org.quorate.drill.workload.Lie;
  *
  * @param election the set-up folder of the election to serve
  * @param data its data folder for that election
+ * @param delayMs how late all that it sends is
  */
-public record Conduct(String election, String data, boolean isolated, List<Lie> lies) {}
+public record Conduct(
+    String election, String data, boolean isolated, int delayMs, List<Lie> lies) {}

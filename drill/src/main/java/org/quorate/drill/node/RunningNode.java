@@ -3,6 +3,7 @@ package org.quorate.drill.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.quorate.wire.Network;
 import org.quorate.wire.TlsIdentity;
 
 /**
- * The same authority or replica as operators run, behind a network that can be cut or made to lie.
+ * The same authority or replica as operators run, behind a network that can be cut, slowed or made
+ * to lie.
  */
 public final class RunningNode {
   /** As in an operator's node. */
@@ -78,6 +80,11 @@ public final class RunningNode {
         new IsolatedNetwork(
             HttpNetwork.node(identity, Math.ceilDiv(cores, CORES_PER_EVENT_LOOP)),
             () -> conduct.get().isolated());
+    network =
+        new MeddledNetwork(
+            network,
+            new Delay(network, () -> Duration.ofMillis(conduct.get().delayMs())),
+            () -> conduct.get().delayMs() > 0);
     for (var lie : new TreeMap<>(lies).entrySet()) {
       network =
           new MeddledNetwork(

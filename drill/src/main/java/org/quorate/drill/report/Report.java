@@ -33,8 +33,12 @@ public record Report(
 
   static final int VERSION = 1;
 
-  /** The waits of those who arrived in the 10 s after a fault started, and after it ended. */
-  public record FaultEffect(Fault fault, Waits afterStart, @Nullable Waits afterEnd) {}
+  /**
+   * The waits of those who cast in the 10 s after a fault started, from 2 s after that until it
+   * ended, and in the 10 s after it ended.
+   */
+  public record FaultEffect(
+      Fault fault, Waits afterStart, Waits during, @Nullable Waits afterEnd) {}
 
   /**
    * A time with no quorum. It ends when the fault does, so a restart counts towards recovery.
@@ -54,6 +58,9 @@ public record Report(
   public record RoleUsage(
       int processes, double cpuSeconds, long cpuUsPerBallot, long peakMemoryMib) {}
 
-  /** One second of the load: who arrived, who got a receipt, and how long its arrivals waited. */
+  /**
+   * One second of the load: how many pressed Cast and how long they waited, and how many got a
+   * receipt.
+   */
   public record Second(int arrivals, int receipts, int p50Ms, int p99Ms) {}
 }

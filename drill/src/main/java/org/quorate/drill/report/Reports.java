@@ -109,8 +109,7 @@ public final class Reports {
     for (Period period : Period.values()) {
       waits.put(
           period.name().toLowerCase(Locale.ROOT),
-          Waits.of(
-              voters.stream().filter(a -> timeline.periodAt(a.arrivedMs() / 1000.0) == period)));
+          Waits.of(voters.stream().filter(a -> timeline.isIn(period, a.castMs() / 1000.0))));
     }
     return waits;
   }
@@ -119,12 +118,16 @@ public final class Reports {
     return new FaultEffect(
         fault,
         waitsAfter(fault.atS(), voters),
+        waitsIn(new Span(fault.atS() + Timeline.NOTICED_S, fault.endS()), voters),
         fault.forS() == null ? null : waitsAfter(fault.endS(), voters));
   }
 
   private static Waits waitsAfter(double seconds, List<Attempt> voters) {
-    Span span = new Span(seconds, seconds + Timeline.AFTER_FAULT_S);
-    return Waits.of(voters.stream().filter(a -> span.contains(a.arrivedMs() / 1000.0)));
+    return waitsIn(new Span(seconds, seconds + Timeline.AFTER_FAULT_S), voters);
+  }
+
+  private static Waits waitsIn(Span span, List<Attempt> voters) {
+    return Waits.of(voters.stream().filter(a -> span.contains(a.castMs() / 1000.0)));
   }
 
   private static Outage outage(Span span, List<Attempt> voters) {
@@ -133,10 +136,10 @@ public final class Reports {
     }
     double backMs = span.toS() * 1000;
     List<Attempt> later = voters.stream().filter(a -> a.endedMs() >= backMs).toList();
-    List<Attempt> backlog = later.stream().filter(a -> a.arrivedMs() < backMs).toList();
+    List<Attempt> backlog = later.stream().filter(a -> a.castMs() < backMs).toList();
     // Only those who came after it began: an earlier ballot may have been on the board already.
     Stream<Attempt> served =
-        later.stream().filter(a -> a.hasReceipt() && a.arrivedMs() >= span.fromS() * 1000);
+        later.stream().filter(a -> a.hasReceipt() && a.castMs() >= span.fromS() * 1000);
     return new Outage(
         round(span.fromS()),
         round(span.toS()),
@@ -164,11 +167,12 @@ public final class Reports {
   }
 
   private static List<Second> seconds(List<Attempt> voters) {
-    int length = voters.stream().mapToInt(a -> a.endedMs() / 1000 + 1).max().orElse(0);
+    int length =
+        voters.stream().mapToInt(a -> Math.max(a.castMs(), a.endedMs()) / 1000 + 1).max().orElse(0);
     int[] receipts = new int[length];
     voters.stream().filter(Attempt::hasReceipt).forEach(a -> receipts[a.endedMs() / 1000]++);
     Map<Integer, List<Attempt>> arrivals =
-        voters.stream().collect(groupingBy(a -> a.arrivedMs() / 1000, toList()));
+        voters.stream().collect(groupingBy(a -> a.castMs() / 1000, toList()));
     List<Second> seconds = new ArrayList<>();
     for (int s = 0; s < length; s++) {
       List<Attempt> arrived = arrivals.getOrDefault(s, List.of());

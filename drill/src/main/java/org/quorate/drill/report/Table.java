@@ -57,6 +57,7 @@ record Table(List<String> headings, List<List<String>> rows) {
     for (FaultEffect effect : report.faults()) {
       Fault fault = effect.fault();
       addWaits(rows, seconds(fault.atS()) + ": " + fault.label(), effect.afterStart());
+      addWaits(rows, "  while it lasted", effect.during());
       addWaits(rows, seconds(fault.endS()) + ": end of " + fault.label(), effect.afterEnd());
     }
     return new Table(List.of("wait in ms", "receipts", "p50", "p99", "p99.9", "max"), rows);

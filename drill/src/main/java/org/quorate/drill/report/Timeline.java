@@ -7,15 +7,19 @@ import org.quorate.drill.workload.Fault;
 import org.quorate.drill.workload.Target.Role;
 import org.quorate.drill.workload.Workload;
 
-/** Divides a drill's time into healthy time, time after a fault, and time with no quorum. */
+/** Tells a drill's healthy time from time with a fault, and from time with no quorum. */
 public final class Timeline {
-  /** Arrivals this soon after a fault starts or ends are reported apart. */
+  /** Voters who cast this soon after a fault starts or ends are reported apart. */
   static final double AFTER_FAULT_S = 10;
 
-  /** The kinds of time. Where they overlap, the later one wins. */
+  /** The nodes get this long to notice a fault, before its lasting effect is measured. */
+  static final double NOTICED_S = 2;
+
+  /** The kinds of time. Only the two kinds with a fault overlap. */
   public enum Period {
     HEALTHY,
     AFTER_FAULT,
+    DURING_FAULT,
     NO_QUORUM
   }
 
@@ -26,10 +30,12 @@ public final class Timeline {
     }
   }
 
+  private final List<Fault> faults;
   private final TreeSet<Double> changes = new TreeSet<>();
   private final List<Span> outages = new ArrayList<>();
 
   public Timeline(List<Fault> faults, int toleratedReplicas) {
+    this.faults = List.copyOf(faults);
     for (Fault fault : faults) {
       changes.add(fault.atS());
       if (fault.forS() != null) {
@@ -58,14 +64,19 @@ public final class Timeline {
     return List.copyOf(outages);
   }
 
-  public Period periodAt(double seconds) {
-    for (Span outage : outages) {
-      if (outage.contains(seconds)) {
-        return Period.NO_QUORUM;
-      }
+  public boolean isIn(Period period, double seconds) {
+    if (outages.stream().anyMatch(outage -> outage.contains(seconds))) {
+      return period == Period.NO_QUORUM;
     }
     Double last = changes.floor(seconds);
-    return last != null && seconds < last + AFTER_FAULT_S ? Period.AFTER_FAULT : Period.HEALTHY;
+    boolean after = last != null && seconds < last + AFTER_FAULT_S;
+    boolean during = faults.stream().anyMatch(fault -> fault.activeAt(seconds));
+    return switch (period) {
+      case HEALTHY -> !after && !during;
+      case AFTER_FAULT -> after;
+      case DURING_FAULT -> during;
+      case NO_QUORUM -> false;
+    };
   }
 
   private static long hindered(List<Fault> faults, Role role, double at) {

@@ -3,7 +3,7 @@ package org.quorate.drill.report;
 import java.util.stream.Stream;
 import org.quorate.drill.history.Attempt;
 
-/** Exact nearest-rank percentiles of the wait from scheduled arrival to verified receipt. */
+/** Exact nearest-rank percentiles of the wait from the scheduled Cast to the verified receipt. */
 public record Waits(int count, int p50Ms, int p99Ms, int p999Ms, int maxMs) {
   static Waits of(Stream<Attempt> attempts) {
     int[] sorted =

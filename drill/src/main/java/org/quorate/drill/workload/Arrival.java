@@ -1,7 +1,9 @@
 package org.quorate.drill.workload;
 
-/** One scheduled visit to a booth, in microseconds from the start of the load. */
-public record Arrival(long atMicros, Behaviour behaviour, int member, int booth) {
+/**
+ * One scheduled visit. She arrives and presses Cast at these microseconds from the load's start.
+ */
+public record Arrival(long atMicros, long castMicros, Behaviour behaviour, int member, int booth) {
   /** What the visitor does. */
   public enum Behaviour {
     VOTE,

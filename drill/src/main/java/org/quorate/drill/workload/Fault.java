@@ -8,14 +8,18 @@ import org.quorate.drill.Words;
 /**
  * One fault, as planned in a workload or as it happened. Times are seconds from the start of the
  * load. Without {@code forS} the fault lasts to the end.
+ *
+ * @param process if given, the fault hits only this worker or server of the target, from 1
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Fault(
     double atS,
     Kind kind,
     Target target,
+    @Nullable Integer process,
     @Nullable Lie how,
     @Nullable Double ageS,
+    @Nullable Integer delayMs,
     @Nullable Double forS) {
 
   /** What happens to the target. */
@@ -23,6 +27,7 @@ public record Fault(
     KILL,
     PAUSE,
     ISOLATE,
+    SLOW,
     WIPE,
     ROLLBACK,
     LIE;
@@ -46,10 +51,23 @@ public record Fault(
     if ((kind == Kind.ROLLBACK) != (ageS != null)) {
       throw new IllegalArgumentException("a rollback needs \"age_s\", and no other kind takes it");
     }
+    if ((kind == Kind.SLOW) != (delayMs != null)) {
+      throw new IllegalArgumentException("slow needs \"delay_ms\", and no other kind takes it");
+    }
     if (how != null && how.role() != target.role()) {
       throw new IllegalArgumentException(
           how + " is a lie for the role " + how.role() + ", but the target is " + target);
     }
+  }
+
+  /** A fault of the whole target from the start to the end, of a kind that needs no more. */
+  public static Fault of(Kind kind, Target target) {
+    return new Fault(0, kind, target, null, null, null, null, null);
+  }
+
+  /** A lie of the whole target from the start to the end. */
+  public static Fault lie(Target target, Lie how) {
+    return new Fault(0, Kind.LIE, target, null, how, null, null, null);
   }
 
   /** When the fault ends; infinite if it lasts to the end. */
@@ -61,18 +79,24 @@ public record Fault(
     return atS <= seconds && seconds < endS();
   }
 
-  /** Whether voters cannot rely on the target meanwhile. A wrong sum does not hinder casting. */
+  /**
+   * Whether the target is lost to voters meanwhile. A slow node still serves them, and so does one
+   * with a wrong sum, or one that keeps its first process.
+   */
   public boolean hindersCasting() {
-    return how != Lie.WRONG_SUM;
+    return how != Lie.WRONG_SUM && kind != Kind.SLOW && (process == null || process == 1);
   }
 
   /** This fault as it happened: to which node, and when. */
   public Fault happened(Target node, double startS, @Nullable Double lastedS) {
-    return new Fault(startS, kind, node, how, ageS, lastedS);
+    return new Fault(startS, kind, node, process, how, ageS, delayMs, lastedS);
   }
 
   /** A short description, such as {@code equivocate replica:3}. */
   public String label() {
-    return (how == null ? kind : how) + " " + target;
+    return (how == null ? kind : how)
+        + " "
+        + target
+        + (process == null ? "" : " process " + process);
   }
 }

@@ -1,10 +1,13 @@
 package org.quorate.drill.workload;
 
+import static java.util.Map.entry;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
@@ -54,22 +57,25 @@ public final class RandomFaults {
     aroundClose(closeAt);
     double seconds = Math.ceil(closeAt + 2);
     faults.sort(Comparator.comparingDouble(Fault::atS));
-    return new Workload(
-        "random-" + seed,
-        seed,
-        (int) Math.ceil(seconds * perSecond * 1.1),
-        replicas,
-        random.doubles(QUESTIONS).map(share -> Math.round(share * 100) / 100.0).boxed().toList(),
-        List.of(new Phase(seconds, perSecond, perSecond)),
-        1.1,
-        0.03,
-        1.2,
-        0.005,
-        0.005,
-        0.01,
-        0.005,
-        closeAt,
-        List.copyOf(faults));
+    return WorkloadFile.of(
+        Map.ofEntries(
+            entry("name", "random-" + seed),
+            entry("seed", seed),
+            entry("members", (int) Math.ceil(seconds * perSecond * 1.1)),
+            entry("replicas", replicas),
+            entry(
+                "yes_share",
+                random.doubles(QUESTIONS).map(share -> Math.round(share * 100) / 100.0).toArray()),
+            entry("phases", List.of(new Phase(seconds, perSecond, perSecond))),
+            entry("booth_zipf", 1.1),
+            entry("repeat_share", 0.03),
+            entry("repeat_zipf", 1.2),
+            entry("race_share", 0.005),
+            entry("malformed_share", 0.005),
+            entry("abandon_share", 0.01),
+            entry("lost_reply_share", 0.005),
+            entry("close_at_s", closeAt),
+            entry("faults", faults)));
   }
 
   /** Each episode adds its faults from the given time, and returns the time at which it is over. */
@@ -134,11 +140,19 @@ public final class RandomFaults {
   private void add(double at, Kind kind, Target node, @Nullable Double seconds) {
     Double age = kind == Kind.ROLLBACK ? between(1, 15) : null;
     faults.add(
-        new Fault(tenths(at), kind, node, null, age, seconds == null ? null : tenths(seconds)));
+        new Fault(
+            tenths(at),
+            kind,
+            node,
+            null,
+            null,
+            age,
+            null,
+            seconds == null ? null : tenths(seconds)));
   }
 
   private void lie(double at, Target node, Lie how, @Nullable Double seconds) {
-    faults.add(new Fault(tenths(at), Kind.LIE, node, how, null, seconds));
+    faults.add(Fault.lie(node, how).happened(node, tenths(at), seconds));
   }
 
   private Lie anyLie(Target node) {

@@ -24,6 +24,8 @@ public final class Schedule {
   /** A repeat comes from a member who arrived at least this long before. */
   private static final long REPEAT_LAG_MICROS = 500_000;
 
+  private static final double READING_SIGMA = 0.5;
+
   private static final List<Behaviour> SPOILS =
       List.of(Behaviour.BAD_PROOF, Behaviour.BAD_SHARE, Behaviour.BAD_SIGNATURE);
 
@@ -55,20 +57,21 @@ public final class Schedule {
       roll[i] = member;
       int booth = boothSkew.draw(random, booths);
       Behaviour behaviour = behaviour(workload, random.nextDouble());
-      drawn.add(new Arrival(at, behaviour, member, booth));
+      drawn.add(new Arrival(at, at + readingMicros(workload, member), behaviour, member, booth));
       if (behaviour != Behaviour.ABANDON) {
         casters[casterCount++] = i;
       }
       for (int n = count(workload.malformedShare(), random); n > 0; n--) {
         long early = at - Math.min(MALFORMED_LEAD_MICROS, at / 2);
-        drawn.add(new Arrival(early, SPOILS.get(random.nextInt(SPOILS.size())), member, booth));
+        drawn.add(
+            new Arrival(early, early, SPOILS.get(random.nextInt(SPOILS.size())), member, booth));
       }
       while (settled < casterCount && times[casters[settled]] <= at - REPEAT_LAG_MICROS) {
         settled++;
       }
       for (int n = count(workload.repeatShare(), random); n > 0 && settled > 0; n--) {
         int repeater = roll[casters[repeatSkew.draw(random, settled)]];
-        drawn.add(new Arrival(at, Behaviour.REPEAT, repeater, boothSkew.draw(random, booths)));
+        drawn.add(new Arrival(at, at, Behaviour.REPEAT, repeater, boothSkew.draw(random, booths)));
       }
       for (Arrival arrival : drawn) {
         if (shareOf(arrival.member(), shares) == share) {
@@ -107,9 +110,23 @@ public final class Schedule {
     return (int) (((member * 0x9E3779B97F4A7C15L) >>> 33) % shares) + 1;
   }
 
-  private static String drawAnswers(Workload workload, int member, long ballot) {
+  /** Log-normal, with the workload's reading time as its median. */
+  private static long readingMicros(Workload workload, int member) {
+    if (workload.readingS() == 0) {
+      return 0;
+    }
+    double factor = StrictMath.exp(READING_SIGMA * drawsOf(workload, member, 3).nextGaussian());
+    return Math.round(workload.readingS() * factor * 1e6);
+  }
+
+  /** One of a member's own streams of random numbers, which no other draw disturbs. */
+  private static SplittableRandom drawsOf(Workload workload, int member, long stream) {
     long base = new SplittableRandom(workload.seed()).nextLong();
-    SplittableRandom random = new SplittableRandom(base + (ballot << 32) + member).split();
+    return new SplittableRandom(base + (stream << 32) + member).split();
+  }
+
+  private static String drawAnswers(Workload workload, int member, long ballot) {
+    SplittableRandom random = drawsOf(workload, member, ballot);
     StringBuilder answers = new StringBuilder(workload.questions());
     for (double share : workload.yesShare()) {
       answers.append(random.nextDouble() < share ? '1' : '0');

@@ -1,9 +1,13 @@
 package org.quorate.drill.workload;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.drill.Words;
+import org.quorate.wire.Json;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A drill's plan, with the fields of docs/drills.md. {@link WorkloadFile} reads and checks it. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -14,6 +18,8 @@ public record Workload(
     int replicas,
     List<Double> yesShare,
     List<Phase> phases,
+    Voters voters,
+    double readingS,
     double boothZipf,
     double repeatShare,
     double repeatZipf,
@@ -29,6 +35,18 @@ public record Workload(
 
   /** Any this many authorities finish the count. */
   public static final int THRESHOLD = 4;
+
+  /** Where members vote: in booths that share open connections, or each on her own device. */
+  public enum Voters {
+    BOOTH,
+    HOME;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return Words.of(this);
+    }
+  }
 
   /** A stretch of Poisson arrivals whose rate changes linearly. */
   public record Phase(double seconds, double fromPerS, double toPerS) {
@@ -69,21 +87,12 @@ public record Workload(
   }
 
   public Workload withFaults(List<Fault> newFaults, @Nullable Double newCloseAtS) {
-    return new Workload(
-        name,
-        seed,
-        members,
-        replicas,
-        yesShare,
-        phases,
-        boothZipf,
-        repeatShare,
-        repeatZipf,
-        raceShare,
-        malformedShare,
-        abandonShare,
-        lostReplyShare,
-        newCloseAtS,
-        List.copyOf(newFaults));
+    return with("faults", newFaults).with("close_at_s", newCloseAtS);
+  }
+
+  /** This workload with another value in one field, which is named as in the file. */
+  public Workload with(String field, @Nullable Object value) {
+    ObjectNode fields = Json.MAPPER.valueToTree(this);
+    return WorkloadFile.of(fields.putPOJO(field, value));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.quorate.drill.Words;
 import org.quorate.drill.workload.Workload.Phase;
+import org.quorate.drill.workload.Workload.Voters;
 import org.quorate.wire.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -38,6 +39,13 @@ public final class WorkloadFile {
   /** Past this exponent the first rank takes everything anyway. */
   private static final double MAX_ZIPF = 100;
 
+  /** With the draw's long tail, a reader still finishes within a session's life. */
+  private static final double MAX_READING_S = 600;
+
+  private static final int MAX_DELAY_MS = 60_000;
+
+  private static final int MAX_PROCESSES = 255;
+
   private WorkloadFile() {}
 
   public static Workload read(Path file) throws IOException {
@@ -65,6 +73,11 @@ public final class WorkloadFile {
               .formatted(Math.round(workload.expectedVoters()), workload.members()));
     }
     return workload;
+  }
+
+  /** The workload that has these fields, such as a map of them, with defaults for the rest. */
+  public static Workload of(Object fields) {
+    return parse(Json.MAPPER.writeValueAsBytes(fields));
   }
 
   public static void checkReplicas(int replicas) {
@@ -108,6 +121,8 @@ public final class WorkloadFile {
         replicas,
         f.list("yes_share", 1, MAX_ITEMS, node -> Fields.number(node, "a share", 0, 1)),
         f.list("phases", 1, MAX_ITEMS, node -> Fields.read(node, WorkloadFile::phase)),
+        f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
+        f.numberOrZero("reading_s", MAX_READING_S),
         f.numberOrZero("booth_zipf", MAX_ZIPF),
         f.numberOrZero("repeat_share", MAX_EXTRA_SHARE),
         f.numberOrZero("repeat_zipf", MAX_ZIPF),
@@ -143,8 +158,10 @@ public final class WorkloadFile {
         f.number("at_s", 0, MAX_SECONDS),
         Words.parse(Fault.Kind.values(), "kind", f.text("kind")),
         target,
+        f.has("process") ? (int) f.integer("process", 1, MAX_PROCESSES) : null,
         f.has("how") ? Words.parse(Lie.values(), "how", f.text("how")) : null,
         f.optionalNumber("age_s", MAX_SECONDS),
+        f.has("delay_ms") ? (int) f.integer("delay_ms", 1, MAX_DELAY_MS) : null,
         f.optionalNumber("for_s", MAX_SECONDS));
   }
 }

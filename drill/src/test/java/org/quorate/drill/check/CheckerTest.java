@@ -145,7 +145,7 @@ class CheckerTest {
   @Test
   void threeOpeningsGiveNoTallyAndFourGiveOne() {
     for (int j = 1; j <= 4; j++) {
-      faults.add(new Fault(0, Fault.Kind.KILL, Target.authority(j), null, null, null));
+      faults.add(Fault.of(Fault.Kind.KILL, Target.authority(j)));
       opened.remove(j);
     }
     assertBroken("tally-published");
@@ -186,10 +186,10 @@ class CheckerTest {
   }
 
   private static Fault lie(Target target, Lie how) {
-    return new Fault(0, Fault.Kind.LIE, target, how, null, null);
+    return Fault.lie(target, how);
   }
 
   private static Attempt attempt(int member, Kind kind, String answers, Outcome end, Long at) {
-    return new Attempt(member, kind, answers, 100, 600, end, at);
+    return new Attempt(member, kind, answers, 100, 100, 600, end, at);
   }
 }

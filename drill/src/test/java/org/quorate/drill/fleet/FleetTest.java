@@ -45,7 +45,10 @@ class FleetTest {
         roles.chars().filter(c -> c == ' ').forEach(_ -> ports.nextAddress());
         ports.nextAddress();
       }
-      PlanFolder.write(folder.resolve("plan"), workload, HostList.parse(hosts.toString(), 4), true);
+      PlanFolder.write(
+          folder.resolve("plan"),
+          workload.with("voters", "home"),
+          HostList.parse(hosts.toString(), 4));
       PlanFolder plan = PlanFolder.read(folder.resolve("plan"));
       for (Host host : plan.plan().nodeHosts()) {
         running.add(new Background<>("nodes", () -> runNodes(plan, host, folder)));

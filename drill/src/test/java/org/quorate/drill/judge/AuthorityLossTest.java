@@ -31,7 +31,7 @@ class AuthorityLossTest {
       steps.cast(40, 60);
 
       Target liar = Target.authority(7);
-      steps.node(liar).begin(new Fault(0, Fault.Kind.LIE, liar, Lie.WRONG_SUM, null, null));
+      steps.node(liar).begin(Fault.lie(liar, Lie.WRONG_SUM));
       try (Background<Boolean> _ = steps.orderClose()) {
         Outcome waiting = steps.awaitResult(1, r -> r.waitingFor().equals(List.of(4, 5, 6)));
         assertEquals(Outcome.State.WAITING, waiting.state());

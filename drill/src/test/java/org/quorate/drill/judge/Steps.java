@@ -157,7 +157,7 @@ final class Steps implements AutoCloseable {
   }
 
   private static Fault killing(Target target) {
-    return new Fault(0, Fault.Kind.KILL, target, null, null, null);
+    return Fault.of(Fault.Kind.KILL, target);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.drill.Workloads;
@@ -20,6 +21,8 @@ import org.quorate.drill.history.Attempt;
 import org.quorate.drill.history.Attempt.Kind;
 import org.quorate.drill.history.Attempt.Outcome;
 import org.quorate.drill.history.HistoryFile;
+import org.quorate.drill.workload.Fault;
+import org.quorate.drill.workload.Target;
 import org.quorate.drill.workload.Workload;
 
 class ReportsTest {
@@ -50,9 +53,25 @@ class ReportsTest {
     Report report = report();
     assertEquals(new Waits(35, 700, 700, 700, 700), report.waits().get("healthy"));
     assertEquals(new Waits(21, 700, 700, 700, 700), report.waits().get("after_fault"));
+    assertEquals(new Waits(11, 700, 700, 700, 700), report.waits().get("during_fault"));
+    assertEquals(new Waits(13, 700, 4500, 4500, 4500), report.faults().getFirst().during());
     assertEquals(new Waits(4, 4500, 4500, 4500, 4500), report.waits().get("no_quorum"));
     assertEquals(List.of(new Report.Outage(20, 24.0, 4, 0.5, 3.5)), report.outages());
     assertEquals(new Report.RoleUsage(2, 3, 50_000, 2), report.roles().get("replica"));
+  }
+
+  @Test
+  void aWaitRunsFromCastAndLeavesTheReadingOut() {
+    var reader = new Attempt(1, Kind.FIRST, "10", 1000, 61_000, 61_080, Outcome.RECEIPT, 2L);
+    assertEquals(new Waits(1, 80, 80, 80, 80), Waits.of(Stream.of(reader)));
+  }
+
+  @Test
+  void aLongFaultIsNeverHealthyTime() {
+    Fault paused = Fault.of(Fault.Kind.PAUSE, Target.authority(1));
+    Timeline timeline = new Timeline(List.of(paused), 1);
+    assertFalse(timeline.isIn(Timeline.Period.HEALTHY, 100));
+    assertTrue(timeline.isIn(Timeline.Period.DURING_FAULT, 100));
   }
 
   @Test
@@ -69,7 +88,7 @@ class ReportsTest {
     HistoryFile.write(folder.resolve("h.jsonl.gz"), HISTORY);
     assertEquals(
         """
-        {"member":1,"kind":"first","answers":"10","arrived_ms":1000,"ended_ms":1700,\
+        {"member":1,"kind":"first","answers":"10","arrived_ms":1000,"cast_ms":1000,"ended_ms":1700,\
         "outcome":"receipt","position":2}""",
         Files.readAllLines(folder.resolve("h.jsonl")).get(1));
     assertEquals(HISTORY, HistoryFile.read(folder.resolve("h.jsonl.gz")));
@@ -94,6 +113,7 @@ class ReportsTest {
   }
 
   private static Attempt receipt(int member, int arrivedMs, int endedMs) {
-    return new Attempt(member, Kind.FIRST, "10", arrivedMs, endedMs, Outcome.RECEIPT, member + 1L);
+    return new Attempt(
+        member, Kind.FIRST, "10", arrivedMs, arrivedMs, endedMs, Outcome.RECEIPT, member + 1L);
   }
 }

@@ -31,6 +31,19 @@ class ScheduleTest {
       Set.of(Behaviour.VOTE, Behaviour.LOSE_REPLY, Behaviour.RACE, Behaviour.ABANDON);
 
   @Test
+  void readingTimesAreLogNormalAndChangeNoArrival() {
+    Workload quick = Workloads.steady(10, 2000, "");
+    List<Arrival> readers = Schedule.draw(quick.with("reading_s", 60), 1, 1);
+    double[] seconds =
+        readers.stream().mapToDouble(a -> (a.castMicros() - a.atMicros()) / 1e6).sorted().toArray();
+    assertEquals(60, seconds[seconds.length / 2], 1);
+    assertEquals(60 * Math.exp(0.5), seconds[(int) (seconds.length * 0.8413)], 2);
+    assertEquals(
+        Schedule.draw(quick, 1, 1).stream().map(Arrival::castMicros).toList(),
+        readers.stream().map(Arrival::atMicros).toList());
+  }
+
+  @Test
   void arrivalsFollowThePhases() {
     assertAbout(10_000, firstTimers(0, 10));
     assertAbout(30_000, firstTimers(10, 20));
