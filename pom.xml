@@ -6,6 +6,7 @@
   <version>0.2.0</version>
   <packaging>pom</packaging>
   <modules>
+    <module>base</module>
     <module>group</module>
     <module>tlog</module>
     <module>consensus</module>

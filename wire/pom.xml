@@ -10,6 +10,11 @@
   <description>HTTP, TLS, bounded queues and what every node needs to run</description>
   <dependencies>
     <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
     </dependency>

@@ -9,13 +9,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Parallel;
-import org.quorate.election.PendingFile;
 import org.quorate.election.Progress;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
@@ -92,7 +91,7 @@ public final class ElectionFiles {
         return;
       }
       Path part = record.askInTurn(this::fetch);
-      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+      PendingFile.rename(part, file);
     }
 
     private Path fetch(RecordSource source) throws IOException {

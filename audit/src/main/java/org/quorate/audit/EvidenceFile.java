@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.quorate.election.PendingFile;
+import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;

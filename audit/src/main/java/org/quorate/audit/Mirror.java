@@ -5,15 +5,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.PendingFile;
 import org.quorate.election.Progress;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.CertifiedLog;
@@ -214,11 +212,7 @@ public final class Mirror {
   }
 
   private void write(Tile tile, byte[] bytes) throws IOException {
-    Path file = folder.resolve(tile.path());
-    Path part = folder.resolve(tile.path() + ".part");
-    Files.createDirectories(Objects.requireNonNull(file.getParent()));
-    Files.write(part, bytes);
-    Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+    PendingFile.replaceUnsynced(folder.resolve(tile.path()), bytes);
     if (tile.isFull()) {
       deletePartials(folder.resolve(tile.path() + ".p"));
     }

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import org.quorate.election.PendingFile;
+import org.quorate.base.PendingFile;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;

@@ -22,18 +22,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Which module may use which. Maven alone would allow anything that comes in transitively. */
 class ModuleRulesTest {
-  private static final String SHARED = "group tlog wire protocol election reader";
+  private static final String SHARED = "base group tlog wire protocol election reader";
 
   /** No role uses another's insides, and only the command line reaches the drill's lying nodes. */
   private static final Map<String, String> MAY_USE =
       Map.ofEntries(
+          Map.entry("base", ""),
           Map.entry("group", ""),
           Map.entry("tlog", ""),
           Map.entry("consensus", ""),
-          Map.entry("wire", ""),
+          Map.entry("wire", "base"),
           Map.entry("protocol", "group tlog"),
-          Map.entry("sequencer", "group tlog consensus"),
-          Map.entry("election", "group tlog wire protocol"),
+          Map.entry("sequencer", "base group tlog consensus"),
+          Map.entry("election", "base group tlog wire protocol"),
           Map.entry("reader", SHARED),
           Map.entry("board", SHARED + " consensus sequencer"),
           Map.entry("authority", SHARED),

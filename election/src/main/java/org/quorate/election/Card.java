@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.quorate.base.PendingFile;
 import org.quorate.protocol.AuthorityKeys;
 import org.quorate.protocol.Definition;
 import org.quorate.tlog.Sha256;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import org.quorate.base.PendingFile;
 
 /**
  * Keeps a column's block hashes between starts, so that a restart hashes 1/128 of what the first

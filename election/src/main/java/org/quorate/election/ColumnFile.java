@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import org.quorate.base.PendingFile;
 
 /** The roll or a standby table as stored: a header, then 32 bytes a member. Nothing is checked. */
 final class ColumnFile {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.quorate.base.PendingFile;
 import org.quorate.tlog.Sha256;
 
 /**

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.PendingFile;
 import org.quorate.group.Group;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;

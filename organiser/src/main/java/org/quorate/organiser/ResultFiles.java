@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.quorate.election.PendingFile;
+import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.ElectionResult.Question;
 import org.quorate.wire.Json;

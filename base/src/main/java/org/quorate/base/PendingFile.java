@@ -1,10 +1,11 @@
-package org.quorate.election;
+package org.quorate.base;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,18 +20,15 @@ import java.util.UUID;
  * {@link #close} removes. A secret file is private to its owner from its first byte.
  */
 public final class PendingFile implements AutoCloseable {
+  private static final String SUFFIX = ".partial";
+
   private final Path target;
-  private final Path folder;
   private final Path temporary;
   private final FileChannel channel;
 
   private PendingFile(Path target, String mode) throws IOException {
     this.target = target;
-    folder = Objects.requireNonNull(target.toAbsolutePath().getParent());
-    if (!Files.isDirectory(folder)) {
-      Files.createDirectories(folder);
-    }
-    temporary = folder.resolve("." + UUID.randomUUID() + ".partial");
+    temporary = createFolder(folderOf(target)).resolve("." + UUID.randomUUID() + SUFFIX);
     channel =
         FileChannel.open(
             temporary,
@@ -46,12 +44,63 @@ public final class PendingFile implements AutoCloseable {
     return new PendingFile(target, "rw-------");
   }
 
-  /** Writes a small public file, in place of any that has its name. */
+  /** Writes a public file, in place of any that has its name. */
   public static void replace(Path target, byte[] content) throws IOException {
     try (PendingFile file = open(target)) {
       file.write(0, content);
       file.commit();
     }
+  }
+
+  /** As {@link #replace}, for a file that only its owner may read. */
+  public static void replaceSecret(Path target, byte[] content) throws IOException {
+    try (PendingFile file = openSecret(target)) {
+      file.write(0, content);
+      file.commit();
+    }
+  }
+
+  /** As {@link #replace}, but a power cut may damage the file: for copies that get checked. */
+  public static void replaceUnsynced(Path target, byte[] content) throws IOException {
+    try (PendingFile file = open(target)) {
+      file.write(0, content);
+      rename(file.temporary, target);
+    }
+  }
+
+  /** Gives a whole file another name in its folder, in place of any file that has it. */
+  public static void rename(Path file, Path target) throws IOException {
+    Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Creates a folder and those above it, so that they outlast a power cut. */
+  public static Path createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = createFolder(folderOf(folder));
+      Files.createDirectories(folder);
+      syncFolder(parent);
+    }
+    return folder;
+  }
+
+  /** Makes a folder's list of files durable. */
+  public static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  /** Deletes what killed writers left in a folder. Nobody else may be writing there. */
+  public static void sweep(Path folder) throws IOException {
+    try (DirectoryStream<Path> left = Files.newDirectoryStream(folder, ".*" + SUFFIX)) {
+      for (Path file : left) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private static Path folderOf(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent());
   }
 
   /** Writes at a position. Threads may write different parts at once. */
@@ -69,20 +118,16 @@ public final class PendingFile implements AutoCloseable {
 
   /** Gives the file its name, in place of any file that has it. */
   public void commit() throws IOException {
-    commit(StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private void commit(StandardCopyOption... options) throws IOException {
     channel.force(true);
-    Files.move(temporary, target, options);
-    try (FileChannel parent = FileChannel.open(folder)) {
-      parent.force(true);
-    }
+    rename(temporary, target);
+    syncFolder(folderOf(target));
   }
 
   /** Gives the file its name, or fails if a file has that name already. */
   public void commitNew() throws IOException {
-    commit(new StandardCopyOption[0]);
+    channel.force(true);
+    Files.move(temporary, target);
+    syncFolder(folderOf(target));
   }
 
   @Override

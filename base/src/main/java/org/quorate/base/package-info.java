@@ -1,0 +1,2 @@
+/** Durable files and checksummed logs. */
+package org.quorate.base;
