@@ -9,24 +9,28 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.protocol.BoothRequest;
+import org.quorate.reader.BoardWatch;
+import org.quorate.reader.Endpoints;
 import org.quorate.reader.HeadTracker;
 import org.quorate.reader.PublicRecord;
+import org.quorate.reader.Surroundings;
 import org.quorate.wire.DataFolder;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Fatal;
+import org.quorate.wire.Health;
 import org.quorate.wire.ListenOptions;
-import org.quorate.wire.ListenOptions.PublicCertificate;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Network;
+import org.quorate.wire.PublicCertificate;
 import org.quorate.wire.Routes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,13 +172,16 @@ public final class AuthorityNode implements AutoCloseable {
     if (!config.shards().isEmpty() && !addresses.contains(self.listing().counter())) {
       throw new IllegalArgumentException("only the process that runs the counter takes shards");
     }
-    Archive archive = new Archive(self, own(DataFolder.open(config.data())), onFatal);
+    DataFolder data = own(DataFolder.open(config.data()));
+    data.claim("authority", self.manifest().idHex(), self.number());
+    Archive archive = new Archive(self, data, onFatal);
+    BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
     WarmUp.run(self.parameters());
     for (String address : addresses) {
       if (config.part() instanceof Part.Shard) {
         serveShard(address);
       } else {
-        serve(address, archive);
+        serve(address, archive, board);
       }
     }
     LOG.info("authority {} is serving at {} ({})", self.number(), addresses, Group.backend());
@@ -201,19 +208,25 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   /** Runs what the definition puts at one address: a server, the counter, or both. */
-  private void serve(String address, Archive archive) {
+  private void serve(String address, Archive archive, BoardWatch board) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
     int server = self.listing().servers().indexOf(address);
     Booth booth = server < 0 ? null : startBooth(server, routes, metrics);
-    BooleanSupplier healthy = () -> true;
+    Supplier<Health> around = Surroundings.of(address, config.certificate(), board, metrics);
+    Supplier<Health> counting;
     if (address.equals(self.listing().counter())) {
       Counter counter = own(newCounter(archive, backlog -> allowance(booth, backlog)));
-      counter.addTo(routes, metrics);
+      counter.addTo(routes, metrics, around);
       counter.start();
-      // Voters need no counter, so one that is merely behind does not make their server unhealthy.
-      healthy = booth == null ? () -> counter.status().ready() : () -> !counter.halted();
+      counting = () -> counter.status().health();
+    } else {
+      counting =
+          own(new CounterWatch(network, Endpoints.counter(self.definition(), self.number())));
     }
+    HaltGate gate = new HaltGate(counting);
+    Supplier<Health> health =
+        () -> (booth == null ? counting.get() : gate.health()).and(around.get());
     ListenOptions options =
         new ListenOptions(
             address,
@@ -221,7 +234,9 @@ public final class AuthorityNode implements AutoCloseable {
             BoothRequest.maxBytes(self.parameters()),
             null,
             config.certificate());
-    own(network.listen(options, routes.observed(metrics, healthy)));
+    own(
+        network.listen(
+            options, gate.around(routes.observed(metrics, self.manifest().idHex(), health))));
   }
 
   private Booth startBooth(int server, Routes routes, Metrics metrics) {
@@ -276,7 +291,10 @@ public final class AuthorityNode implements AutoCloseable {
     ListenOptions options =
         ListenOptions.peers(
             address, self.keys().tls(), Shard.MAX_REQUEST_BYTES, Set.of(self.keys().tls().pin()));
-    Routes routes = new Routes().post(Shard.PATH, shard).observed(new Metrics(), () -> true);
+    Routes routes =
+        new Routes()
+            .post(Shard.PATH, shard)
+            .observed(new Metrics(), self.manifest().idHex(), () -> Health.READY);
     own(network.listen(options, routes));
   }
 

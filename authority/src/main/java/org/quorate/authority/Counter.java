@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.reader.AuthorityStatus;
 import org.quorate.reader.CertifiedLog;
@@ -12,6 +13,7 @@ import org.quorate.reader.HeadTracker;
 import org.quorate.reader.Outcome;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.wire.Futures;
+import org.quorate.wire.Health;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Response;
 import org.quorate.wire.Routes;
@@ -41,6 +43,8 @@ final class Counter implements AutoCloseable {
   /** How long a shutdown waits for a last checkpoint before it interrupts the thread. */
   private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(1);
 
+  private static final String FORKED = "the board has forked";
+
   private final Authority self;
   private final HeadTracker heads;
   private final Dispatcher dispatcher;
@@ -61,7 +65,7 @@ final class Counter implements AutoCloseable {
 
   private volatile AuthorityStatus status;
   private volatile Outcome outcome;
-  private volatile boolean halted;
+  private volatile @Nullable String haltedBy;
   private volatile byte @Nullable [] evidence;
 
   Counter(
@@ -80,12 +84,14 @@ final class Counter implements AutoCloseable {
     ledger = Ledger.empty(self);
     unchecked = archive.loadCheckpoint();
     evidence = archive.loadEvidence().orElse(null);
-    status = new AuthorityStatus(self.number(), false, 0, 0, false, false);
+    haltedBy = evidence == null ? null : FORKED;
+    status =
+        new AuthorityStatus(self.manifest().idHex(), self.number(), health(), 0, 0, false, false);
     outcome = ledger.count().outcome();
   }
 
-  void addTo(Routes routes, Metrics metrics) {
-    routes.get("/status", _ -> Response.json(status).now());
+  void addTo(Routes routes, Metrics metrics, Supplier<Health> surroundings) {
+    routes.get("/status", _ -> Response.json(status.and(surroundings.get())).now());
     routes.get("/result", _ -> Response.json(outcome).now());
     routes.get("/checkpoint", _ -> latestHead().now());
     routes.get("/evidence", _ -> savedEvidence().now());
@@ -98,7 +104,9 @@ final class Counter implements AutoCloseable {
     metrics.gauge(
         "quorate.counter.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
     metrics.gauge(
-        "quorate.counter.halted", "1 after a fork or an invalid log", () -> halted ? 1 : 0);
+        "quorate.counter.halted",
+        "1 after a fork or an invalid log",
+        () -> haltedBy != null ? 1 : 0);
   }
 
   void start() {
@@ -109,8 +117,12 @@ final class Counter implements AutoCloseable {
     return status;
   }
 
-  boolean halted() {
-    return halted;
+  private Health health() {
+    String cause = haltedBy;
+    if (cause != null) {
+      return Health.halted(cause);
+    }
+    return caughtUp ? Health.READY : Health.starting("it is catching up");
   }
 
   @Override
@@ -155,7 +167,7 @@ final class Counter implements AutoCloseable {
       LOG.debug("stopped without a last checkpoint: {}", e.toString());
     } catch (RuntimeException e) {
       if (stopping.getCount() > 0) {
-        halted = true;
+        haltedBy = evidence == null ? "its counter has stopped; see its log" : FORKED;
         publishStatus();
         LOG.error("the counter has stopped and will not open: {}", e.getMessage(), traceOf(e));
       }
@@ -238,7 +250,7 @@ final class Counter implements AutoCloseable {
       evidence = file;
     }
     if (evidence != null) {
-      throw new Halt("the board has forked. See: quorate evidence check " + archive.evidenceFile());
+      throw new Halt(FORKED + ". See: quorate evidence check " + archive.evidenceFile());
     }
   }
 
@@ -246,8 +258,9 @@ final class Counter implements AutoCloseable {
     Count count = ledger.count();
     status =
         new AuthorityStatus(
+            self.manifest().idHex(),
             self.number(),
-            caughtUp && !halted,
+            health(),
             count.to(),
             count.ballots(),
             count.closing().isPresent(),

@@ -32,9 +32,12 @@ import org.quorate.reader.AuthorityStatus;
 import org.quorate.reader.Outcome;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.wire.Handler;
+import org.quorate.wire.Health;
 import org.quorate.wire.Json;
+import org.quorate.wire.Metrics;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
 
 /** Whole authority nodes against a board that certifies whatever the test likes. */
 class CounterTest {
@@ -125,7 +128,10 @@ class CounterTest {
     board.append(ballots.subList(0, 5)).append(fixture.officersClose()).signers = 2;
     start(1);
     eventually("several rounds", () -> board.headsServed.get() > 12);
-    assertEquals(new AuthorityStatus(1, false, 0, 0, false, false), status(1));
+    assertEquals(
+        new AuthorityStatus(
+            fixture.manifest.idHex(), 1, Health.starting("it is catching up"), 0, 0, false, false),
+        status(1));
     assertEquals(List.of(), board.postedOpenings);
   }
 
@@ -289,6 +295,22 @@ class CounterTest {
     assertTrue(Files.exists(file(1, "fork-evidence")));
     assertEquals(0, status(1).ballots());
     assertEquals(List.of(), board.postedOpenings);
+    assertEquals(Health.halted("the board has forked"), status(1).health());
+    Response refusal = counter(1).handle(Request.post("/mask", new byte[0])).join();
+    assertEquals(503, refusal.status());
+    assertTrue(refusal.text().contains("halted"));
+  }
+
+  @Test
+  void anAuthorityWhoseBoardServesAnotherElectionSaysSo() throws IOException {
+    for (int replica = 1; replica <= 2; replica++) {
+      network.handlers.put(
+          workerAddress(replica),
+          new Routes().observed(new Metrics(), "other", () -> Health.READY));
+    }
+    start(1);
+    eventually("a complaint", () -> get(1, "/health").text().startsWith("wrong_election"));
+    assertEquals(Health.State.WRONG_ELECTION, status(1).state());
   }
 
   @Test

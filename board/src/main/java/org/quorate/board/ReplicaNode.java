@@ -1,7 +1,5 @@
 package org.quorate.board;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,14 +19,17 @@ import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.Definition;
+import org.quorate.reader.BoardWatch;
+import org.quorate.reader.Surroundings;
 import org.quorate.sequencer.Committee;
 import org.quorate.sequencer.Sequencer;
 import org.quorate.wire.DataFolder;
 import org.quorate.wire.Fatal;
+import org.quorate.wire.Health;
 import org.quorate.wire.ListenOptions;
-import org.quorate.wire.ListenOptions.PublicCertificate;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Network;
+import org.quorate.wire.PublicCertificate;
 import org.quorate.wire.Routes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +101,9 @@ public final class ReplicaNode implements AutoCloseable {
     Definition.Replica own = config.election().definition().replica(replica.peers().self());
     List<Integer> workers = workers(config.part(), own);
     DataFolder data = own(DataFolder.open(config.data()));
-    claim(data, replica);
+    String election = replica.manifest().idHex();
+    data.claim("replica", election, replica.peers().self());
+    BoardWatch board = own(BoardWatch.ofSequencers(replica.manifest(), network));
     if (workers.isEmpty()) {
       Group.warmUpInBackground();
     } else {
@@ -115,7 +118,19 @@ public final class ReplicaNode implements AutoCloseable {
       LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, "sequencer")));
       sequencer.route(
           peerPorts.computeIfAbsent(
-              own.sequencer(), _ -> new Routes().observed(replica.metrics(), sequencer::ready)));
+              own.sequencer(),
+              _ ->
+                  new Routes()
+                      .observed(
+                          replica.metrics(),
+                          election,
+                          () ->
+                              board
+                                  .health()
+                                  .and(
+                                      sequencer.ready()
+                                          ? Health.READY
+                                          : Health.starting("it is catching up")))));
       ordering = sequencer;
     }
     for (int index : workers) {
@@ -128,7 +143,9 @@ public final class ReplicaNode implements AutoCloseable {
           network.listen(
               new ListenOptions(
                   addresses.address(), config.keys().tls(), maxBody, null, config.certificate()),
-              worker.publicRoutes()));
+              worker.publicRoutes(
+                  Surroundings.of(
+                      addresses.address(), config.certificate(), board, replica.metrics()))));
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
@@ -191,23 +208,6 @@ public final class ReplicaNode implements AutoCloseable {
         yield List.of(number - 1);
       }
     };
-  }
-
-  /** Refuses a folder that another replica or election wrote. A damaged mark is written anew. */
-  private static void claim(DataFolder data, Replica replica) throws IOException {
-    String mark = "quorate-replica/1 " + replica.manifest().idHex() + " " + replica.peers().self();
-    String sealed = mark + " " + Integer.toHexString(mark.hashCode()) + "\n";
-    Path file = data.resolve("owner");
-    String found = Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
-    if (!found.equals(sealed)) {
-      int cut = Math.max(0, found.lastIndexOf(' '));
-      if (found.endsWith(" " + Integer.toHexString(found.substring(0, cut).hashCode()) + "\n")) {
-        throw new IOException(
-            data.path()
-                + " holds the data of another election or replica. Give this one a folder of its own.");
-      }
-      data.write("owner", sealed.getBytes(US_ASCII));
-    }
   }
 
   private static Path folder(DataFolder data, String name) throws IOException {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.quorate.board.Admission.Candidate;
 import org.quorate.protocol.Close;
 import org.quorate.reader.ReplicaStatus;
@@ -14,6 +15,7 @@ import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
 import org.quorate.sequencer.Sequencer;
 import org.quorate.wire.Handler;
+import org.quorate.wire.Health;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Response;
 import org.quorate.wire.Routes;
@@ -95,8 +97,13 @@ final class Worker implements Closeable {
   }
 
   /** It serves voters sooner than this, but until now its replica must be counted as faulty. */
-  private boolean whole() {
-    return follower.ready() && repair.complete();
+  private Health health() {
+    if (!follower.ready()) {
+      return Health.starting("it is catching up");
+    }
+    return repair.complete()
+        ? Health.READY
+        : Health.starting("it is fetching ballots that it lacks");
   }
 
   private void tick() {
@@ -113,7 +120,8 @@ final class Worker implements Closeable {
         .post(PeerProtocol.FETCH, archive::batches);
   }
 
-  Routes publicRoutes() {
+  Routes publicRoutes(Supplier<Health> surroundings) {
+    Supplier<Health> health = () -> health().and(surroundings.get());
     RecordRoutes record = new RecordRoutes(replica, log, archive);
     Routes routes =
         new Routes()
@@ -131,8 +139,8 @@ final class Worker implements Closeable {
             .get(RecordRoutes.CONSISTENCY, whenReady(record::consistency))
             .get(RecordRoutes.STANDBY, record::standby)
             .get(RecordRoutes.ROLL, record::rollKey)
-            .get("/status", _ -> status())
-            .observed(replica.metrics(), this::whole);
+            .get("/status", _ -> status(health.get()))
+            .observed(replica.metrics(), replica.manifest().idHex(), health);
     for (String name : replica.election().fileNames()) {
       routes.get("/" + name, _ -> Response.ofFile(replica.election().file(name)).now());
     }
@@ -146,7 +154,7 @@ final class Worker implements Closeable {
             : Response.busy(Duration.ofMillis(200), "this replica is catching up").now();
   }
 
-  private CompletableFuture<Response> status() {
+  private CompletableFuture<Response> status(Health health) {
     return ordering
         .status()
         .exceptionally(_ -> new Sequencer.Status(0, 0, 0, false))
@@ -154,9 +162,12 @@ final class Worker implements Closeable {
             sequencer ->
                 Response.json(
                     new ReplicaStatus(
+                        replica.manifest().idHex(),
                         replica.peers().self(),
                         index + 1,
-                        whole(),
+                        health.ready(),
+                        health.state(),
+                        health.cause(),
                         log.tree().size(),
                         log.ballots(),
                         log.closePosition() != LogIndex.UNDECIDED,

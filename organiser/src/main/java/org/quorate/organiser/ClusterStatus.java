@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.quorate.wire.Health;
 
 /**
  * What the nodes say of themselves at one moment. It proves nothing; the audit does that.
@@ -40,11 +41,21 @@ public record ClusterStatus(
     }
   }
 
-  /** A process that is starting answers, but is still warming up or catching up. */
+  /** Up, down, or answering but not ready, for one of the reasons of {@link Health.State}. */
   public enum State {
     UP,
     STARTING,
+    JOINING,
+    CUT_OFF,
+    BAD_CERTIFICATE,
+    DAMAGED,
+    WRONG_ELECTION,
+    HALTED,
     DOWN;
+
+    static State of(Health.State state) {
+      return state == Health.State.READY ? UP : valueOf(state.name());
+    }
 
     @JsonValue
     String label() {
@@ -60,7 +71,7 @@ public record ClusterStatus(
    *
    * @param role "worker", "server", "counter" or "server+counter"
    * @param behind the log entries that it lacks, if it follows the log and answered
-   * @param cause why it counts as down
+   * @param cause why it is not up
    */
   public record Part(
       String role, String address, State state, @Nullable Long behind, @Nullable String cause) {}

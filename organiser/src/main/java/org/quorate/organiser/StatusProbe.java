@@ -9,10 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.ClusterStatus.Node;
 import org.quorate.organiser.ClusterStatus.Part;
@@ -25,10 +26,12 @@ import org.quorate.reader.Endpoints;
 import org.quorate.reader.ReplicaStatus;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
+import org.quorate.wire.Health;
 import org.quorate.wire.Json;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
 
 /**
  * Asks every process at once for its status. Figures for the whole board are those that f + 1
@@ -38,7 +41,15 @@ public final class StatusProbe {
   /** Room for a first TLS handshake across an ocean, from a JVM that has just started. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private static final int MAX_CAUSE_CHARS = 120;
+  private static final int MAX_CAUSE_CHARS = 160;
+
+  /** States that never mend by themselves, and so are problems however many nodes are up. */
+  private static final List<Map.Entry<State, String>> GRAVE =
+      List.of(
+          Map.entry(State.HALTED, "Processes that have halted: %d. Read their logs."),
+          Map.entry(State.WRONG_ELECTION, "Processes on another election's folder: %d."),
+          Map.entry(
+              State.BAD_CERTIFICATE, "Processes with a certificate that browsers refuse: %d."));
 
   private record Reply<T>(Endpoint from, State state, @Nullable T status, @Nullable String cause) {
     Part part(String role, long logSize, ToLongFunction<T> size) {
@@ -104,13 +115,19 @@ public final class StatusProbe {
 
   private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {
     return Endpoints.workers(definition, replica).stream()
-        .map(worker -> askStatus(worker, ReplicaStatus.class, ReplicaStatus::ready))
+        .map(
+            worker ->
+                askStatus(
+                    worker,
+                    ReplicaStatus.class,
+                    s -> reply(worker, s, s.election(), new Health(s.state(), s.cause()))))
         .toList();
   }
 
   private CompletableFuture<Reply<AuthorityStatus>> askCounter(int authority) {
+    Endpoint counter = Endpoints.counter(definition, authority);
     return askStatus(
-        Endpoints.counter(definition, authority), AuthorityStatus.class, AuthorityStatus::ready);
+        counter, AuthorityStatus.class, s -> reply(counter, s, s.election(), s.health()));
   }
 
   private List<CompletableFuture<Part>> askServers(int authority) {
@@ -120,35 +137,56 @@ public final class StatusProbe {
             server ->
                 network
                     .send(server, Request.get("/health"), TIMEOUT)
-                    .thenApply(reply -> reply.status() == 200 ? State.UP : State.STARTING)
-                    .thenApply(state -> new Part("server", server.address(), state, null, null))
+                    .thenApply(
+                        health ->
+                            reply(
+                                server,
+                                health,
+                                health.headers().get(Routes.ELECTION_HEADER),
+                                Health.of(health)))
+                    .thenApply(
+                        reply ->
+                            new Part(
+                                "server", server.address(), reply.state(), null, reply.cause()))
                     .exceptionally(
                         e -> new Part("server", server.address(), State.DOWN, null, cause(e))))
         .toList();
   }
 
   private <T> CompletableFuture<Reply<T>> askStatus(
-      Endpoint node, Class<T> type, Predicate<T> ready) {
+      Endpoint node, Class<T> type, Function<T, Reply<T>> judge) {
     return network
         .send(node, Request.get("/status"), TIMEOUT)
-        .thenApply(response -> read(node, response, type, ready))
+        .thenApply(response -> read(node, response, type, judge))
         .exceptionally(e -> new Reply<>(node, State.DOWN, null, cause(e)));
   }
 
   private static <T> Reply<T> read(
-      Endpoint node, Response response, Class<T> type, Predicate<T> ready) {
+      Endpoint node, Response response, Class<T> type, Function<T, Reply<T>> judge) {
     if (response.status() == 503) {
       return new Reply<>(node, State.STARTING, null, null);
     }
     if (response.status() != 200) {
       return new Reply<>(node, State.DOWN, null, "HTTP " + response.status());
     }
-    T status = Json.read(response.body(), type);
-    return new Reply<>(node, ready.test(status) ? State.UP : State.STARTING, status, null);
+    return judge.apply(Json.read(response.body(), type));
+  }
+
+  /** The figures of another election's node are left out, like those of one that is down. */
+  private <T> Reply<T> reply(Endpoint node, T status, @Nullable String election, Health health) {
+    if (!manifest.idHex().equals(election)) {
+      return new Reply<>(
+          node, State.WRONG_ELECTION, null, brief("it serves the election " + election));
+    }
+    return new Reply<>(
+        node, State.of(health.state()), status, health.ready() ? null : brief(health.cause()));
   }
 
   private static String cause(Throwable failure) {
-    String cause = String.valueOf(Futures.cause(failure).getMessage());
+    return brief(String.valueOf(Futures.cause(failure).getMessage()));
+  }
+
+  private static String brief(String cause) {
     return cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
   }
 
@@ -194,6 +232,17 @@ public final class StatusProbe {
   private List<String> problems(
       Phase phase, List<Integer> opened, List<Node> authorities, List<Node> replicas) {
     List<String> problems = new ArrayList<>();
+    List<Node> nodes = Stream.concat(authorities.stream(), replicas.stream()).toList();
+    for (var grave : GRAVE) {
+      long count =
+          nodes.stream()
+              .flatMap(node -> node.parts().stream())
+              .filter(part -> part.state() == grave.getKey())
+              .count();
+      if (count > 0) {
+        problems.add(grave.getValue().formatted(count));
+      }
+    }
     // A replica can use any of its workers, but each server of an authority has its own members.
     long replicasUp =
         replicas.stream().filter(r -> r.parts().stream().anyMatch(StatusProbe::isUp)).count();

@@ -13,11 +13,15 @@ import org.quorate.election.LocalElection;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.AuthorityStatus;
 import org.quorate.reader.ReplicaStatus;
+import org.quorate.wire.Health;
 import org.quorate.wire.Response;
 
 class StatusProbeTest {
   private static Manifest manifest;
   private final ScriptedNetwork network = new ScriptedNetwork();
+
+  private String election = manifest.idHex();
+  private Health health = Health.READY;
 
   @BeforeAll
   static void create(@TempDir Path dir) throws IOException {
@@ -32,13 +36,25 @@ class StatusProbeTest {
     replica(
         r,
         Response.json(
-            new ReplicaStatus(r, 1, true, ballots + 1, ballots, closed, 9, 2, List.of(openings))));
+            new ReplicaStatus(
+                election,
+                r,
+                1,
+                health.ready(),
+                health.state(),
+                health.cause(),
+                ballots + 1,
+                ballots,
+                closed,
+                9,
+                2,
+                List.of(openings))));
   }
 
   private void authority(int j, long size) {
     network.replies.put(
         manifest.definition().authority(j).counter(),
-        Response.json(new AuthorityStatus(j, true, size, size - 1, false, false)));
+        Response.json(new AuthorityStatus(election, j, health, size, size - 1, false, false)));
   }
 
   private ClusterStatus ask() {
@@ -79,6 +95,32 @@ class StatusProbeTest {
             "The board needs 3 replicas and has 1.",
             "Casting needs 2 authorities with all their servers up, and has 1."),
         ask().problems());
+  }
+
+  private ClusterStatus askAll() {
+    List.of(1, 2, 3, 4).forEach(r -> replica(r, 10, false));
+    List.of(1, 2, 3).forEach(j -> authority(j, 11));
+    return ask();
+  }
+
+  @Test
+  void anotherElectionsNodesOnTheSameKeysCountForNothing() {
+    election = "ab".repeat(32);
+    ClusterStatus status = askAll();
+    assertEquals(0, status.ballots());
+    assertEquals("Processes on another election's folder: 7.", status.problems().getFirst());
+    assertTrue(StatusTable.of(manifest.definition(), status).contains("the election abab"));
+  }
+
+  @Test
+  void nodesThatAnswerButCannotServeAreProblemsAndSayWhy() {
+    for (Health.State state : Health.State.values()) {
+      health = new Health(state, "because");
+      ClusterStatus status = askAll();
+      assertEquals(health.ready(), status.problems().isEmpty());
+      String table = StatusTable.of(manifest.definition(), status);
+      assertEquals(!health.ready(), table.contains(state.label()) && table.contains("because"));
+    }
   }
 
   @Test

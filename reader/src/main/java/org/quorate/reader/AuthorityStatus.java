@@ -1,5 +1,7 @@
 package org.quorate.reader;
 
+import org.quorate.wire.Health;
+
 /**
  * What an authority's counter says of itself at {@code /status}. Nothing signs it, so it is for
  * display only.
@@ -8,4 +10,42 @@ package org.quorate.reader;
  * @param opened whether it has released its opening
  */
 public record AuthorityStatus(
-    int authority, boolean ready, long size, long ballots, boolean closed, boolean opened) {}
+    String election,
+    int authority,
+    boolean ready,
+    Health.State state,
+    String cause,
+    long size,
+    long ballots,
+    boolean closed,
+    boolean opened) {
+  public AuthorityStatus(
+      String election,
+      int authority,
+      Health health,
+      long size,
+      long ballots,
+      boolean closed,
+      boolean opened) {
+    this(
+        election,
+        authority,
+        health.ready(),
+        health.state(),
+        health.cause(),
+        size,
+        ballots,
+        closed,
+        opened);
+  }
+
+  public Health health() {
+    return new Health(state, cause);
+  }
+
+  /** The same figures, with the worse of the two healths. */
+  public AuthorityStatus and(Health other) {
+    return new AuthorityStatus(
+        election, authority, health().and(other), size, ballots, closed, opened);
+  }
+}

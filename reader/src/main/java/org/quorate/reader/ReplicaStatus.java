@@ -1,19 +1,23 @@
 package org.quorate.reader;
 
 import java.util.List;
+import org.quorate.wire.Health;
 
 /**
  * What a replica's worker says of itself at {@code /status}. Nothing signs it, so it is for display
  * only.
  *
- * @param ready whether it has caught up and serves heads
+ * @param ready whether its state is that; otherwise the cause says why not
  * @param size entries under its latest certified head
  * @param openings the authorities that have an opening in the log
  */
 public record ReplicaStatus(
+    String election,
     int replica,
     int worker,
     boolean ready,
+    Health.State state,
+    String cause,
     long size,
     long ballots,
     boolean closed,

@@ -1,5 +1,6 @@
 package org.quorate.wire;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -20,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class DataFolder implements AutoCloseable {
   /** Closing any descriptor of a file drops the process's lock, so a second open is never tried. */
   private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+
+  private static final String OWNER = "owner";
 
   private final Path path;
   private final FileChannel lock;
@@ -56,6 +59,49 @@ public final class DataFolder implements AutoCloseable {
 
   private static FileAttribute<?> permissions(String mode) {
     return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+  }
+
+  /**
+   * Marks the folder as one node's, and refuses it if it is another's. A damaged mark is written
+   * anew.
+   *
+   * @param role "authority" or "replica"
+   */
+  public void claim(String role, String election, int number) throws IOException {
+    String mark = "quorate-" + role + "/1 " + election + " " + number;
+    Path file = resolve(OWNER);
+    String found = Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
+    if (found.equals(sealed(mark))) {
+      return;
+    }
+    String other = found.substring(0, Math.max(0, found.lastIndexOf(' ')));
+    if (found.equals(sealed(other))) {
+      throw new IOException(
+          "%s holds the data of another election or %s: %s. This is %s %d of the election %s. Check --election, or give it a folder of its own."
+              .formatted(
+                  path,
+                  role,
+                  other.replaceFirst("quorate-(\\w+)/1 (\\w+) (\\d+)", "$1 $3 of the election $2"),
+                  role,
+                  number,
+                  election));
+    }
+    if (role.equals("replica") && holdsSums()) {
+      throw new IOException(
+          path + " holds the data of an authority. Give this replica a folder of its own.");
+    }
+    write(OWNER, sealed(mark).getBytes(US_ASCII));
+  }
+
+  private static String sealed(String mark) {
+    return mark + " " + Integer.toHexString(mark.hashCode()) + "\n";
+  }
+
+  /** Authorities of release 0.2.0 left no mark. */
+  private boolean holdsSums() throws IOException {
+    try (var files = Files.newDirectoryStream(path, "{sums,opening,fork-evidence}-*")) {
+      return files.iterator().hasNext();
+    }
   }
 
   public Path path() {

@@ -2,6 +2,7 @@ package org.quorate.wire;
 
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,20 @@ public record ListenOptions(
     TlsIdentity identity,
     int maxBodyBytes,
     @Nullable Set<Pin> peers,
-    @Nullable PublicCertificate publicCertificate) {
+    @Nullable PublicCertificate publicCertificate,
+    Set<Pin> knownPeers,
+    BooleanSupplier crowded) {
+  /** The largest body that a known peer may send to a public port. */
+  public static final int PEER_BODY_BYTES = 4 << 20;
 
-  /** PEM files of a certificate chain that browsers trust, and of its private key. */
-  public record PublicCertificate(Path chain, Path key) {}
+  public ListenOptions(
+      String address,
+      TlsIdentity identity,
+      int maxBodyBytes,
+      @Nullable Set<Pin> peers,
+      @Nullable PublicCertificate publicCertificate) {
+    this(address, identity, maxBodyBytes, peers, publicCertificate, Set.of(), () -> false);
+  }
 
   /** HTTPS for anyone, pages of any origin included. */
   public static ListenOptions open(String address, TlsIdentity identity, int maxBodyBytes) {
@@ -36,6 +47,24 @@ public record ListenOptions(
    */
   public ListenOptions withPublicCertificate(Path chainPem, Path keyPem) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, new PublicCertificate(chainPem, keyPem));
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        new PublicCertificate(chainPem, keyPem),
+        knownPeers,
+        crowded);
+  }
+
+  /** On a public port, callers who prove these keys keep their connections, whatever the load. */
+  public ListenOptions withKnownPeers(Set<Pin> pins) {
+    return new ListenOptions(
+        address, identity, maxBodyBytes, peers, publicCertificate, Set.copyOf(pins), crowded);
+  }
+
+  /** While this is true, strangers' handshakes wait. It is asked often, on event loops. */
+  public ListenOptions withCrowding(BooleanSupplier busy) {
+    return new ListenOptions(
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy);
   }
 }

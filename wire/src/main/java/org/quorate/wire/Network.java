@@ -14,6 +14,15 @@ public interface Network extends AutoCloseable {
    */
   CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout);
 
+  /**
+   * Sends a request whose answer is not wanted, which costs much less. It may be lost. The
+   * receiver's handler sees it like any other. For nodes, since only a caller with a key may send
+   * one.
+   */
+  default void tell(Endpoint to, Request request) {
+    Futures.then(send(to, request, Duration.ofSeconds(3)), (_, _) -> {});
+  }
+
   /** Runs a short task on an event loop, once. */
   Cancel after(Duration delay, Runnable task);
 

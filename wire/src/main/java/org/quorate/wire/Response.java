@@ -23,6 +23,8 @@ public record Response(
   /** Retry-After counts whole seconds, which is too coarse for shedding load. */
   static final String RETRY_AFTER_MS = "retry-after-ms";
 
+  private static final String QUEUE = "queue";
+
   public Response(int status, String type, byte[] body, Map<String, String> headers) {
     this(status, type, body, headers, null);
   }
@@ -57,6 +59,15 @@ public record Response(
     return text(503, why)
         .withHeader("retry-after", Long.toString(Math.ceilDiv(millis, 1000)))
         .withHeader(RETRY_AFTER_MS, Long.toString(millis));
+  }
+
+  /** 503 for a member who must wait her turn. The server is well, and expects her back then. */
+  public static Response queued(Duration wait) {
+    return busy(wait, "you are in a queue; try again shortly").withHeader(QUEUE, "1");
+  }
+
+  public boolean isQueued() {
+    return status == 503 && headers.containsKey(QUEUE);
   }
 
   public Response withHeader(String name, String value) {

@@ -4,10 +4,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A table of routes. Fill it before listening. A path that ends in "/" matches all below it. */
 public final class Routes implements Handler {
+  public static final String ELECTION_HEADER = "quorate-election";
+
   private final Map<String, Handler> exact = new HashMap<>();
   private final Map<String, Handler> below = new LinkedHashMap<>();
 
@@ -19,16 +21,10 @@ public final class Routes implements Handler {
     return add("POST " + path, handler);
   }
 
-  /** Adds /metrics, and /health, which is 200 while the node is ready and 503 otherwise. */
-  public Routes observed(Metrics metrics, BooleanSupplier ready) {
+  /** Adds /metrics, and /health, which names the election in a header. */
+  public Routes observed(Metrics metrics, String election, Supplier<Health> health) {
     get("/metrics", _ -> Response.text(200, metrics.scrape()).now());
-    return get(
-        "/health",
-        _ ->
-            (ready.getAsBoolean()
-                    ? Response.text(200, "ok\n")
-                    : Response.text(503, "catching up\n"))
-                .now());
+    return get("/health", _ -> health.get().response().withHeader(ELECTION_HEADER, election).now());
   }
 
   private Routes add(String key, Handler handler) {

@@ -4,9 +4,11 @@ import io.vertx.core.Vertx;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.SSLEngineOptions;
 import io.vertx.core.net.TrustOptions;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Set;
@@ -63,17 +65,17 @@ final class Tls {
       return KeyCertOptions.wrap(pinned);
     }
     try {
-      return new ByName(
-          pinned,
-          new PemKeyCertOptions()
-              .setCertPath(certificate.chain().toAbsolutePath().toString())
-              .setKeyPath(certificate.key().toAbsolutePath().toString())
-              .getKeyManagerFactory(vertx));
-    } catch (Exception e) {
-      throw new IllegalArgumentException(
-          "cannot load the PEM certificate %s with the key %s: %s"
-              .formatted(certificate.chain(), certificate.key(), e.getMessage()),
-          e);
+      char[] password = new char[0];
+      KeyStore store = KeyStore.getInstance("JKS");
+      store.load(null, password);
+      CertifiedKey shown = certificate.current();
+      store.setKeyEntry(
+          "node", shown.key(), password, shown.chain().toArray(X509Certificate[]::new));
+      KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
+      factory.init(store, password);
+      return new ByName(pinned, factory);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("cannot load the certificate", e);
     }
   }
 

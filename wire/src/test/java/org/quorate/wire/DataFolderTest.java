@@ -14,6 +14,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
   @Test
+  void aFolderServesOneRoleNumberAndElection(@TempDir Path path) throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.write("sums-0123", new byte[1]);
+      assertThrows(IOException.class, () -> folder.claim("replica", "aa", 1));
+      folder.claim("authority", "aa", 1);
+      folder.claim("authority", "aa", 1);
+      assertThrows(IOException.class, () -> folder.claim("authority", "aa", 2));
+      assertThrows(IOException.class, () -> folder.claim("authority", "bb", 1));
+      assertTrue(
+          assertThrows(IOException.class, () -> folder.claim("replica", "aa", 1))
+              .getMessage()
+              .contains("authority 1 of the election aa"));
+    }
+  }
+
+  @Test
   void aFolderIsPrivateAndHasOneHolderAtATime(@TempDir Path parent) throws IOException {
     Path path = parent.resolve("data");
     try (DataFolder first = DataFolder.open(path)) {

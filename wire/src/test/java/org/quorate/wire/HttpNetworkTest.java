@@ -137,7 +137,7 @@ class HttpNetworkTest {
                         CompletableFuture.failedFuture(
                             new IllegalArgumentException("no such member")))
                 .get("/full", _ -> CompletableFuture.failedFuture(new Overloaded("queue")))
-                .observed(new Metrics(), () -> false));
+                .observed(new Metrics(), "e", () -> Health.starting("")));
     assertEquals("no such member", call(to, Request.get("/bad")).text());
     assertEquals(400, call(to, Request.get("/bad")).status());
     assertEquals(Duration.ofMillis(200), call(to, Request.get("/full")).retryAfter());
