@@ -10,6 +10,11 @@
   <description>Merkle trees, signed notes, tiles, receipts and fork evidence</description>
   <dependencies>
     <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-group</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
     </dependency>

@@ -93,7 +93,8 @@ export class Policy {
     const signature = r.bytes(64, name);
     r.end(name);
     demand(
-      ed25519.verify(signature, utf8(message), known.bytes, { zip215: false }),
+      ed25519.verify(signature, utf8(message), known.bytes, { zip215: false }) &&
+        ed25519.Point.fromBytes(signature.subarray(0, 32)).isTorsionFree(),
       `${name} is wrong`,
     );
     return [known];

@@ -1,9 +1,16 @@
 // What a member asks of the board. A certified entry is proof by itself; a replica's own word
-// counts only once f + 1 have given it.
-import { type Bytes, check, equal, fromUtf8, Reader, Tag } from "../protocol/bytes.ts";
+// counts only once f + 1 have given it. An honest one says "not yet" only after a quorum has shown
+// it to be up to date.
+import { type Bytes, check, equal, Reader, Tag } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { checkConsistency, leafHash, splitHashes, type TreeHead } from "../tlog/merkle.ts";
-import { certifiedHead, checkLeaf, type Receipt, readReceipt } from "../tlog/receipt.ts";
+import {
+  certifiedHead,
+  checkLeaf,
+  type Receipt,
+  readReceipt,
+  signedText,
+} from "../tlog/receipt.ts";
 import { type Inquiry, type Ruling, settle, tryOnce } from "./inquiry.ts";
 import type { Network, Reply } from "./network.ts";
 
@@ -73,7 +80,7 @@ export class Board {
 
   /** Some replica's latest certified head. */
   head(): Promise<TreeHead | undefined> {
-    const judge = ok((body) => certifiedHead(this.manifest, fromUtf8(body)));
+    const judge = ok((body) => certifiedHead(this.manifest, signedText(body)));
     return this.tryOnce({ path: "/checkpoint", judge });
   }
 
@@ -152,7 +159,7 @@ export class Board {
   }
 
   private logged(entry: Bytes, proofBytes: Bytes): Logged {
-    const proof = fromUtf8(proofBytes);
+    const proof = signedText(proofBytes);
     const receipt = readReceipt(this.manifest, proof);
     checkLeaf(receipt, leafHash(entry));
     return { ...receipt, entry, proof };

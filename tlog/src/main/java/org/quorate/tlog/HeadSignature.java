@@ -15,6 +15,9 @@ public final class HeadSignature {
    */
   public static final int BYTES = COSIGNATURE_AT + Long.BYTES + 64;
 
+  /** The last second of the year 9999. Every date library holds the times from 1 to this. */
+  static final long LATEST_TIME = 253_402_300_799L;
+
   private final byte[] encoded;
 
   private HeadSignature(byte[] encoded) {
@@ -47,6 +50,10 @@ public final class HeadSignature {
   /** The replica that claims to have signed, from 1. */
   public int replica() {
     return Short.toUnsignedInt(ByteBuffer.wrap(encoded).getShort(1));
+  }
+
+  long time() {
+    return ByteBuffer.wrap(encoded).getLong(COSIGNATURE_AT);
   }
 
   byte[] logSignature() {

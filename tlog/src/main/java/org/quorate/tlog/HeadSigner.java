@@ -25,10 +25,9 @@ public final class HeadSigner {
     this.cosigner = cosigner;
   }
 
-  public HeadSignature sign(TreeHead head, long unixSeconds) {
-    if (unixSeconds < 0) {
-      throw new IllegalArgumentException("a cosignature's time cannot be before 1970");
-    }
+  /** A clock that is wildly wrong still gives a cosignature that the other replicas take. */
+  public HeadSignature sign(TreeHead head, long clockSeconds) {
+    long unixSeconds = Math.clamp(clockSeconds, 1, HeadSignature.LATEST_TIME);
     String text = Note.text(origin, head);
     return HeadSignature.of(
         replica,

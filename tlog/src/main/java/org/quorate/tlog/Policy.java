@@ -124,8 +124,14 @@ public final class Policy {
     require(key(logs, signature.replica()), head, signature.logSignature());
   }
 
-  /** Checks all that {@link #assemble} uses of any signature but the first. */
+  /**
+   * Checks all that {@link #assemble} uses of any signature but the first. It allows fewer times
+   * than readers do, so that one replica cannot make a head that some reader stumbles on.
+   */
   public void checkCosignature(TreeHead head, HeadSignature signature) {
+    if (signature.time() < 1 || signature.time() > HeadSignature.LATEST_TIME) {
+      throw new IllegalArgumentException("the cosignature's time is not between 1970 and 9999");
+    }
     require(key(cosigners, signature.replica()), head, signature.cosignature());
   }
 

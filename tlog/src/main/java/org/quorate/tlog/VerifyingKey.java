@@ -4,28 +4,25 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
+import org.quorate.group.Ed25519Verifier;
 
 /** A public Ed25519 key of prime order, decoded once. */
 public final class VerifyingKey {
   private final byte[] encoded;
-  private final Ed25519.PublicPoint point;
+  private final Ed25519Verifier verifier;
 
-  private VerifyingKey(byte[] encoded, Ed25519.PublicPoint point) {
+  private VerifyingKey(byte[] encoded) {
     this.encoded = encoded;
-    this.point = point;
+    this.verifier = new Ed25519Verifier(encoded);
   }
 
   /** Decodes 32 bytes, and refuses a non-canonical or small-order point. */
   public static VerifyingKey of(byte[] bytes) {
     byte[] encoded = bytes.clone();
-    Ed25519.PublicPoint point =
-        encoded.length == Ed25519.PUBLIC_KEY_SIZE
-            ? Ed25519.validatePublicKeyFullExport(encoded, 0)
-            : null;
-    if (point == null) {
+    if (encoded.length != Ed25519.PUBLIC_KEY_SIZE || !Ed25519.validatePublicKeyFull(encoded, 0)) {
       throw new IllegalArgumentException("not an Ed25519 public key");
     }
-    return new VerifyingKey(encoded, point);
+    return new VerifyingKey(encoded);
   }
 
   public byte[] bytes() {
@@ -33,8 +30,7 @@ public final class VerifyingKey {
   }
 
   boolean accepts(byte[] message, byte[] signature) {
-    return signature.length == Ed25519.SIGNATURE_SIZE
-        && Ed25519.verify(signature, 0, point, message, 0, message.length);
+    return verifier.accepts(message, signature);
   }
 
   @Override

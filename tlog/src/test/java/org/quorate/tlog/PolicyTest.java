@@ -7,12 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.security.KeyFactory;
-import java.security.Signature;
-import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -87,12 +83,10 @@ class PolicyTest {
   }
 
   private static boolean jdkAccepts(SigningKey key, String message, String line) throws Exception {
-    byte[] spki = HexFormat.of().parseHex("302a300506032b6570032100" + key.verifyingKey());
-    Signature jdk = Signature.getInstance("Ed25519");
-    jdk.initVerify(KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(spki)));
-    jdk.update(message.getBytes(UTF_8));
+
     byte[] blob = Base64.getDecoder().decode(line.substring(line.lastIndexOf(' ') + 1));
-    return jdk.verify(Arrays.copyOfRange(blob, blob.length - 64, blob.length));
+    return AgreementTest.jdkAccepts(
+        key, message.getBytes(UTF_8), Arrays.copyOfRange(blob, blob.length - 64, blob.length));
   }
 
   @Test
