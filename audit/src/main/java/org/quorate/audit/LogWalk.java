@@ -61,6 +61,7 @@ final class LogWalk {
     }
     switch (Entry.kind(entry)) {
       case MANIFEST -> throw new IllegalArgumentException("a second manifest");
+      case AMENDMENT, EXTENSION -> throw new IllegalArgumentException("an unknown kind of entry");
       case BALLOT -> {
         int member = Entry.member(entry);
         require(closeSize == 0, "a ballot after the close entry");

@@ -65,7 +65,8 @@ public final class Batch {
       case BALLOT -> new Item(Item.Kind.BALLOT, Entry.member(entry), leaf);
       case CLOSE -> new Item(Item.Kind.CLOSE, 0, leaf);
       case OPENING -> new Item(Item.Kind.OPENING, Entry.authority(entry), leaf);
-      case MANIFEST -> throw new IllegalArgumentException("only entry 0 is a manifest");
+      case MANIFEST, AMENDMENT, EXTENSION ->
+          throw new IllegalArgumentException("only entry 0 is a manifest");
     };
   }
 

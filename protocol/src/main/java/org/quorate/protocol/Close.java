@@ -1,65 +1,163 @@
 package org.quorate.protocol;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
+import org.quorate.tlog.TreeHead;
 
-/**
- * The entry that ends the ballots.
- *
- * @param order the officer's signature, or null where the replicas' clocks closed the election
- */
-public record Close(byte @Nullable [] order) {
-  public static Close scheduled() {
-    return new Close(null);
+/** The entry that ends the ballots. */
+public sealed interface Close {
+  byte[] encode(Manifest manifest);
+
+  boolean byOfficer();
+
+  /** The heads that its signers named. It is valid only in a log that extends them all. */
+  List<TreeHead> heads();
+
+  /** The deadline has passed, as t authorities saw. */
+  record Scheduled(Instant deadline, List<CloseSignature> signatures) implements Close {
+    public Scheduled {
+      signatures = List.copyOf(signatures);
+    }
+
+    @Override
+    public byte[] encode(Manifest manifest) {
+      Writer out = Writer.of(Format.SIGNED_CLOSE).u8(0).u64(deadline.toEpochMilli());
+      signatures.forEach(signature -> signature.write(out));
+      return out.bytes();
+    }
+
+    @Override
+    public boolean byOfficer() {
+      return false;
+    }
+
+    @Override
+    public List<TreeHead> heads() {
+      return signatures.stream().map(CloseSignature::head).toList();
+    }
+  }
+
+  /** The officer's order, with the time on her clock and the highest head that she saw. */
+  record Ordered(Instant time, TreeHead head, byte[] signature) implements Close {
+    @Override
+    public byte[] encode(Manifest manifest) {
+      Writer out = Writer.of(Format.SIGNED_CLOSE).u8(1).u64(time.toEpochMilli());
+      return out.head(head).raw(signature).bytes();
+    }
+
+    @Override
+    public boolean byOfficer() {
+      return true;
+    }
+
+    @Override
+    public List<TreeHead> heads() {
+      return List.of(head);
+    }
   }
 
   /**
-   * Signs the order to close now.
+   * The close of a version 1 election, which names no time and no head.
+   *
+   * @param order the officer's signature, or null where the replicas' clocks closed the election
+   */
+  record Version1(byte @Nullable [] order) implements Close {
+    @Override
+    public byte[] encode(Manifest manifest) {
+      Writer out = Writer.of(Format.CLOSE).raw(manifest.idBytes());
+      return (order == null ? out.u8(0) : out.u8(1).raw(order)).bytes();
+    }
+
+    @Override
+    public boolean byOfficer() {
+      return order != null;
+    }
+
+    @Override
+    public List<TreeHead> heads() {
+      return List.of();
+    }
+  }
+
+  static Close scheduled() {
+    return new Version1(null);
+  }
+
+  static Close ordered(Manifest manifest, SigningKey officer) {
+    Close close = new Version1(officer.sign(Label.CLOSE.text(), manifest.idBytes()));
+    return decode(manifest, close.encode(manifest));
+  }
+
+  /** Takes the first t of some distinct authorities' signatures on one deadline. */
+  static Close scheduled(Manifest manifest, List<CloseSignature> signatures) {
+    return new Scheduled(signatures.getFirst().deadline(), Signers.threshold(manifest, signatures));
+  }
+
+  /**
+   * Signs the order to close now. Version 1 has no place for the time and the head.
    *
    * @throws IllegalArgumentException unless the manifest names this key as the officer's
    */
-  public static Close ordered(Manifest manifest, SigningKey officer) {
-    byte[] order = officer.sign(Label.CLOSE.text(), manifest.idBytes());
-    checkOrder(manifest, order);
-    return new Close(order);
-  }
-
-  /** Reads a close entry of this election. An order in it has been checked on return. */
-  public static Close decode(Manifest manifest, byte[] entry) {
+  static Close ordered(Manifest manifest, SigningKey officer, Instant now, TreeHead head) {
+    Instant time = now.truncatedTo(ChronoUnit.MILLIS);
     Close close =
-        Reader.whole(
-            Format.CLOSE,
-            entry,
-            in -> {
-              if (!Arrays.equals(in.bytes32(), manifest.idBytes())) {
-                throw in.malformed("it is for another election");
-              }
-              return new Close(in.flag() ? in.signature() : null);
-            });
-    if (close.order != null) {
-      checkOrder(manifest, close.order);
+        manifest.definition().version() == 1
+            ? new Version1(officer.sign(Label.CLOSE.text(), manifest.idBytes()))
+            : new Ordered(
+                time,
+                head,
+                officer.sign(Label.ORDER.text(), CloseSignature.statement(manifest, time, head)));
+    return decode(manifest, close.encode(manifest));
+  }
+
+  /** Reads a close entry of this election, and checks its signatures but not its heads. */
+  static Close decode(Manifest manifest, byte[] entry) {
+    return Format.CLOSE.begins(entry)
+        ? Reader.whole(Format.CLOSE, entry, in -> readVersion1(manifest, in))
+        : Reader.whole(Format.SIGNED_CLOSE, entry, in -> read(manifest, in));
+  }
+
+  private static Close read(Manifest manifest, Reader in) {
+    boolean byOfficer = in.flag();
+    Instant time = in.instant();
+    if (!byOfficer) {
+      return new Scheduled(
+          time,
+          Signers.readThreshold(manifest, in, one -> CloseSignature.read(manifest, time, one)));
     }
-    return close;
+    Ordered order = new Ordered(time, in.head(), in.signature());
+    checkOrder(
+        manifest,
+        Label.ORDER,
+        CloseSignature.statement(manifest, time, order.head),
+        order.signature);
+    return order;
   }
 
-  public byte[] encode(Manifest manifest) {
-    Writer out = Writer.of(Format.CLOSE).raw(manifest.idBytes());
-    return (order == null ? out.u8(0) : out.u8(1).raw(order)).bytes();
+  private static Close readVersion1(Manifest manifest, Reader in) {
+    if (!Arrays.equals(in.bytes32(), manifest.idBytes())) {
+      throw in.malformed("it is for another election");
+    }
+    if (!in.flag()) {
+      return new Version1(null);
+    }
+    byte[] order = in.signature();
+    checkOrder(manifest, Label.CLOSE, manifest.idBytes(), order);
+    return new Version1(order);
   }
 
-  public boolean byOfficer() {
-    return order != null;
-  }
-
-  private static void checkOrder(Manifest manifest, byte[] order) {
+  private static void checkOrder(Manifest manifest, Label label, byte[] statement, byte[] order) {
     byte[] key = manifest.definition().officerKey();
     if (key == null) {
       throw new IllegalArgumentException(
           "this election names no officer: it closes at its closing time");
     }
-    if (!VerifyingKey.decode(key).verifies(Label.CLOSE.text(), manifest.idBytes(), order)) {
+    if (!VerifyingKey.decode(key).verifies(label.text(), statement, order)) {
       throw new IllegalArgumentException("the order to close is not signed by the officer's key");
     }
   }

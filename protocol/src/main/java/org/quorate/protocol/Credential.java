@@ -87,7 +87,7 @@ public final class Credential {
               "code",
               Arrays.copyOf(bytes, bytes.length - CHECK_BYTES),
               in -> new Credential(manifest.definitionHash(), in.u32(), in.raw(SECRET_BYTES)));
-      if (credential.member < manifest.definition().members()
+      if (credential.member < manifest.parameters().members()
           && (MessageDigest.isEqual(bytes, credential.tiedTo(manifest))
               || MessageDigest.isEqual(bytes, credential.untied()))) {
         return credential;

@@ -93,13 +93,14 @@ public record Definition(
     opens = opens.truncatedTo(ChronoUnit.MILLIS);
     closes = closes.truncatedTo(ChronoUnit.MILLIS);
     grace = grace.truncatedTo(ChronoUnit.MILLIS);
+    DefinitionRules.checkTerms(version, terms, members);
+    int rollSize = rollSize(members, terms);
     var _ =
-        new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, members);
+        new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, rollSize);
     Sizes.require(salt, Sizes.HASH, "the salt");
     DefinitionRules.checkTexts(title, questions);
     DefinitionRules.checkTimes(opens, closes, grace);
     DefinitionRules.checkParties(authorities, replicas, officerKey);
-    DefinitionRules.checkTerms(version, terms, members);
   }
 
   /** A new definition, in a zone that is known here, with the default terms. */
@@ -172,6 +173,30 @@ public record Definition(
     return terms.get(Term.MINIMUM_TURNOUT).orElse(0);
   }
 
+  /** How many registrars sign each amendment; 0 if the roll cannot be amended. */
+  public int registrars() {
+    return terms.get(Term.REGISTRARS).orElse(0);
+  }
+
+  /** How many credentials an amendment could activate. */
+  public int spares() {
+    return terms.get(Term.SPARES).orElse(0);
+  }
+
+  /** Entries in the roll and each table: the members, then the spares, then the registrars. */
+  public int rollSize() {
+    return rollSize(members, terms);
+  }
+
+  private static int rollSize(int members, Terms terms) {
+    return members + terms.get(Term.SPARES).orElse(0) + terms.get(Term.REGISTRARS).orElse(0);
+  }
+
+  /** Where the roll holds the key of registrar k, counting from 1. */
+  public int registrarIndex(int k) {
+    return members + spares() + Parameters.within(k, 1, registrars(), "a registrar's number") - 1;
+  }
+
   /** The most answers that fit in a lane, which is the default. */
   public static int widestPacking(int members, int questions) {
     return Parameters.widestPacking(members, questions);
@@ -200,7 +225,8 @@ public record Definition(
   }
 
   public Parameters parameters() {
-    return new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, members);
+    return new Parameters(
+        authorities.size(), threshold, questions.size(), answersPerLane, rollSize());
   }
 
   /** Returns authority j, counting from 1. */

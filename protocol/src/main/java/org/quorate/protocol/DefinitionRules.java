@@ -25,7 +25,7 @@ final class DefinitionRules {
   private static final int MAX_PROCESSES = 255;
 
   /** Keeps all sums of times far from overflow, in any language. */
-  private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
+  static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
 
   /** The grace only lets members who have started finish. */
   private static final Duration MAX_GRACE = Duration.ofDays(1);
@@ -67,6 +67,13 @@ final class DefinitionRules {
             .get(Term.MINIMUM_TURNOUT)
             .orElseThrow(() -> new IllegalArgumentException("the minimum turnout is missing"));
     Parameters.within(turnout, 0, members, "the minimum turnout");
+    int registrars =
+        terms
+            .get(Term.REGISTRARS)
+            .map(count -> Parameters.within(count, 1, 2, "the number of registrars"))
+            .orElse(0);
+    int most = registrars == 0 ? 0 : Integer.MAX_VALUE - members - registrars;
+    Parameters.within(terms.get(Term.SPARES).orElse(0), 0, most, "the number of spare codes");
   }
 
   /** No key may appear twice, or one party would count as two. */

@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import java.util.List;
+import java.util.Map;
+
 /** What can be read from a log entry without knowing the election or doing curve arithmetic. */
 public final class Entry {
   /** A tile of entries prefixes each with a two-byte length. */
@@ -7,17 +10,23 @@ public final class Entry {
 
   /** The kinds of log entry. */
   public enum Kind {
-    MANIFEST(Format.MANIFEST),
-    BALLOT(Format.BALLOT),
-    CLOSE(Format.CLOSE),
-    OPENING(Format.OPENING);
-
-    private final Format format;
-
-    Kind(Format format) {
-      this.format = format;
-    }
+    MANIFEST,
+    BALLOT,
+    AMENDMENT,
+    EXTENSION,
+    CLOSE,
+    OPENING
   }
+
+  private static final List<Map.Entry<Format, Kind>> KINDS =
+      List.of(
+          Map.entry(Format.BALLOT, Kind.BALLOT),
+          Map.entry(Format.MANIFEST, Kind.MANIFEST),
+          Map.entry(Format.AMENDMENT, Kind.AMENDMENT),
+          Map.entry(Format.EXTENSION, Kind.EXTENSION),
+          Map.entry(Format.CLOSE, Kind.CLOSE),
+          Map.entry(Format.SIGNED_CLOSE, Kind.CLOSE),
+          Map.entry(Format.OPENING, Kind.OPENING));
 
   private Entry() {}
 
@@ -27,11 +36,9 @@ public final class Entry {
    * @throws IllegalArgumentException if its version or kind is unknown
    */
   public static Kind kind(byte[] entry) {
-    if (entry.length >= Sizes.HEADER && entry[0] == Format.VERSION) {
-      for (Kind kind : Kind.values()) {
-        if (entry[1] == kind.format.tag()) {
-          return kind;
-        }
+    for (Map.Entry<Format, Kind> kind : KINDS) {
+      if (kind.getKey().begins(entry)) {
+        return kind.getValue();
       }
     }
     throw new IllegalArgumentException("malformed log entry: unknown version or kind");

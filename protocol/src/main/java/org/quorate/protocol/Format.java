@@ -6,10 +6,15 @@ enum Format {
   BALLOT(0x01, "ballot", 2400),
   CLOSE(0x02, "close entry", 128),
   OPENING(0x03, "opening", 256),
+  EXTENSION(0x04, "extension", 512),
+  AMENDMENT(0x05, "amendment", 160),
+  SIGNED_CLOSE(0x06, "close entry", 512),
   DEFINITION(0x10, "definition", 8192),
   DRAFT(0x11, "draft manifest", 8192),
   ROLL_PROOF(0x12, "roll proof", 1024),
   STANDBY_PROOFS(0x13, "standby proof", 1024),
+  EXTENSION_SIGNATURE(0x14, "signature on an extension", 80),
+  CLOSE_SIGNATURE(0x15, "signature on a close", 128),
   REQUEST(0x20, "booth request", 1024),
   OPEN_REPLY(0x21, "open reply", 640),
   MASK_REPLY(0x22, "mask reply", 256),
@@ -34,6 +39,11 @@ enum Format {
 
   int tag() {
     return tag;
+  }
+
+  /** Whether the bytes have this format's header, in its first version. */
+  boolean begins(byte[] bytes) {
+    return bytes.length >= Sizes.HEADER && bytes[0] == VERSION && bytes[1] == tag;
   }
 
   int latestVersion() {

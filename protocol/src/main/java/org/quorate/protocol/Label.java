@@ -27,6 +27,10 @@ enum Label {
   SEAL,
   BALLOT,
   CLOSE,
+  ORDER,
+  DEADLINE,
+  EXTENSION,
+  AMENDMENT,
   OPENING;
 
   private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -3,11 +3,14 @@ package org.quorate.protocol;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.quorate.group.Scalar;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.TreeHead;
 
 /**
  * Reads untrusted bytes. It throws only {@link IllegalArgumentException}, and allocates only for
@@ -97,6 +100,24 @@ final class Reader {
       throw malformed("a number is too large");
     }
     return value;
+  }
+
+  /** Milliseconds since 1970, up to the end of the year 9999. */
+  Instant instant() {
+    Instant instant = Instant.ofEpochMilli(u64());
+    if (instant.isAfter(DefinitionRules.LATEST)) {
+      throw malformed("a time is past the year 9999");
+    }
+    return instant;
+  }
+
+  /** The size and root of a log, which holds at least its manifest. */
+  TreeHead head() {
+    long size = u64();
+    if (size == 0) {
+      throw malformed("it names an empty log");
+    }
+    return new TreeHead(size, Hash.of(bytes32()));
   }
 
   byte[] raw(int count) {

@@ -15,7 +15,15 @@ public final class Term<T> {
   public static final Term<Integer> MINIMUM_TURNOUT =
       new Term<>(0x01, "minimum turnout", Reader::u32, (out, ballots) -> out.u32(ballots));
 
-  static final List<Term<?>> ALL = List.of(MINIMUM_TURNOUT);
+  /** How many registrars sign amendments. Without this term the roll cannot be amended. */
+  public static final Term<Integer> REGISTRARS =
+      new Term<>(0x02, "number of registrars", Reader::u8, (out, count) -> out.u8(count));
+
+  /** How many inactive credentials follow the members' in the roll. */
+  public static final Term<Integer> SPARES =
+      new Term<>(0x03, "number of spare codes", Reader::u32, (out, count) -> out.u32(count));
+
+  static final List<Term<?>> ALL = List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES);
 
   private final int tag;
   private final String noun;

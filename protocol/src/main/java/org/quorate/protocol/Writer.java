@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.quorate.group.Scalar;
+import org.quorate.tlog.TreeHead;
 
 /** Builds the specification's encodings: big-endian integers, raw fields, length-prefixed text. */
 final class Writer {
@@ -57,6 +58,10 @@ final class Writer {
   Writer text(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return u16(bytes.length).raw(bytes);
+  }
+
+  Writer head(TreeHead head) {
+    return u64(head.size()).raw(head.root().bytes());
   }
 
   Writer scalar(Scalar scalar) {

@@ -219,7 +219,7 @@ class SetUpTest {
     assertFalse(Close.decode(manifest, Close.scheduled().encode(manifest)).byOfficer());
 
     byte[] impostor = SigningKey.of(Scalar.of(78)).sign(Label.CLOSE.text(), manifest.id());
-    refused(() -> Close.decode(manifest, new Close(impostor).encode(manifest)));
+    refused(() -> Close.decode(manifest, new Close.Version1(impostor).encode(manifest)));
     refused(() -> Close.ordered(MANIFEST, officer));
     refused(() -> Close.decode(MANIFEST, Close.scheduled().encode(manifest)));
     Manifest next = Rehearsal.of(definition, secrets).manifest();

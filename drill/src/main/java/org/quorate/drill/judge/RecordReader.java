@@ -64,7 +64,7 @@ final class RecordReader {
       long position = entries.start() + i;
       byte[] entry = entries.entries().get(i);
       switch (Entry.kind(entry)) {
-        case MANIFEST -> {}
+        case MANIFEST, AMENDMENT, EXTENSION -> {}
         case BALLOT -> memberAt[(int) position] = Entry.member(entry);
         case CLOSE -> closePosition = position;
         case OPENING -> {

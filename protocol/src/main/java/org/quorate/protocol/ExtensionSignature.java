@@ -1,0 +1,41 @@
+package org.quorate.protocol;
+
+import java.time.Instant;
+
+/** One authority's part of an {@link Extension}. */
+public record ExtensionSignature(int authority, Instant deadline, byte[] signature)
+    implements AuthoritySignature {
+
+  /** Signing one deadline again gives the same bytes. */
+  public static ExtensionSignature sign(
+      Manifest manifest, int authority, AuthoritySecrets secrets, Instant deadline) {
+    byte[] signature =
+        secrets.signing().signRepeatably(Label.EXTENSION.text(), statement(manifest, deadline));
+    return decode(manifest, new ExtensionSignature(authority, deadline, signature).encode());
+  }
+
+  /** Reads one, and checks that its authority signed it for this election. */
+  public static ExtensionSignature decode(Manifest manifest, byte[] bytes) {
+    return Reader.whole(Format.EXTENSION_SIGNATURE, bytes, in -> read(manifest, in.instant(), in));
+  }
+
+  static ExtensionSignature read(Manifest manifest, Instant deadline, Reader in) {
+    ExtensionSignature read = new ExtensionSignature(in.u8(), deadline, in.signature());
+    Signers.verify(
+        manifest, read.authority, Label.EXTENSION, statement(manifest, deadline), read.signature);
+    return read;
+  }
+
+  @Override
+  public byte[] encode() {
+    return write(Writer.of(Format.EXTENSION_SIGNATURE).u64(deadline.toEpochMilli())).bytes();
+  }
+
+  Writer write(Writer out) {
+    return out.u8(authority).raw(signature);
+  }
+
+  private static byte[] statement(Manifest manifest, Instant deadline) {
+    return manifest.statement(new Writer().u64(deadline.toEpochMilli()).bytes());
+  }
+}
