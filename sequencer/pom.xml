@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-tlog</artifactId>
+      <artifactId>quorate-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

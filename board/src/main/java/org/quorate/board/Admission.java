@@ -70,6 +70,7 @@ final class Admission {
         switch (item.kind()) {
           case CLOSE -> verdicts.set(i, judgeClose(candidate));
           case OPENING -> verdicts.set(i, judgeOpening(candidate));
+          case AMENDMENT, EXTENSION -> verdicts.set(i, Verdict.invalid("an unknown kind of entry"));
           case BALLOT -> {
             int member = replica.member(item.key());
             if (!log.decided(item)

@@ -3,10 +3,8 @@ package org.quorate.board;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.quorate.consensus.Digest;
-import org.quorate.protocol.Entry;
 import org.quorate.sequencer.BatchHeader;
 import org.quorate.sequencer.Item;
-import org.quorate.tlog.Merkle;
 
 /**
  * Entries that travel and are stored together. The header is always computed from the entries, so a
@@ -58,16 +56,8 @@ public final class Batch {
     return new BatchHeader(origin, lane, entries.stream().map(Batch::item).toList());
   }
 
-  /** What the sequencer needs to know of an entry. Nothing is verified here. */
   static Item item(byte[] entry) {
-    byte[] leaf = Merkle.leaf(entry).bytes();
-    return switch (Entry.kind(entry)) {
-      case BALLOT -> new Item(Item.Kind.BALLOT, Entry.member(entry), leaf);
-      case CLOSE -> new Item(Item.Kind.CLOSE, 0, leaf);
-      case OPENING -> new Item(Item.Kind.OPENING, Entry.authority(entry), leaf);
-      case MANIFEST, AMENDMENT, EXTENSION ->
-          throw new IllegalArgumentException("only entry 0 is a manifest");
-    };
+    return Item.of(entry);
   }
 
   public BatchHeader header() {

@@ -154,9 +154,7 @@ final class Intake implements AutoCloseable {
     }
     return switch (item.kind()) {
       case BALLOT -> prove(position == log.closePosition() ? 410 : 409, position);
-      case CLOSE -> Response.text(409, "the board was closed by entry " + position).now();
-      case OPENING ->
-          Response.text(409, "the log takes no more openings from this authority").now();
+      default -> Response.text(409, log.fit(item).cause()).now();
     };
   }
 

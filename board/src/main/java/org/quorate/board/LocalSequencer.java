@@ -3,13 +3,16 @@ package org.quorate.board;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.quorate.consensus.Timing;
+import org.quorate.protocol.LogRule;
 import org.quorate.sequencer.Certificate;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Sequencer;
+import org.quorate.sequencer.StartPermit;
 import org.quorate.sequencer.TlogHeads;
 import org.quorate.tlog.Merkle;
 import org.quorate.wire.Endpoint;
@@ -34,12 +37,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     peers = replica.peers();
     others = IntStream.rangeClosed(1, peers.count()).mapToObj(peers::sequencer).toList();
     var keys = replica.keys();
+    StartPermit permit = new StartPermit(Instant.MAX, replica.clock());
     var config =
         new Sequencer.Config(
             peers.self(),
             replica.committee(),
             keys.signing(),
             Merkle.leaf(replica.manifest().encode()).bytes(),
+            LogRule.Limits.of(replica.election().definition()),
+            permit,
             new TlogHeads(
                 replica.manifest().policy(),
                 peers.self(),

@@ -3,16 +3,23 @@ package org.quorate.board;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Digest;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.LogRule;
 import org.quorate.protocol.Manifest;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
-import org.quorate.sequencer.Sequencer;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
@@ -28,24 +35,31 @@ final class LogIndex implements Closeable {
   /** From {@link #decidedAt}: the log does not yet say what becomes of an item. */
   static final long UNDECIDED = -1;
 
+  /** How far the index of places grows at a time, past one entry for each credential. */
+  private static final int SPARE_PLACES = 1 << 14;
+
   /** A committed batch, and the position of the first entry that it gave to the log. */
   record Source(Digest digest, int origin, int lane, long start) {}
 
-  private record Opened(int authority, long position) {}
-
   private final MerkleTree tree;
   private final AtomicIntegerArray positions;
-  private final char[] placeInBatch;
+  private volatile char[] placeInBatch;
   private final List<Source> sources = new ArrayList<>();
-  private final List<Opened> openings = new CopyOnWriteArrayList<>();
+  private final LogRule rule;
+
+  /** The positions of the entries that are not ballots, by leaf hash. */
+  private final Map<Hash, Long> others = new ConcurrentHashMap<>();
+
+  private final Set<Integer> opened = new ConcurrentSkipListSet<>();
+  private volatile long extension = UNDECIDED;
   private volatile long close = UNDECIDED;
   private volatile @Nullable SignedHead head;
 
   LogIndex(Manifest manifest, Path scratch) throws IOException {
-    int members = manifest.definition().members();
-    int authorities = manifest.definition().authorities().size();
-    positions = new AtomicIntegerArray(members);
-    placeInBatch = new char[members + 2 + Sequencer.MAX_OPENINGS_PER_AUTHORITY * authorities];
+    int credentials = manifest.definition().rollSize();
+    rule = new LogRule(LogRule.Limits.of(manifest.definition()));
+    positions = new AtomicIntegerArray(credentials);
+    placeInBatch = new char[credentials + SPARE_PLACES];
     tree = MerkleTree.onScratchFile(scratch);
     tree.append(Merkle.leaf(manifest.encode()));
   }
@@ -56,14 +70,49 @@ final class LogIndex implements Closeable {
     }
     for (Feed.Entry entry : batch.entries()) {
       int position = (int) tree.size();
+      if (position == placeInBatch.length) {
+        placeInBatch = Arrays.copyOf(placeInBatch, position + SPARE_PLACES);
+      }
       placeInBatch[position] = (char) entry.index();
       tree.append(Hash.of(entry.leafHash()));
-      switch (entry.kind()) {
-        case BALLOT -> positions.set(entry.key(), position);
-        case CLOSE -> close = position;
-        case OPENING -> openings.add(new Opened(entry.key(), position));
-      }
+      note(entry.item(), position);
     }
+  }
+
+  /** The rule hears last, so whatever it says has been decided can be found here. */
+  private void note(Item item, int position) {
+    LogEvent event = item.event();
+    if (item.kind() != Item.Kind.BALLOT) {
+      others.put(Hash.of(item.leafHash()), (long) position);
+    }
+    switch (event) {
+      case LogEvent.Cast(int member) -> positions.set(member, position);
+      case LogEvent.Amended(int revoke, int _) -> {
+        if (revoke != Amendment.NONE) {
+          positions.set(revoke, position);
+        }
+      }
+      case LogEvent.Extended _ -> extension = position;
+      case LogEvent.Closed _, LogEvent.ClosedAtDeadline _, LogEvent.ClosedByOrder _ ->
+          close = position;
+      case LogEvent.Opened opening -> opened.add(opening.authority());
+    }
+    rule.append(event);
+  }
+
+  /** Whether the item could come next in this log. */
+  LogRule.Fit fit(Item item) {
+    return rule.fit(item.event());
+  }
+
+  /** The closing time that the log has now. */
+  Instant deadline() {
+    return rule.deadline();
+  }
+
+  /** The position of the latest extension, or {@link #UNDECIDED}. */
+  long extensionPosition() {
+    return extension;
   }
 
   /** Serves this head from now on. Throws if it is not a head of this tree. */
@@ -97,31 +146,22 @@ final class LogIndex implements Closeable {
     return close;
   }
 
-  /** The position of the member's ballot, else of the close entry, else {@link #UNDECIDED}. */
+  /** The position of her ballot or revocation, else of the close, else {@link #UNDECIDED}. */
   long decidedAt(int member) {
     long closedAt = close; // read first: every ballot was indexed before it was set
     int position = positions.get(member);
     return position > 0 ? position : closedAt;
   }
 
-  /** The position of the item itself, or of the entry that keeps it out of the log for good. */
+  /**
+   * The position of the item itself. If the log keeps it out for good, then for a ballot that of
+   * the entry that does, and for any other item 0.
+   */
   long decidedAt(Item item) {
-    return switch (item.kind()) {
-      case BALLOT -> decidedAt(item.key());
-      case CLOSE -> close;
-      case OPENING -> openingDecidedAt(item);
-    };
-  }
-
-  private long openingDecidedAt(Item item) {
-    int count = 0;
-    for (Opened opened : openings) {
-      if (opened.authority() == item.key()
-          && (holds(opened.position(), item) || ++count == Sequencer.MAX_OPENINGS_PER_AUTHORITY)) {
-        return opened.position();
-      }
+    if (item.kind() == Item.Kind.BALLOT) {
+      return decidedAt(item.key());
     }
-    return UNDECIDED;
+    return fit(item).never() ? others.getOrDefault(Hash.of(item.leafHash()), 0L) : UNDECIDED;
   }
 
   boolean decided(Item item) {
@@ -133,12 +173,11 @@ final class LogIndex implements Closeable {
   }
 
   long ballots() {
-    long size = tree.size();
-    return (close == UNDECIDED ? size : close) - 1;
+    return rule.ballots();
   }
 
   List<Integer> authoritiesOpened() {
-    return openings.stream().map(Opened::authority).distinct().sorted().toList();
+    return List.copyOf(opened);
   }
 
   int placeInBatch(long position) {

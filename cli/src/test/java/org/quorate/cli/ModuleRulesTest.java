@@ -33,7 +33,7 @@ class ModuleRulesTest {
           Map.entry("consensus", ""),
           Map.entry("wire", "base"),
           Map.entry("protocol", "group tlog"),
-          Map.entry("sequencer", "base group tlog consensus"),
+          Map.entry("sequencer", "base group tlog consensus protocol"),
           Map.entry("election", "base group tlog wire protocol"),
           Map.entry("reader", SHARED),
           Map.entry("board", SHARED + " consensus sequencer"),

@@ -8,10 +8,13 @@ public interface Application {
   /** Tells whether anything waits to be ordered. With no work, no round starts. */
   boolean hasWork();
 
+  /** While this holds, the replica's reports count towards no peer's readiness. */
+  boolean isJoining();
+
   /** Returns a payload to follow the given uncommitted blocks; no bytes if there is nothing new. */
   byte[] propose(List<Block> uncommitted);
 
-  /** Tells whether a payload is valid. Every honest replica must give the same answer. */
+  /** Tells whether to vote for a block. For progress, a quorum must give the same answer. */
   boolean accepts(Block block);
 
   /** Takes the next committed blocks, with the finalization of the last. */

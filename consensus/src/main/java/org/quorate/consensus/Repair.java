@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Vote.Kind;
 
@@ -15,6 +16,7 @@ final class Repair {
   private final BlockTree tree;
   private final Peers peers;
   private final Recovery recovery;
+  private final BooleanSupplier joining;
   private final @Nullable Status[] unanswered;
   private long restarted;
   private long lastBeatAt = -Timing.NEVER;
@@ -22,7 +24,15 @@ final class Repair {
   private long roundAtLastBeat;
   private boolean saidIdle;
 
-  Repair(int self, Membership members, Timing timing, BlockTree tree, Peers peers, Recovery own) {
+  Repair(
+      int self,
+      Membership members,
+      Timing timing,
+      BlockTree tree,
+      Peers peers,
+      Recovery own,
+      BooleanSupplier joining) {
+    this.joining = joining;
     this.self = self;
     this.others = members.others(self);
     this.members = members;
@@ -74,7 +84,8 @@ final class Repair {
         reply |= saidIdle && (!theirs.idle() || (ahead && !behind));
       }
       if (beat || reply) {
-        long echo = peers.incarnation(peer);
+        // No incarnation is 0, so the peer does not take this status as a fresh report.
+        long echo = joining.getAsBoolean() ? 0 : peers.incarnation(peer);
         long abstains = recovery.abstainsThrough();
         effects.send(
             peer,

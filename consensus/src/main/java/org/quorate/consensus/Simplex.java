@@ -73,7 +73,7 @@ public final class Simplex {
     recovery = new Recovery(members, timing, config.incarnation());
     fetcher = new Fetcher(others, tree, peers, pacemaker);
     historyServer = new HistoryServer(members, tree, application);
-    repair = new Repair(self, members, timing, tree, peers, recovery);
+    repair = new Repair(self, members, timing, tree, peers, recovery, application::isJoining);
     effects = new Effects(others);
     current = tree.restore(self, journal) + 1;
   }
@@ -85,6 +85,11 @@ public final class Simplex {
   /** Tells whether this replica has caught up with a quorum since it started. It then stays so. */
   public boolean isReady() {
     return recovery.isReady();
+  }
+
+  /** Tells whether the chain has a first block. */
+  public boolean hasCommitted() {
+    return tree.committed().round() > 0;
   }
 
   /** Returns messages that can replace the journal, once every commit so far is durable. */

@@ -304,7 +304,7 @@ final class Decoders {
             new Status(1, 2, 3, 2, 0, 1, true),
             new Fetch(1, parent),
             new History(List.of(block), finalization));
-    Feed.Entry entry = new Feed.Entry(Item.Kind.BALLOT, 1, noise(32), 0);
+    Feed.Entry entry = new Feed.Entry(new Item(Item.Kind.EXTENSION, 1, 7, noise(32)), 0);
     canonical(
         "batch",
         batch,

@@ -11,7 +11,7 @@ final class Signers {
   /** The t with the lowest numbers, in the order that an entry lists them. */
   static <T extends AuthoritySignature> List<T> threshold(Manifest manifest, List<T> signatures) {
     return signatures.stream()
-        .sorted(Comparator.comparingInt(T::authority))
+        .sorted(Comparator.comparingInt(AuthoritySignature::authority))
         .limit(manifest.definition().threshold())
         .toList();
   }

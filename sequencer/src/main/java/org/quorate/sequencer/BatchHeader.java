@@ -63,7 +63,11 @@ public final class BatchHeader {
   }
 
   int encodedBytes() {
-    return 8 + items.size() * Item.BYTES;
+    int bytes = 8;
+    for (Item item : items) {
+      bytes += item.encodedBytes();
+    }
+    return bytes;
   }
 
   void write(Encoder out) {

@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.consensus.Application;
 import org.quorate.consensus.Block;
+import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Effects;
 import org.quorate.consensus.History;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
+import org.quorate.protocol.LogRule;
 import org.quorate.tlog.Hash;
 
 /**
@@ -30,15 +32,19 @@ final class Core implements AutoCloseable {
   record Setup(
       Simplex.Config consensus,
       Hash manifestLeaf,
+      LogRule.Limits limits,
+      StartPermit permit,
       Predicate<List<Certificate>> checker,
       Heads heads,
       long journalBytes) {}
 
   /** What readers may be told between turns: all of it is durable. */
-  record View(long round, long size, long headSize, byte[] head, boolean ready) {}
+  record View(long round, long size, long headSize, byte[] head, boolean ready, boolean started) {}
 
   private final int self;
   private final Ledger ledger;
+  private final StartPermit permit;
+  private final Joining joining;
   private final ChainStore chain;
   private final Journal journal;
   private final Pool pool;
@@ -53,7 +59,9 @@ final class Core implements AutoCloseable {
     Simplex.Config config = setup.consensus();
     self = config.self();
     String owner = setup.manifestLeaf().hex() + " " + self;
-    ledger = new Ledger(setup.manifestLeaf());
+    ledger = new Ledger(setup.manifestLeaf(), setup.limits());
+    permit = setup.permit();
+    joining = new Joining(disk, permit);
     chain = new ChainStore(disk, owner, ledger);
     List<Message> journalled = new ArrayList<>();
     try {
@@ -67,6 +75,7 @@ final class Core implements AutoCloseable {
     heads = new HeadCertifier(self, config.members(), setup.heads(), config.timing());
     heads.committed(ledger.head());
     simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
+    joining.update(simplex.hasCommitted(), false);
   }
 
   void submit(Certificate certificate, long time) {
@@ -95,6 +104,7 @@ final class Core implements AutoCloseable {
       journal.sync();
     }
     chain.sync();
+    joining.update(simplex.hasCommitted(), simplex.isReady());
 
     Mailbag mail = new Mailbag();
     effects.sends().forEach(send -> mail.add(send.to(), send.message()));
@@ -113,7 +123,8 @@ final class Core implements AutoCloseable {
         ledger.size(),
         heads.certifiedSize(),
         heads.certifiedNote(),
-        simplex.isReady());
+        simplex.isReady(),
+        simplex.hasCommitted());
   }
 
   /** Reads entries below the size of a {@link #view}. Any thread may call this. */
@@ -140,7 +151,12 @@ final class Core implements AutoCloseable {
     @Override
     public boolean hasWork() {
       dropCommitted();
-      return !pool.isEmpty();
+      return !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue());
+    }
+
+    @Override
+    public boolean isJoining() {
+      return joining.isJoining();
     }
 
     @Override
@@ -156,6 +172,9 @@ final class Core implements AutoCloseable {
 
     @Override
     public boolean accepts(Block block) {
+      if (block.parent().equals(BlockId.GENESIS) && !permit.isGranted()) {
+        return false;
+      }
       List<Certificate> certificates;
       try {
         certificates = Payload.decode(block.payload());

@@ -39,13 +39,21 @@ public record Feed(
   }
 
   /** One log entry, and its index among the items of its batch header. */
-  public record Entry(Item.Kind kind, int key, byte[] leafHash, int index) {
+  public record Entry(Item item, int index) {
     static Entry of(Item item, int index) {
-      return new Entry(item.kind(), item.key(), item.leafHash(), index);
+      return new Entry(item, index);
+    }
+
+    public int key() {
+      return item.key();
+    }
+
+    public byte[] leafHash() {
+      return item.leafHash();
     }
 
     private void write(Encoder out) {
-      new Item(kind, key, leafHash).write(out);
+      item.write(out);
       out.u16(index);
     }
 

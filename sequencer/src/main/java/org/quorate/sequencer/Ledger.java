@@ -1,28 +1,17 @@
 package org.quorate.sequencer;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import org.quorate.protocol.LogRule;
 import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 
-/**
- * The rule that turns ordered items into the log: one ballot per member, then one close, then a few
- * openings per authority. Its memory is a bit per member.
- */
+/** Turns ordered items into the log's tree, keeping those that the {@link LogRule} admits. */
 final class Ledger {
-  /** Room for an authority's right opening and for wrong ones kept as evidence. */
-  static final int MAX_OPENINGS_PER_AUTHORITY = 4;
-
   private final Frontier tree = new Frontier();
-  private final BitSet voted = new BitSet();
-  private final Map<Integer, Set<Hash>> openings = new HashMap<>();
-  private boolean closed;
+  private final LogRule rule;
 
-  Ledger(Hash manifestLeaf) {
+  Ledger(Hash manifestLeaf, LogRule.Limits limits) {
+    rule = new LogRule(limits);
     tree.append(manifestLeaf);
   }
 
@@ -49,26 +38,12 @@ final class Ledger {
     if (!admits(item)) {
       return false;
     }
-    Hash leaf = Hash.of(item.leafHash());
-    switch (item.kind()) {
-      case BALLOT -> voted.set(item.key());
-      case CLOSE -> closed = true;
-      case OPENING -> openings.computeIfAbsent(item.key(), _ -> new HashSet<>()).add(leaf);
-    }
-    tree.append(leaf);
+    rule.append(item.event());
+    tree.append(Hash.of(item.leafHash()));
     return true;
   }
 
   private boolean admits(Item item) {
-    return switch (item.kind()) {
-      case BALLOT -> !closed && !voted.get(item.key());
-      case CLOSE -> !closed;
-      case OPENING -> {
-        Set<Hash> logged = openings.getOrDefault(item.key(), Set.of());
-        yield closed
-            && logged.size() < MAX_OPENINGS_PER_AUTHORITY
-            && !logged.contains(Hash.of(item.leafHash()));
-      }
-    };
+    return rule.fit(item.event()).now();
   }
 }

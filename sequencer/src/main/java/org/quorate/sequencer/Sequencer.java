@@ -13,6 +13,7 @@ import org.quorate.consensus.Membership;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
 import org.quorate.group.SigningKey;
+import org.quorate.protocol.LogRule;
 import org.quorate.tlog.Hash;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ public final class Sequencer implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 4 << 20;
 
   /** The log takes no more openings than this from one authority. */
-  public static final int MAX_OPENINGS_PER_AUTHORITY = Ledger.MAX_OPENINGS_PER_AUTHORITY;
+  public static final int MAX_OPENINGS_PER_AUTHORITY = LogRule.MAX_OPENINGS_PER_AUTHORITY;
 
   /** The journal is compacted after it grows by this many bytes, so a restart reads little. */
   private static final long JOURNAL_BYTES = 16 << 20;
@@ -40,6 +41,8 @@ public final class Sequencer implements AutoCloseable {
       Committee committee,
       SigningKey key,
       byte[] manifestLeafHash,
+      LogRule.Limits limits,
+      StartPermit permit,
       Heads heads,
       Timing timing) {
     public Config {
@@ -100,7 +103,14 @@ public final class Sequencer implements AutoCloseable {
             new SecureRandom().nextLong(1, Long.MAX_VALUE));
     Hash manifest = Hash.of(config.manifestLeafHash());
     Core.Setup setup =
-        new Core.Setup(consensus, manifest, committee::verifiesAll, config.heads(), JOURNAL_BYTES);
+        new Core.Setup(
+            consensus,
+            manifest,
+            config.limits(),
+            config.permit(),
+            committee::verifiesAll,
+            config.heads(),
+            JOURNAL_BYTES);
     try {
       Core core = new Core(setup, disk);
       Sequencer sequencer = new Sequencer(config, core, outbox, onFatal);
@@ -137,6 +147,11 @@ public final class Sequencer implements AutoCloseable {
   public Status status() {
     Core.View view = feeds.view();
     return new Status(view.round(), members.leader(view.round()), view.size(), view.ready());
+  }
+
+  /** Whether this replica holds the board's first block. */
+  public boolean hasStarted() {
+    return feeds.view().started();
   }
 
   /** Stops after the current turn. Feeds that wait then fail. */

@@ -12,7 +12,7 @@ import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 
 class LedgerTest {
-  private final Ledger ledger = new Ledger(LocalBoard.MANIFEST);
+  private final Ledger ledger = new Ledger(LocalBoard.MANIFEST, LocalBoard.LIMITS);
 
   private static Hash leaf(int content) {
     return Merkle.leaf(new byte[] {(byte) content});

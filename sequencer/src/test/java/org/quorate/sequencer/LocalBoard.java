@@ -6,16 +6,20 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.consensus.Timing;
 import org.quorate.group.SigningKey;
+import org.quorate.protocol.LogRule;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.Policy;
@@ -24,6 +28,11 @@ import org.quorate.tlog.ReplicaKeys;
 /** Real sequencers with real keys and files, in one process, joined by method calls. */
 final class LocalBoard implements AutoCloseable {
   static final Hash MANIFEST = Merkle.leaf("manifest".getBytes(StandardCharsets.UTF_8));
+
+  static final LogRule.Limits LIMITS = new LogRule.Limits(Integer.MAX_VALUE, 0, 0, Instant.EPOCH);
+
+  /** Made afresh at each start. By default voting never opens, so any process may begin the log. */
+  Supplier<StartPermit> permits = LocalBoard::beforeOpening;
 
   final Committee committee;
   final Policy policy;
@@ -53,6 +62,10 @@ final class LocalBoard implements AutoCloseable {
                 .toList());
   }
 
+  static StartPermit beforeOpening() {
+    return new StartPermit(Instant.MAX, InstantSource.fixed(Instant.EPOCH));
+  }
+
   static Item ballot(int member) {
     byte[] entry = ("ballot " + member).getBytes(StandardCharsets.UTF_8);
     return new Item(Item.Kind.BALLOT, member, Merkle.leaf(entry).bytes());
@@ -75,7 +88,14 @@ final class LocalBoard implements AutoCloseable {
             headKeys.get(2 * replica - 1),
             Clock.systemUTC());
     return new Sequencer.Config(
-        replica, committee, keys.get(replica - 1), MANIFEST.bytes(), heads, timing);
+        replica,
+        committee,
+        keys.get(replica - 1),
+        MANIFEST.bytes(),
+        LIMITS,
+        permits.get(),
+        heads,
+        timing);
   }
 
   void start(int... replicas) throws IOException {

@@ -45,7 +45,7 @@ enum PlantedBug {
   SIGNS_HEADS_BEFORE_CATCHING_UP("sequencer", "Core", "simplex.isReady() ? heads", "true ? heads"),
   COUNTS_FORGED_HEADS("sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
   ACCEPTS_FORGED_CERTIFICATES("sequencer", "Gossip", "if (!check(unknown, now))", "if (false)"),
-  LOGS_A_MEMBER_TWICE("sequencer", "Ledger", "!closed && !voted.get(item.key())", "!closed"),
+  LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
   IGNORES_CHECKSUMS("sequencer", "RecordLog", "frame.getInt() != checksum(record)", "false");
 
   private final Path source;

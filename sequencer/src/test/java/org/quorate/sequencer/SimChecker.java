@@ -75,7 +75,7 @@ final class SimChecker {
   boolean isSettled(Item item) {
     return switch (item.kind()) {
       case BALLOT -> closed || voted.contains(item.key());
-      case CLOSE -> closed;
+      case CLOSE, EXTENSION, AMENDMENT -> closed;
       case OPENING -> logged.contains(item) || openings.getOrDefault(item.key(), 0) == 4;
     };
   }
@@ -91,6 +91,7 @@ final class SimChecker {
     switch (item.kind()) {
       case BALLOT -> voted.add(item.key());
       case CLOSE -> closed = true;
+      case EXTENSION, AMENDMENT -> check(false, "no simulated worker makes such an entry");
       case OPENING -> openings.merge(item.key(), 1, Integer::sum);
     }
     log.add(item);

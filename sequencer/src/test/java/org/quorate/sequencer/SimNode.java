@@ -88,6 +88,8 @@ final class SimNode {
         new Core.Setup(
             new Simplex.Config(replica, world.members, keys, world.timing, incarnation),
             LocalBoard.MANIFEST,
+            LocalBoard.LIMITS,
+            LocalBoard.beforeOpening(),
             all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
             keys,
             JOURNAL_BYTES);
@@ -104,7 +106,7 @@ final class SimNode {
     clockReadAt = world.now;
     lastRoundVotedBeforeStart = lastRoundVoted;
     certifiedAtStart = world.checker.largestCertified;
-    view = new Core.View(0, 1, 0, new byte[0], false);
+    view = new Core.View(0, 1, 0, new byte[0], false, false);
     observe();
     nextTurnAt = Long.MAX_VALUE;
     turnAt(world.now);
@@ -217,7 +219,7 @@ final class SimNode {
       long position = before.size();
       for (Feed.Batch batch : core.batches(position, view.size())) {
         for (Feed.Entry entry : batch.entries()) {
-          checker.committed(position++, new Item(entry.kind(), entry.key(), entry.leafHash()));
+          checker.committed(position++, entry.item());
         }
       }
       check(position == view.size(), "the feed and the size disagree");
