@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.quorate.authority.Erasure;
 import org.quorate.authority.Part;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.SigningRecord;
 import org.quorate.group.Group;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -133,6 +135,14 @@ final class AuthorityCommand {
         description = "Erase although this data folder does not show a final result.")
     boolean force;
 
+    @Option(
+        names = {"--finished", "--abandoned"},
+        paramLabel = "ELECTION",
+        description =
+            "Another election that used these keys and needs them no more, by the 16 digits that"
+                + " the refusal shows. Give it once for each.")
+    List<String> over = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
       if (!Files.isDirectory(data)) {
@@ -140,8 +150,15 @@ final class AuthorityCommand {
             data
                 + " is not a folder. Name the one that the authority ran with, since it holds secret sums too. If that is gone, name an empty folder.");
       }
-      Erasure.erase(ElectionFolder.open(election), keys, data, force);
-      System.out.println("Erased the secrets in " + keys + ". Now destroy its backups.");
+      ElectionFolder folder = ElectionFolder.open(election);
+      Erasure.erase(folder, keys, data, force, over);
+      System.out.println(
+          "Erased the secrets in "
+              + keys
+              + (SigningRecord.shows(keys, folder.definition())
+                  ? ". Now destroy its backups."
+                  : ". This copy has no record of what else the keys have signed. Keep the backups"
+                      + " until erase has run on the key file that signed the manifest."));
       return 0;
     }
   }

@@ -4,15 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Keyring;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
+import org.quorate.election.SigningRecord;
 import org.quorate.organiser.Backup;
 import org.quorate.organiser.ElectionFile;
-import org.quorate.organiser.SigningRecord;
 import org.quorate.organiser.Summary;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -130,6 +131,7 @@ final class ElectionCommand {
     int number = keyring.numberIn(setUp.definition());
     Manifest.Draft draft = setUp.check();
     show(setUp.definition());
+    warnOfReuse(SigningRecord.others(keys.file, draft.definition()));
     confirmation.require("Sign this as authority " + number + "?");
     if (!SigningRecord.claim(keys.file, draft)) {
       System.out.println(
@@ -137,6 +139,17 @@ final class ElectionCommand {
               + " election again, the organiser starts from `quorate election define`.");
     }
     askToSend(List.of(setUp.sign(keyring)));
+  }
+
+  private static void warnOfReuse(Map<String, String> others) {
+    if (!others.isEmpty()) {
+      System.out.println("WARNING: these keys have also signed:");
+      others.forEach((name, what) -> System.out.printf("  %.16s  %s%n", name, what));
+      System.out.println(
+          "They cannot be erased until all these elections are over, and until then they read"
+              + " this authority's share of every ballot in each. New keys for each election are"
+              + " safer: `quorate keys new authority`.");
+    }
   }
 
   @Command(

@@ -26,6 +26,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.LocalElection;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
+import org.quorate.election.SigningRecord;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;

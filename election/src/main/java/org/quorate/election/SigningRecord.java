@@ -1,0 +1,95 @@
+package org.quorate.election;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Sha256;
+
+/**
+ * What an authority's keys have signed, kept beside the key file.
+ *
+ * <p>It keeps the authority from signing two drafts for one definition: a key that is on both rolls
+ * would have the same standby masks in both elections, so that its two ballots could be compared.
+ * It also shows which elections still need the keys.
+ */
+public final class SigningRecord {
+  private static final String KIND = "signing-record";
+
+  private SigningRecord() {}
+
+  /**
+   * Notes durably, beside the key file, that this draft is about to be signed, or refuses it.
+   * Returns false if it was noted already.
+   */
+  public static boolean claim(Path keyFile, Manifest.Draft draft) throws IOException {
+    Path file = folder(keyFile).resolve(fingerprint(draft.definition()));
+    byte[] hash = Sha256.of(draft.encode());
+    if (!Files.exists(file)) {
+      byte[] title = draft.definition().title().getBytes(StandardCharsets.UTF_8);
+      new Fields(KIND).put("draft", hash).put("title", title).writeSecret(file);
+      return true;
+    }
+    if (!Arrays.equals(hash, Fields.read(file, fields -> fields.expect(KIND).get("draft")))) {
+      throw new IllegalStateException(
+          "these keys have signed this definition with another roll or other tables. Ask the"
+              + " organiser to define the election again.");
+    }
+    return false;
+  }
+
+  /** Whether the record shows this definition, as it does on the machine that signed it. */
+  public static boolean shows(Path keyFile, Definition definition) throws IOException {
+    return all(keyFile).containsKey(fingerprint(definition));
+  }
+
+  /** The other definitions that these keys have signed: a description for each fingerprint. */
+  public static SortedMap<String, String> others(Path keyFile, Definition definition)
+      throws IOException {
+    SortedMap<String, String> others = all(keyFile);
+    others.remove(fingerprint(definition));
+    return others;
+  }
+
+  private static SortedMap<String, String> all(Path keyFile) throws IOException {
+    SortedMap<String, String> signed = new TreeMap<>();
+    // The keys may have signed under this name, or under the one that it links to.
+    for (Path folder : List.of(folder(keyFile), folder(keyFile.toRealPath()))) {
+      try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
+        for (Path file : files.toList()) {
+          String name = file.getFileName().toString();
+          if (name.matches("[0-9a-f]{64}")) {
+            signed.put(name, describe(file));
+          }
+        }
+      }
+    }
+    return signed;
+  }
+
+  private static String describe(Path file) throws IOException {
+    String when = "signed " + Files.getLastModifiedTime(file).toString().substring(0, 10);
+    try {
+      byte[] title = Fields.read(file, fields -> fields.get("title"));
+      return SafeText.blanked(new String(title, StandardCharsets.UTF_8)) + ", " + when;
+    } catch (IllegalArgumentException olderOrDamaged) {
+      return when;
+    }
+  }
+
+  private static Path folder(Path keyFile) {
+    return Path.of(keyFile + ".signed");
+  }
+
+  private static String fingerprint(Definition definition) {
+    return HexFormat.of().formatHex(definition.hash());
+  }
+}
