@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.quorate.election.Progress;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
@@ -20,7 +22,7 @@ final class RollCommand {
   static final class ListOptions {
     @Parameters(
         paramLabel = "FILE",
-        description = "The member list: CSV with member_id, and optionally name and email.")
+        description = "The member list: CSV or .xlsx, with a column of ids.")
     private Path file;
 
     @Option(
@@ -33,12 +35,33 @@ final class RollCommand {
     @Option(
         names = "--id-column",
         paramLabel = "HEADING",
-        defaultValue = MemberList.ID_HEADING,
-        description = "The heading of the ids. Default: member_id.")
+        defaultValue = "",
+        description = "The heading of the ids. Default: member_id, Member No or the like.")
     private String idHeading;
 
+    @Option(
+        names = "--email-column",
+        paramLabel = "HEADING",
+        defaultValue = "",
+        description = "The heading of the members' own addresses, if several columns hold some.")
+    private String emailHeading;
+
+    @Option(
+        names = "--sheet",
+        paramLabel = "NAME",
+        defaultValue = "",
+        description = "The sheet to read, if several have a column of ids.")
+    private String sheet;
+
+    @Option(
+        names = "--keep-line",
+        split = ",",
+        paramLabel = "N",
+        description = "Count these lines as members, though they look like footers or repeats.")
+    private Set<Long> keptLines = new HashSet<>();
+
     MemberList list() {
-      return new MemberList(file, encoding, idHeading);
+      return new MemberList(file, encoding, idHeading, emailHeading, sheet, keptLines);
     }
   }
 
@@ -115,7 +138,8 @@ final class RollCommand {
         options.secret, out);
   }
 
-  private static void report(MemberList.Checked list) {
+  static void report(MemberList.Checked list) {
+    System.err.println(list.columns());
     list.warnings().forEach(warning -> System.err.println("warning: " + warning));
     System.out.println(list.members() + " members");
   }

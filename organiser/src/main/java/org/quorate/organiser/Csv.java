@@ -20,11 +20,14 @@ final class Csv {
 
   private final CSVPrinter printer;
 
+  /** There are at least two headings, and the first needs no quotes. */
   Csv(OutputStream out, String... headings) throws IOException {
     Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
     text.write('\uFEFF');
+    // A reader that does not know the mark would take a quote after it for a stray one.
+    text.write(headings[0] + ",");
     printer = new CSVPrinter(text, FORMAT);
-    row((Object[]) headings);
+    row(Arrays.stream(headings).skip(1).toArray());
   }
 
   void row(Object... cells) throws IOException {

@@ -2,21 +2,13 @@ package org.quorate.organiser;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
@@ -66,14 +58,6 @@ public final class ElectionFile {
   private static final Set<String> REPLICA =
       Set.of("name", "card", "address", "peer_address", "workers", "sequencer");
   private static final Set<String> WORKER = Set.of("address", "peer_address");
-
-  private static final DateTimeFormatter TIME =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-          .appendPattern("[XXX][XX]")
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
 
   private final Path file;
   private final Section top;
@@ -128,7 +112,7 @@ public final class ElectionFile {
     if (members < 1) {
       throw top.wrong("members", "must be the number that `quorate roll check` prints.");
     }
-    ZoneId zone = zone();
+    ZoneId zone = LocalTimes.zone(top, "time_zone");
     Definition definition =
         new Definition(
             top.text("title"),
@@ -136,8 +120,8 @@ public final class ElectionFile {
             top.number("threshold", authorities.size() / 2 + 1),
             top.number("answers_per_lane", Definition.widestPacking(members, questions.size())),
             members,
-            time("opens", zone),
-            time("closes", zone),
+            LocalTimes.time(top, "opens", zone),
+            LocalTimes.time(top, "closes", zone),
             zone,
             Duration.ofSeconds(top.number("grace_seconds", DEFAULT_GRACE_SECONDS)),
             Entropy.bytes(32),
@@ -150,6 +134,7 @@ public final class ElectionFile {
           "a board has at most " + MAX_REPLICAS + " replicas. Leave some out.");
     }
     requireOwnAddresses(definition);
+    requireBrowsersCanConnect(definition);
     return definition;
   }
 
@@ -196,6 +181,24 @@ public final class ElectionFile {
     }
   }
 
+  private static void requireBrowsersCanConnect(Definition definition) {
+    List<String> addresses = new ArrayList<>();
+    for (Definition.Authority authority : definition.authorities()) {
+      addresses.addAll(authority.servers());
+      addresses.add(authority.counter());
+    }
+    definition.replicas().forEach(r -> r.workers().forEach(w -> addresses.add(w.address())));
+    for (String address : addresses) {
+      int colon = address.lastIndexOf(':');
+      Optional<String> fault =
+          BrowserAddress.fault(
+              address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+      if (fault.isPresent()) {
+        throw new IllegalArgumentException("no browser could use " + address + ": " + fault.get());
+      }
+    }
+  }
+
   private Card card(Section section, String name, String role) throws IOException {
     Path path = file.resolveSibling(section.text(name));
     Card card = Card.read(path);
@@ -230,53 +233,5 @@ public final class ElectionFile {
             .map(worker -> new WorkerAddresses(worker.text("address"), worker.text("peer_address")))
             .toList(),
         section.text("sequencer"));
-  }
-
-  private ZoneId zone() {
-    String name = top.text("time_zone");
-    if (!ZoneId.getAvailableZoneIds().contains(name)) {
-      throw top.wrong(
-          "time_zone",
-          "\""
-              + SafeText.spelled(name)
-              + "\" is not a known zone. Write it like Europe/London, or UTC.");
-    }
-    return ZoneId.of(name);
-  }
-
-  /** A wall-clock time in the zone. It needs an offset only where the clocks repeat it. */
-  private Instant time(String name, ZoneId zone) {
-    String text = top.text(name);
-    TemporalAccessor parsed;
-    try {
-      parsed = TIME.parse(text.replaceFirst(" ", "T"));
-    } catch (DateTimeException e) {
-      throw top.wrong(
-          name,
-          "\"%s\" is not a date and time. Write year-month-day and a 24-hour time, like \"2030-03-31 18:00\"."
-              .formatted(SafeText.spelled(text)));
-    }
-    LocalDateTime local = LocalDateTime.from(parsed);
-    List<ZoneOffset> valid = zone.getRules().getValidOffsets(local);
-    ZoneOffset given = parsed.query(TemporalQueries.offset());
-    if (valid.isEmpty()) {
-      throw top.wrong(
-          name,
-          "%s does not exist in %s, whose clocks skip it. Choose another time."
-              .formatted(text, zone));
-    }
-    if (given == null && valid.size() > 1) {
-      throw top.wrong(
-          name,
-          "%s occurs twice in %s, whose clocks go back. Add %s for the first or %s for the second."
-              .formatted(text, zone, valid.get(0), valid.get(1)));
-    }
-    if (given != null && !valid.contains(given)) {
-      throw top.wrong(
-          name,
-          "%s has the offset %s, but %s is at %s then. Write the local time with no offset."
-              .formatted(text, given, zone, valid.getFirst()));
-    }
-    return local.toInstant(given == null ? valid.getFirst() : given);
   }
 }

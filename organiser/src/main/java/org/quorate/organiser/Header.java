@@ -1,89 +1,178 @@
 package org.quorate.organiser;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.text.Normalizer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
-import org.quorate.election.SafeText;
+import org.quorate.organiser.RowSource.Cells;
 
-/**
- * The header row of a member list, which also settles the separator.
- *
- * @param offset characters before the row
- * @param line the row's line, from 1
- */
-record Header(char separator, long offset, long line, List<String> headings) {
-  /** The header must start within this many characters, which is room for any title. */
-  static final int SEARCHED_CHARS = 64 * 1024;
+/** The header row of a member list, and what its columns hold. An absent column is -1. */
+final class Header {
+  final RowSource source;
+  final Cells row;
+  final int id;
+  final int name;
+  final int firstName;
+  final int lastName;
+  final int email;
+  final int language;
 
-  static final Set<String> NAME = Set.of("name", "fullname", "membername");
-  static final Set<String> EMAIL = Set.of("email", "emailaddress", "memberemail");
+  /** The columns that might hold the members' own addresses, when no heading settles it. */
+  final List<String> addressCandidates;
 
-  private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{N}]");
-
-  /** The first row with the id's heading, split by the separator that gives it most columns. */
-  static Optional<Header> find(String start, String idHeading) {
-    return Stream.of(',', ';', '\t', '|')
-        .flatMap(separator -> find(start, key(idHeading), separator).stream())
-        .max(Comparator.comparingInt(header -> header.headings.size()));
-  }
-
-  private static Optional<Header> find(String start, String idKey, char separator) {
-    // A title may hold stray quotes, and the sample may end inside a cell.
-    CSVFormat lenient = format(separator).builder().setTrailingData(true).setLenientEof(true).get();
-    try (CSVParser parser = CSVParser.parse(start, lenient)) {
-      long line = 1;
-      for (CSVRecord row : parser) {
-        if (row.stream().map(Header::key).anyMatch(idKey::equals)) {
-          return Optional.of(new Header(separator, row.getCharacterPosition(), line, row.toList()));
-        }
-        line = parser.getCurrentLineNumber() + 1;
-      }
-      return Optional.empty();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** A heading without its case, spacing and punctuation. */
-  static String key(String heading) {
-    String plain = Normalizer.normalize(heading, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-    return NOT_WORD.matcher(plain).replaceAll("");
-  }
-
-  static CSVFormat format(char separator) {
-    return CSVFormat.RFC4180
-        .builder()
-        .setDelimiter(separator)
-        .setIgnoreSurroundingSpaces(true)
-        .get();
-  }
-
-  /** The column with one of these keys, or -1. Two such columns are refused. */
-  int column(Set<String> keys) {
-    List<Integer> found = new ArrayList<>();
-    IntStream.range(0, headings.size())
-        .filter(i -> keys.contains(key(headings.get(i))))
-        .forEach(found::add);
-    if (found.size() > 1) {
+  private Header(RowSource source, Cells row, Pattern idHeading, String emailHeading) {
+    this.source = source;
+    this.row = row;
+    id = only(columns(idHeading), "--id-column");
+    name = first(Headings.NAME);
+    firstName = first(Headings.FIRST_NAME);
+    lastName = first(Headings.LAST_NAME);
+    language = first(Headings.LANGUAGE);
+    List<Integer> headed =
+        best(emailHeading.isEmpty() ? Headings.EMAIL : Headings.exactly(emailHeading));
+    if (headed.isEmpty() && !emailHeading.isEmpty()) {
       throw new IllegalArgumentException(
-          "line %d: the columns \"%s\" and \"%s\" mean the same. Remove or rename one."
-              .formatted(
-                  line,
-                  SafeText.spelled(headings.get(found.get(0))),
-                  SafeText.spelled(headings.get(found.get(1)))));
+          "no column is headed %s. The headings are %s."
+              .formatted(Text.quoted(emailHeading), Text.quoted(row.texts())));
     }
-    return found.isEmpty() ? -1 : found.getFirst();
+    List<Integer> found = headed.isEmpty() ? columnsOfAddresses() : List.of();
+    email = found.size() == 1 ? found.getFirst() : only(headed, "--email-column");
+    addressCandidates = found.size() > 1 ? found.stream().map(row::get).toList() : List.of();
+  }
+
+  /**
+   * The first row with the surest heading for the ids, in the reading of the file that gives that
+   * row the most columns.
+   */
+  static Header find(List<? extends RowSource> readings, String idHeading, String emailHeading) {
+    record Found(RowSource source, Cells row) {}
+    for (Pattern pattern : idPatterns(idHeading)) {
+      Optional<Found> found =
+          readings.stream()
+              .flatMap(
+                  source -> headerRow(source, pattern).map(row -> new Found(source, row)).stream())
+              .max(Comparator.comparingInt(f -> f.row.texts().size()));
+      if (found.isPresent()) {
+        return new Header(found.get().source, found.get().row, pattern, emailHeading);
+      }
+    }
+    throw notFound(readings, idHeading);
+  }
+
+  static boolean isIn(RowSource source, String idHeading) {
+    return idPatterns(idHeading).stream().anyMatch(p -> headerRow(source, p).isPresent());
+  }
+
+  private static List<Pattern> idPatterns(String idHeading) {
+    return idHeading.isEmpty() ? Headings.ID : Headings.exactly(idHeading);
+  }
+
+  private static Optional<Cells> headerRow(RowSource source, Pattern idHeading) {
+    return source.top().stream()
+        .filter(
+            row -> row.texts().stream().map(Headings::key).anyMatch(idHeading.asMatchPredicate()))
+        .findFirst();
+  }
+
+  private static IllegalArgumentException notFound(
+      List<? extends RowSource> readings, String idHeading) {
+    String seen =
+        readings.stream()
+            .flatMap(source -> source.top().stream().limit(10))
+            .max(Comparator.comparingInt(row -> row.filledFrom(0)))
+            .map(row -> " Line %d has %s.".formatted(row.line(), Text.quoted(row.texts())))
+            .orElse("");
+    return new IllegalArgumentException(
+        "no row near the top has %s.%s Add a header row, or name the ids' column with --id-column."
+            .formatted(
+                idHeading.isEmpty()
+                    ? "a heading for the ids, such as member_id or Member No"
+                    : "the heading " + Text.quoted(idHeading),
+                seen));
+  }
+
+  int width() {
+    return row.texts().size();
+  }
+
+  /** The whole name. Beside a column of first names, a plain "Name" may hold either part. */
+  String nameIn(Cells cells) {
+    String whole = cells.get(name);
+    String first = cells.get(firstName);
+    String last = cells.get(lastName);
+    if (firstName >= 0 && lastName >= 0 && !whole.isEmpty()) {
+      return whole;
+    }
+    return (whole.contains(first) ? "" : first + " ")
+        .concat(whole)
+        .concat(whole.contains(last) ? "" : whole.isEmpty() ? last : " " + last)
+        .strip();
+  }
+
+  /** The columns that are not copied into the id, the name or the address as they stand. */
+  IntStream otherColumns() {
+    boolean nameIsPart = firstName >= 0 || lastName >= 0;
+    return IntStream.range(0, width())
+        .filter(column -> column != id && column != email && (column != name || nameIsPart));
+  }
+
+  /** Says which columns were read, and as what. */
+  String describe() {
+    List<String> names =
+        Stream.of(firstName, name, lastName).filter(c -> c >= 0).map(row::get).toList();
+    List<String> others =
+        otherColumns().mapToObj(row::get).filter(h -> !h.isEmpty() && !names.contains(h)).toList();
+    return "Ids from %s, %s, %s%s."
+        .formatted(
+            Text.quoted(row.get(id)),
+            names.isEmpty() ? "no names" : "names from " + Text.quoted(names),
+            email < 0
+                ? "no e-mail addresses"
+                : "e-mail addresses from " + Text.quoted(row.get(email)),
+            others.isEmpty() ? "" : ". Also kept: " + Text.quoted(others));
+  }
+
+  private List<Integer> columnsOfAddresses() {
+    List<Cells> sample = source.top().stream().filter(r -> r.line() > row.line()).toList();
+    return IntStream.range(0, width())
+        .filter(
+            column -> {
+              List<String> cells =
+                  sample.stream().map(r -> r.get(column)).filter(c -> !c.isEmpty()).toList();
+              long addresses = cells.stream().filter(c -> MailAddress.in(c).isPresent()).count();
+              return 2 * addresses > cells.size();
+            })
+        .boxed()
+        .toList();
+  }
+
+  private List<Integer> columns(Pattern heading) {
+    return IntStream.range(0, width())
+        .filter(column -> heading.matcher(Headings.key(row.get(column))).matches())
+        .boxed()
+        .toList();
+  }
+
+  private List<Integer> best(List<Pattern> meaning) {
+    return meaning.stream()
+        .map(this::columns)
+        .filter(c -> !c.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private int first(List<Pattern> meaning) {
+    return best(meaning).stream().findFirst().orElse(-1);
+  }
+
+  private int only(List<Integer> columns, String option) {
+    if (columns.size() > 1) {
+      throw new IllegalArgumentException(
+          "line %d: the columns %s mean the same. Rename all but one, or choose with %s."
+              .formatted(row.line(), Text.quoted(columns.stream().map(row::get).toList()), option));
+    }
+    return columns.isEmpty() ? -1 : columns.getFirst();
   }
 }

@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The first few things found in a file, and a count of the rest. */
-final class Problems {
+public final class Problems {
   /** One screen. A file with more has a single cause, as a rule. */
   static final int SHOWN = 20;
 
   private final List<String> first = new ArrayList<>();
   private long count;
 
-  void add(String problem) {
+  public void add(String problem) {
     if (count++ < SHOWN) {
       first.add(problem);
     }
@@ -21,11 +21,11 @@ final class Problems {
     count += more;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return count == 0;
   }
 
-  List<String> lines() {
+  public List<String> lines() {
     List<String> lines = new ArrayList<>(first);
     if (count > first.size()) {
       lines.add("and " + (count - first.size()) + " more");

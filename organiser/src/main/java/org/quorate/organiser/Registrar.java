@@ -9,13 +9,13 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.quorate.base.PendingFile;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
-import org.quorate.organiser.MemberRows.Row;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
 import org.quorate.tlog.Sha256;
@@ -42,15 +42,18 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               .formatted(election, secret));
     }
     MemberList.Checked checked = list.check(progress);
-    if (checked.members() != setUp.definition().members()) {
+    if (!Files.exists(secret) && checked.members() != setUp.definition().members()) {
       throw new IllegalArgumentException(
           "%s has %d members, but the election is defined for %d. Correct the list, or set members in the election file and define it again."
               .formatted(list.file(), checked.members(), setUp.definition().members()));
     }
     if (!Files.exists(secret)) {
+      PublishedIds.beside(secret).write(list, progress);
       CredentialSeed.generate(setUp.definition(), checked.digest()).write(secret);
     }
-    setUp.publishRoll(seedFor(checked, setUp));
+    CredentialSeed seed = seedFor(setUp);
+    var _ = PublishedIds.beside(secret).rowsOf(list, checked, seed, progress);
+    setUp.publishRoll(seed);
     return checked;
   }
 
@@ -72,42 +75,35 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       throw new IllegalStateException(
           "codes go out only after the manifest is signed. Run `quorate election assemble` first.");
     }
-    MemberList.Checked checked = list.check(progress);
-    CredentialSeed seed = seedFor(checked, setUp);
+    MemberList.Checked checked = list.checkAgain(progress);
+    CredentialSeed seed = seedFor(setUp);
+    PublishedIds ids = PublishedIds.beside(secret);
+    int[] rollOrder = seed.rollOrder();
+    int[] places =
+        Arrays.stream(ids.rowsOf(list, checked, seed, progress))
+            .map(row -> rollOrder[row])
+            .toArray();
     Manifest manifest = ElectionFolder.openAndCheck(election, progress).manifest();
     setUp.checkRollMatches(seed);
     try (PendingFile file = PendingFile.openSecret(out)) {
-      Letters letters =
-          new Letters(
-              seed,
-              manifest,
-              site,
-              new Csv(file.stream(), "member_id", "name", "email", "code", "link"));
-      list.forEach("Writing the codes", progress, letters::add);
-      letters.finish();
+      CodesFile codes = new CodesFile(file.stream(), list.header(), checked.filledColumns(), site);
+      Issue issue = new Issue(seed, manifest, places, codes);
+      list.forEach("Writing the codes", progress, issue::add);
+      issue.finish(checked.digest());
       file.commitNew();
     }
     CredentialSeed.erase(secret);
+    Files.deleteIfExists(ids.file());
     return checked;
   }
 
-  private CredentialSeed seedFor(MemberList.Checked checked, SetUp setUp) throws IOException {
+  private CredentialSeed seedFor(SetUp setUp) throws IOException {
     if (!Files.exists(secret)) {
       throw new IllegalStateException(
           secret
               + " does not exist. Name the secret that `quorate roll publish` made, or its backup. If the codes were issued already, it was erased then: use that file of codes.");
     }
-    CredentialSeed seed = CredentialSeed.read(secret, setUp.definition());
-    if (!seed.isForList(checked.digest())) {
-      throw listChanged();
-    }
-    return seed;
-  }
-
-  private static IllegalArgumentException listChanged() {
-    return new IllegalArgumentException(
-        "the list's ids, or their order, differ from when the roll was made. Use that list;"
-            + " only names and e-mail addresses may change.");
+    return CredentialSeed.read(secret, setUp.definition());
   }
 
   private static void requireSafe(URI site) {
@@ -120,51 +116,54 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
           "the voting page's address must start with https:// and hold no #, as in"
               + " https://vote.example.org/");
     }
+    Optional<String> fault =
+        LOOPBACK.contains(site.getHost())
+            ? Optional.empty()
+            : BrowserAddress.fault(site.getHost(), site.getPort());
+    if (fault.isPresent()) {
+      throw new IllegalArgumentException("the voting page's address will not do: " + fault.get());
+    }
   }
 
   /** Gives each row of the list the code of its place in the roll. */
-  private static final class Letters {
+  private static final class Issue {
     private final CredentialSeed seed;
     private final Manifest manifest;
-    private final String linkStart;
-    private final Csv out;
-    private final int[] order;
+    private final int[] places;
+    private final CodesFile out;
     private final MessageDigest digest = Sha256.digest();
-    private final List<Row> waiting = new ArrayList<>();
+    private final List<Member> waiting = new ArrayList<>();
     private int written;
 
-    Letters(CredentialSeed seed, Manifest manifest, URI site, Csv out) {
+    Issue(CredentialSeed seed, Manifest manifest, int[] places, CodesFile out) {
       this.seed = seed;
       this.manifest = manifest;
-      this.linkStart = site.toASCIIString() + "#";
+      this.places = places;
       this.out = out;
-      this.order = seed.rollOrder();
     }
 
-    void add(Row row) throws IOException {
-      MemberList.addTo(digest, row);
-      waiting.add(row);
+    void add(Member member) throws IOException {
+      MemberList.addTo(digest, member.id());
+      waiting.add(member);
       if (waiting.size() == ROWS_AT_ONCE) {
         write();
       }
     }
 
     /** The list was read a second time, so this checks that it did not change in between. */
-    void finish() throws IOException {
+    void finish(byte[] checkedDigest) throws IOException {
+      if (!Arrays.equals(digest.digest(), checkedDigest)) {
+        throw new IllegalStateException("the list changed while it was read. Try again.");
+      }
       write();
       out.flush();
-      if (!seed.isForList(digest.digest())) {
-        throw listChanged();
-      }
     }
 
     private void write() throws IOException {
       List<Credential> credentials =
-          seed.credentials(Arrays.copyOfRange(order, written, written + waiting.size()));
+          seed.credentials(Arrays.copyOfRange(places, written, written + waiting.size()));
       for (int i = 0; i < waiting.size(); i++) {
-        Row row = waiting.get(i);
-        String code = credentials.get(i).code(manifest);
-        out.row(row.id(), row.name(), row.email(), code, linkStart + code);
+        out.add(waiting.get(i), credentials.get(i).code(manifest));
       }
       written += waiting.size();
       waiting.clear();

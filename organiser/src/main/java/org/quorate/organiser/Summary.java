@@ -3,12 +3,17 @@ package org.quorate.organiser;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.quorate.election.Card;
 import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
 import org.quorate.protocol.Definition;
 
 /** A definition in words, for everyone to read before anyone signs. */
@@ -86,6 +91,14 @@ public final class Summary {
       lines.add(
           "Warning: with fewer than %d replicas, ballot secrecy also rests on the board not forking."
               .formatted(needed));
+    }
+    LocalDateTime closes = Zones.at(d.closes(), d.zone()).toLocalDateTime();
+    if (closes.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+      lines.add(
+          "Warning: 00:00 starts the day, so the last day to vote is %s. 24:00 ends a day."
+              .formatted(
+                  DateTimeFormatter.ofPattern("EEEE d MMMM", Locale.ENGLISH)
+                      .format(closes.minusDays(1))));
     }
     if (d.closes().isBefore(now)) {
       lines.add("Warning: the closing time has passed.");

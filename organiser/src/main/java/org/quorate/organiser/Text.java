@@ -1,17 +1,35 @@
 package org.quorate.organiser;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
 
 /** Keeps people's text inert in a spreadsheet, and shows numbers and times in one way. */
-final class Text {
+public final class Text {
   /** What makes a spreadsheet run a cell, also after blanks and in its full-width form. */
   private static final Pattern FORMULA =
-      Pattern.compile("[\\t\\r\\n]|[\\s\\p{Z}]*[-=+@\\uFF0D\\uFF1D\\uFF0B\\uFF20]");
+      Pattern.compile("'*+([\\t\\r\\n]|[\\s\\p{Z}]*[-=+@\\uFF0D\\uFF1D\\uFF0B\\uFF20])");
+
+  /**
+   * An address that starts like a formula, but has no character that could call or fetch anything.
+   */
+  private static final Pattern INERT_ADDRESS = Pattern.compile("[-+][\\w.+-]*@[A-Za-z0-9.-]+");
+
+  /** Where a motion passes or fails, for yes and for no, in twelfths. */
+  private static final int[] MARKS = {0, 3, 4, 6, 8, 9, 12};
+
+  private static final int MAX_QUOTED_CHARS = 80;
+  private static final int MAX_QUOTED_TEXTS = 30;
 
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("EEE d MMM uuuu HH:mm:ss", Locale.ENGLISH);
@@ -20,16 +38,64 @@ final class Text {
 
   /** For a CSV cell: an apostrophe goes before text that a spreadsheet would run. */
   static String cell(String text) {
-    return FORMULA.matcher(text).lookingAt() ? "'" + text : text;
+    return FORMULA.matcher(text).lookingAt() && !INERT_ADDRESS.matcher(text).matches()
+        ? "'" + text
+        : text;
   }
 
-  static String count(long number) {
+  /** The reverse of {@link #cell}. */
+  public static String fromCell(String cell) {
+    return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
+  }
+
+  /** For a message: in quotes, cut short, and with its invisible characters spelled out. */
+  public static String quoted(String text) {
+    StringBuilder shown = new StringBuilder("\"");
+    text.codePoints()
+        .limit(MAX_QUOTED_CHARS)
+        .forEach(
+            c ->
+                shown.append(
+                    Character.getType(c) == Character.FORMAT
+                        ? "<U+%04X>".formatted(c)
+                        : Character.toString(c)));
+    boolean cut = text.codePointCount(0, text.length()) > MAX_QUOTED_CHARS;
+    return SafeText.spelled(shown + (cut ? "...\"" : "\""));
+  }
+
+  public static String quoted(List<String> texts) {
+    return texts.stream()
+        .limit(MAX_QUOTED_TEXTS)
+        .map(Text::quoted)
+        .collect(Collectors.joining(", "));
+  }
+
+  public static String count(long number) {
     return String.format(Locale.ROOT, "%,d", number);
   }
 
-  /** A share in per cent, to one decimal place. */
+  /**
+   * A share in per cent. It has one decimal place, or as many as put it on its true side of a half,
+   * two thirds, three quarters and the whole, and of what those leave.
+   */
   static String percent(long part, long whole) {
-    return String.format(Locale.ROOT, "%.1f", whole == 0 ? 0 : 100.0 * part / whole);
+    if (whole == 0) {
+      return "0.0";
+    }
+    for (int places = 1; ; places++) {
+      BigDecimal shown =
+          BigDecimal.valueOf(100 * part)
+              .divide(BigDecimal.valueOf(whole), places, RoundingMode.HALF_UP);
+      BigDecimal twelfths = shown.multiply(new BigDecimal("0.12"));
+      if (Arrays.stream(MARKS)
+          .allMatch(
+              mark -> {
+                int side = Long.signum(12 * part - mark * whole);
+                return side == 0 || side == twelfths.compareTo(BigDecimal.valueOf(mark));
+              })) {
+        return shown.toPlainString();
+      }
+    }
   }
 
   static String turnout(long ballots, long members) {
@@ -38,9 +104,11 @@ final class Text {
   }
 
   /** A time in the election's zone and in UTC. */
-  static String time(Instant time, ZoneId zone) {
+  public static String time(Instant time, ZoneId zone) {
     return "%s %s = %s UTC"
         .formatted(
-            TIME.format(time.atZone(zone)), zone.getId(), TIME.format(time.atZone(ZoneOffset.UTC)));
+            TIME.format(Zones.at(time, zone)),
+            zone.getId(),
+            TIME.format(time.atZone(ZoneOffset.UTC)));
   }
 }

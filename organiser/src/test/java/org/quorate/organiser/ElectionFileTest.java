@@ -80,6 +80,37 @@ class ElectionFileTest {
     assertEquals(Instant.parse("2030-10-27T00:30:00Z"), definition.closes());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "America/Vancouver, 2030-12-01 20:00, 2030-12-02T03:00:00Z, 1 Dec 2030 20:00",
+    "America/Vancouver, 2030-12-01 20:00-07:00, 2030-12-02T03:00:00Z, 1 Dec 2030 20:00",
+    "+05:45, 2030-12-01 20:00, 2030-12-01T14:15:00Z, 1 Dec 2030 20:00",
+    "europe/london, 2030-5-1 9:00, 2030-05-01T08:00:00Z, 1 May 2030 09:00",
+    "Europe/London, 2030-05-31 24:00, 2030-05-31T23:00:00Z, 1 Jun 2030 00:00"
+  })
+  void aTimeFollowsCurrentZoneRulesHoweverItIsTyped(
+      String zone, String typed, Instant meant, String shown) throws IOException {
+    Definition definition =
+        read(FILE.replace("Europe/London", zone).replace("2030-04-01T18:00:00", '"' + typed + '"'));
+    assertEquals(meant, definition.closes());
+    assertTrue(Summary.of(definition, Instant.EPOCH).contains(shown));
+  }
+
+  @Test
+  void anAddressThatOnlyReplicasUseNeedNotSuitABrowser() throws IOException {
+    assertEquals(
+        "[2001:db8::1]:6000",
+        read(FILE.replace("east.example:7001", "[2001:db8::1]:6000")).replica(1).sequencer());
+  }
+
+  @Test
+  void aCloseAtMidnightIsPointedOut() throws IOException {
+    String summary = Summary.of(read(FILE.replace("18:00:00", "00:00:00")), Instant.EPOCH);
+    assertTrue(
+        summary.contains("00:00 starts the day, so the last day to vote is Sunday 31 March"),
+        summary);
+  }
+
   @Test
   void aBoardTooLargeToRunIsRefusedBeforeAnyoneSigns() throws IOException {
     String fewer = FILE;
@@ -137,6 +168,13 @@ class ElectionFileTest {
           s2.example                  | north.example       | north.example:443 is given twice
           north.example:443           | north.example       | not host:port
           north.example:443           | 0.0.0.0:443         | nobody can connect to 0.0.0.0:443
+          north.example:443           | north.example:10080 | browsers block port 10080
+          east.example:443            | east.example:6000   | browsers block port 6000
+          s2.example                  | s_2.example         | only letters, digits
+          s2.example                  | s2..example         | only letters, digits
+          north.example:443           | [2001:db8::1]:443   | IPv6
+          north.example:443           | 192.0.2.010:443     | no leading zeros
+          2030-03-30 09:00            | 2030-03-30 24:30    | is not a date
           card = "a2"                 | card = "cards\\a2"  | write paths with /
           """)
   void aMistakeIsNamed(String right, String wrong, String expected) {

@@ -1,0 +1,34 @@
+package org.quorate.organiser;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds the one e-mail address in a cell. */
+public final class MailAddress {
+  /** The limit of RFC 5321, and room for a name before it. */
+  private static final int MAX_CHARS = 254;
+
+  private static final int MAX_CELL_CHARS = 512;
+
+  private static final String ATOM = "[\\p{L}\\p{M}\\p{N}!#$%&'*+/=?^_`{|}~-]++";
+  private static final String LABEL = "[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}-]*+(?<!-)";
+  private static final Pattern CELL =
+      Pattern.compile(
+          "(?:[^<>@\\r\\n]*+(<))?(?i:mailto:)?(%1$s(?:\\.%1$s)*+)@(%2$s(?:\\.%2$s)++)(>?)"
+              .formatted(ATOM, LABEL));
+
+  private MailAddress() {}
+
+  /** The bare address, also out of {@code mailto:a@b.org} and {@code Name <a@b.org>}. */
+  public static Optional<String> in(String cell) {
+    if (cell.indexOf('@') < 0 || cell.length() > MAX_CELL_CHARS) {
+      return Optional.empty();
+    }
+    Matcher parts = CELL.matcher(cell);
+    if (!parts.matches() || (parts.group(1) == null) != parts.group(4).isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(parts.group(2) + "@" + parts.group(3)).filter(a -> a.length() <= MAX_CHARS);
+  }
+}
