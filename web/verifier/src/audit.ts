@@ -1,4 +1,5 @@
 // The public record: what an audit checks.
+import { readFileSync } from "node:fs";
 import { equal, hex, utf8 } from "./bytes.ts";
 import { Count, type Result } from "./count.ts";
 import { demandAll, type EntryEquation } from "./equations.ts";
@@ -6,6 +7,7 @@ import { atEntry, demand, Fault } from "./fault.ts";
 import { Folder } from "./files.ts";
 import { Policy } from "./head.ts";
 import { readManifest } from "./manifest.ts";
+import { checkReceipt } from "./receipt.ts";
 
 /** About 256 ballots: enough to make each point cheap, and few enough to search quickly. */
 const EQUATIONS_PER_BATCH = 3072;
@@ -13,13 +15,15 @@ const EQUATIONS_PER_BATCH = 3072;
 export type Report = Result & {
   ok: boolean;
   election?: string;
+  /** The position of each receipt that was given. */
+  receipts?: number[];
   error?: { entry: number | null; cause: string };
 };
 
 /** Audits the record in a folder. Throws only if a file that is there cannot be read. */
-export function audit(path: string, expectedId?: string): Report {
+export function audit(path: string, expectedId?: string, receipts: string[] = []): Report {
   try {
-    return { ok: true, ...check(new Folder(path), expectedId) };
+    return { ok: true, ...check(new Folder(path), receipts, expectedId) };
   } catch (fault) {
     if (!(fault instanceof Fault)) throw fault;
     const error = { entry: fault.entry, cause: fault.message };
@@ -27,7 +31,7 @@ export function audit(path: string, expectedId?: string): Report {
   }
 }
 
-function check(folder: Folder, expectedId?: string) {
+function check(folder: Folder, receipts: string[], expectedId?: string) {
   const manifest = folder.read("manifest");
   const election = atEntry(0, () => readManifest(manifest));
   const id = hex(election.id);
@@ -57,5 +61,12 @@ function check(folder: Folder, expectedId?: string) {
     // Also after a fault: a false equation is from an earlier entry, so it is the one to report.
     demandAll(pending);
   }
-  return { ...count.result(), election: id };
+  const positions = receipts.map((file) => {
+    try {
+      return checkReceipt(readFileSync(file), policy, folder, head);
+    } catch (fault) {
+      throw fault instanceof Fault ? new Fault(`${file}: ${fault.message}`) : fault;
+    }
+  });
+  return { ...count.result(), election: id, ...(receipts.length > 0 && { receipts: positions }) };
 }

@@ -8,12 +8,13 @@ import type { Head } from "./head.ts";
 export const TILE_WIDTH = 256;
 
 export const leafHash = (entry: Bytes): Bytes => sha256(join(u8(0), entry));
+export const nodeHash = (left: Bytes, right: Bytes): Bytes => sha256(join(u8(1), left, right));
 
 /** The RFC 6962 root over the hashes from `start` up to `end`, of which there is at least one. */
 export function root(hash: (index: number) => Bytes, start: number, end: number): Bytes {
   if (end - start === 1) return hash(start);
   const split = start + 2 ** (31 - Math.clz32(end - start - 1));
-  return sha256(join(u8(1), root(hash, start, split), root(hash, split, end)));
+  return nodeHash(root(hash, start, split), root(hash, split, end));
 }
 
 export const rootOf = (hashes: Bytes[]) => root((k) => nth(hashes, k), 0, hashes.length);
@@ -84,6 +85,25 @@ export class Folder {
     }
     demand(equal(rootOf(bundleRoots), head.root), "the entries do not give the checkpoint's root");
     this.checkLevel(1, bundleRoots.slice(0, Math.floor(head.size / TILE_WIDTH)));
+  }
+
+  /** A leaf's hash, in a record whose tiles have been checked. */
+  leaf(position: number, record: Head): Bytes {
+    return nth(this.row(0, Math.floor(position / TILE_WIDTH), record), position % TILE_WIDTH);
+  }
+
+  /** The root of the first `size` entries, in a record whose tiles have been checked. */
+  rootAt(size: number, record: Head): Bytes {
+    const whole = Math.floor(size / TILE_WIDTH);
+    const bundles = times(Math.ceil(whole / TILE_WIDTH), (k) => this.row(1, k, record)).flat();
+    const rest = size % TILE_WIDTH;
+    const last = rest === 0 ? [] : [rootOf(this.row(0, whole, record).slice(0, rest))];
+    return rootOf([...bundles.slice(0, whole), ...last]);
+  }
+
+  private row(level: number, index: number, record: Head): Bytes[] {
+    const hashes = Math.floor(record.size / TILE_WIDTH ** level);
+    return this.tile(level, index, Math.min(TILE_WIDTH, hashes - index * TILE_WIDTH));
   }
 
   private checkLevel(level: number, hashes: Bytes[]): void {

@@ -18,7 +18,7 @@ function key(name: string, type: number, bytes: Bytes): Key {
   return { name, type, bytes, id };
 }
 
-function fromBase64(text: string): Bytes {
+export function fromBase64(text: string): Bytes {
   const bytes = Buffer.from(text, "base64");
   demand(base64(bytes) === text, "the checkpoint has bad base64");
   return bytes;

@@ -2,14 +2,18 @@ import { statSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { audit } from "./audit.ts";
 
-const USAGE = `Usage: npx tsx src/main.ts DIR [--election ID]
-Checks the public record in DIR, and prints one line of JSON.
+const USAGE = `Usage: npx tsx src/main.ts DIR [--election ID] [--receipt FILE]...
+Checks the public record in DIR and any receipts, and prints one line of JSON.
 Exits 0 if the record is valid, 1 if it is not, and 2 if it could not be checked.`;
 
 function run(): number {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
-    options: { election: { type: "string" }, help: { type: "boolean", short: "h" } },
+    options: {
+      election: { type: "string" },
+      receipt: { type: "string", multiple: true },
+      help: { type: "boolean", short: "h" },
+    },
   });
   if (values.help) {
     console.log(USAGE);
@@ -23,7 +27,7 @@ function run(): number {
   if (!statSync(folder, { throwIfNoEntry: false })?.isDirectory()) {
     throw new Error(`${folder} is not a folder. Copy a remote record first, with quorate mirror.`);
   }
-  const report = audit(folder, id);
+  const report = audit(folder, id, values.receipt);
   console.log(JSON.stringify(report));
   if (!report.error) return 0;
   const { entry, cause } = report.error;
