@@ -16,7 +16,7 @@ test("the committed bundle is up to date: if not, run `npm run bundle`", async (
   assert.ok(readFileSync(BUNDLE, "utf8") === (await bundle()));
 });
 
-test("a code works under one election id, and the older form is still read", () => {
+test("a code works under one election id, and never under none", () => {
   const filled = (byte: number) => new Uint8Array(32).fill(byte);
   const manifest = { id: filled(1), definitionHash: filled(2), members: 9 } as Manifest;
   const body = Uint8Array.from([0, 0, 0, 7, ...times(16, (i) => i)]);
@@ -32,8 +32,8 @@ test("a code works under one election id, and the older form is still read", () 
   const key = readCode(manifest, tied);
   assert.equal("member" in key && key.member, 7);
   assert.deepEqual(readCode({ ...manifest, id: filled(3) }, tied), { slip: "check" });
-  const older = code(hash("credential-check", manifest.definitionHash, body));
-  assert.deepEqual(readCode(manifest, older), key);
+  const untied = code(hash("credential-check", manifest.definitionHash, body));
+  assert.deepEqual(readCode(manifest, untied), { slip: "check" });
 });
 
 test("the weights reconstruct a sharing, and notice any one changed share", () => {

@@ -18,7 +18,7 @@ import {
 import type { Term } from "./equations.ts";
 
 const label = (name: string) => join(u8(`quorate/1/${name}`.length), utf8(`quorate/1/${name}`));
-const reduce = (h: Bytes) => Fn.create(bytesToNumberLE(h));
+export const reduce = (h: Bytes) => Fn.create(bytesToNumberLE(h));
 
 export const hash = (name: string, ...data: Bytes[]) => sha512(join(label(name), ...data));
 export const sum = (xs: bigint[]) => Fn.create(xs.reduce((a, b) => a + b, 0n));

@@ -1,16 +1,17 @@
 // Specification, sections 4 and 6: one ballot.
-import { hash, signed } from "./algebra.ts";
-import { type Bytes, equal, nth, Point, Reader, times, u8 } from "./bytes.ts";
+import { hash, reduce, signed } from "./algebra.ts";
+import { type Bytes, equal, Fn, join, nth, Reader, times, u8 } from "./bytes.ts";
 import { type Equation, scale, type Term } from "./equations.ts";
 import { demand } from "./fault.ts";
 import type { MemberFile } from "./files.ts";
 import type { Election } from "./manifest.ts";
 
-export const Slot = { fresh: 0, standby: 1, clear: 2 };
+export const Slot = { fresh: 0, standby: 1, clear: 2, padded: 3 };
+const POINTS_IN_SLOT = [1, 1, 0, 3];
 
 /** Reads a ballot, from just after its header. It is valid only if all its equations hold. */
 export function readBallot(r: Reader, election: Election, roll: MemberFile, tables: MemberFile[]) {
-  const { id, authorities, parameters: p } = election;
+  const { id, authorities, version, parameters: p } = election;
   const equations: Equation[] = [];
   const claim = (cause: string, terms: Term[]) => equations.push({ cause, terms });
 
@@ -21,24 +22,30 @@ export function readBallot(r: Reader, election: Election, roll: MemberFile, tabl
   const session = r.since(start);
 
   const bareSlots: Bytes[] = [];
-  let notFresh = 0;
-  const C = authorities.map((key, k) => {
+  const freshSlots: Bytes[] = [];
+  const points = authorities.map((key, k) => {
     const name = `slot ${k + 1}`;
     const slotStart = r.at;
-    const kind = r.number(1, `the kind of ${name}`, Slot.fresh, Slot.clear);
+    const kind = r.number(1, `the kind of ${name}`, Slot.fresh, Slot.padded);
+    demand(kind !== (version === 1 ? Slot.padded : Slot.standby), `${name} is of another version`);
     const serial = r.bytes(kind === Slot.fresh ? 16 : 0, name);
-    const commitment = kind === Slot.clear ? null : r.point(name);
+    const own = times(nth(POINTS_IN_SLOT, kind), () => r.point(name));
+    const encoded = join(...own.map(({ bytes }) => bytes));
     bareSlots.push(r.since(slotStart));
-    if (kind !== Slot.fresh) demand(++notFresh < p.t, "too many slots are not fresh");
-    if (!commitment) return Point.ZERO;
     if (kind === Slot.fresh) {
-      const data = [id, session, u8(k + 1), serial, commitment.bytes];
+      freshSlots.push(join(u8(k + 1), r.since(slotStart)));
+      const data = [id, session, u8(k + 1), serial, encoded];
       claim(`the signature of ${name} is wrong`, signed(r.signature(name), key, "slot", ...data));
-    } else {
-      demand(equal(commitment.bytes, nth(tables, k)(member)), `${name} is not her table entry`);
+    } else if (kind !== Slot.clear) {
+      const entry = kind === Slot.padded ? hash("standby-entry", encoded).subarray(0, 32) : encoded;
+      demand(equal(entry, nth(tables, k)(member)), `${name} is not her table entry`);
     }
-    return commitment.point;
+    return own.map(({ point }) => point);
   });
+  const mostNotFresh = version === 1 ? p.t - 1 : Math.min(p.t - 1, p.n - p.t);
+  demand(p.n - freshSlots.length <= mostNotFresh, "too many slots are not fresh");
+  const x = reduce(hash("standby-point", id, session, ...freshSlots));
+  const C = points.map((own) => own.map((point, d): Term => [Fn.pow(x, BigInt(d)), point]));
 
   const moveStart = r.at;
   const next = (name: string) => r.point(name).point;
@@ -62,7 +69,7 @@ export function readBallot(r: Reader, election: Election, roll: MemberFile, tabl
   r.end("the ballot");
 
   const { e, w } = p.expand(digest);
-  const D = w.flatMap((wj, k) => scale(wj, [...p.com(nth(y, k), 0n), [-1n, nth(C, k)]]));
+  const D = w.flatMap((wj, k) => scale(wj, [...p.com(nth(y, k), 0n), ...scale(-1n, nth(C, k))]));
   claim("the shares are not the committed ones", [...p.bind(y, tau), [-1n, T]]);
   claim("the proof that every answer is 0 or 1 fails", [
     ...f.map((fq, q): Term => [fq, nth(p.K, q)]),

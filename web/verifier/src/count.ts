@@ -58,7 +58,9 @@ export class Count {
     const { member, C, y, equations } = readBallot(r, this.election, this.roll, this.tables);
     demand(!this.voted.has(member), `member ${member} has a second ballot`);
     this.voted.add(member);
-    this.sumC = this.sumC.map((total, k) => total.add(nth(C, k)));
+    this.sumC = this.sumC.map((total, k) =>
+      nth(C, k).reduce((s, [x, point]) => s.add(point.multiplyUnsafe(x)), total),
+    );
     this.sumY = this.sumY.map((lanes, k) =>
       lanes.map((total, l) => Fn.add(total, nth(nth(y, k), l))),
     );

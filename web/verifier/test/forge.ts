@@ -5,7 +5,7 @@ import { dirname } from "node:path";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, hexToBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
-import { challenge, hash, Parameters, sum } from "../src/algebra.ts";
+import { challenge, hash, Parameters, reduce, sum } from "../src/algebra.ts";
 import { Slot } from "../src/ballot.ts";
 import {
   type Bytes,
@@ -24,17 +24,24 @@ import {
 import { evaluate, type Term } from "../src/equations.ts";
 import { leafHash, rootOf, tilePath } from "../src/files.ts";
 import { Policy } from "../src/head.ts";
+import { TermTag } from "../src/terms.ts";
+
+export const term = (tag: number, bytes: Bytes) =>
+  join(u8(tag), numberToBytesBE(bytes.length, 4), bytes);
 
 export type BallotPlan = {
   answers: number[];
   /** The kind of each slot; fresh if left out. */
   slots?: number[];
   /** Added to the honest values. The share is the last authority's, and is committed as changed. */
-  add?: { share?: bigint; tau?: bigint; z1?: bigint; z2?: bigint };
+  add?: { x?: bigint; share?: bigint; tau?: bigint; z1?: bigint; z2?: bigint };
 };
 export type OpeningPlan = { by: number; size?: bigint; root?: Bytes; addToSum?: bigint };
 
 const USUAL = {
+  version: 2,
+  /** The encoded terms of a version 2 definition. */
+  terms: [term(TermTag.minimumTurnout, numberToBytesBE(1, 4))],
   zone: "Europe/London",
   address: (port: number) => `localhost:${port}`,
   officer: "officer" as string | null,
@@ -70,22 +77,35 @@ function sign(signer: string, name: string, ...data: Bytes[]): Bytes {
   return join(R, scalars(r + challenge(R, publicKey(signer), name, ...data) * secret(signer)));
 }
 
-function mask(member: number, j: number, kind = Slot.fresh) {
-  const drawn = secrets(p.L + 1, `mask ${member} ${j} ${kind}`);
-  const values = drawn.map((x) => (kind === Slot.clear ? 0n : x));
-  const [m, rho] = [values.slice(1), nth(values, 0)];
-  return { kind, m, rho, C: point(p.com(m, rho)) };
+/** A slot's pads, each rho and then the lanes, and their commitments. */
+function slot(member: number, j: number, kind = Slot.fresh) {
+  const count = kind === Slot.padded ? 3 : kind === Slot.clear ? 0 : 1;
+  const pads = times(count, (d) => secrets(p.L + 1, `mask ${member} ${j} ${kind} ${d}`));
+  return { kind, pads, C: join(...pads.map((pad) => point(p.com(pad.slice(1), nth(pad, 0))))) };
+}
+
+function tableEntry(version: number, member: number, j: number): Bytes {
+  if (version === 1) return slot(member, j, Slot.standby).C;
+  return hash("standby-entry", slot(member, j, Slot.padded).C).slice(0, 32);
 }
 
 function ballot(id: Bytes, member: number, { answers, slots, add }: BallotPlan) {
   const v = answers.map(BigInt);
-  const masks = times(p.n, (k) => mask(member, k + 1, slots?.[k]));
+  const drawn = times(p.n, (k) => slot(member, k + 1, slots?.[k]));
   const session = join(u32(member), u8(1), publicKey("session"));
   const serial = new Uint8Array(16);
-  const bare = masks.map(({ kind, C }) =>
-    join(u8(kind), ...(kind === Slot.fresh ? [serial, C] : kind === Slot.standby ? [C] : [])),
+  const bare = drawn.map(({ kind, C }) =>
+    join(u8(kind), ...(kind === Slot.fresh ? [serial] : []), C),
   );
-  const full = masks.map(({ kind, C }, k) =>
+  const fresh = drawn.flatMap(({ kind }, k) =>
+    kind === Slot.fresh ? [u8(k + 1), nth(bare, k)] : [],
+  );
+  const x = reduce(hash("standby-point", id, session, ...fresh)) + (add?.x ?? 0n);
+  const masks = drawn.map(({ pads }) => {
+    const value = (i: number) => sum(pads.map((pad, d) => nth(pad, i) * x ** BigInt(d)));
+    return { rho: value(0), m: times(p.L, (l) => value(l + 1)) };
+  });
+  const full = drawn.map(({ kind, C }, k) =>
     kind === Slot.fresh
       ? join(nth(bare, k), sign(`authority ${k + 1}`, "slot", id, session, u8(k + 1), serial, C))
       : nth(bare, k),
@@ -138,7 +158,13 @@ function definition(plan: Plan, replicas: { logKey: Bytes; cosignerKey: Bytes }[
     join(seed(`authority pin ${j}`), u8(1), ...addresses(2)),
   ];
   return join(
-    join(header(Tag.definition), text("Forged"), u16(p.Q), ...times(p.Q, () => text("Agreed?"))),
+    join(
+      u8(plan.version),
+      u8(Tag.definition),
+      text("Forged"),
+      u16(p.Q),
+      ...times(p.Q, () => text("Agreed?")),
+    ),
     join(
       u8(p.t),
       u8(p.A),
@@ -156,6 +182,7 @@ function definition(plan: Plan, replicas: { logKey: Bytes; cosignerKey: Bytes }[
       join(text(`Replica ${k + 1}`), publicKey(`replica ${k}`), logKey, cosignerKey),
       join(seed(`replica pin ${k}`), u8(1), ...addresses(3)),
     ]),
+    ...(plan.version === 1 ? [] : [u8(plan.terms.length), ...plan.terms]),
   );
 }
 
@@ -181,7 +208,7 @@ export function forge(folder: string, changes: Partial<Plan>): void {
   }));
   const roll = times(p.members, (i) => publicKey(`member ${i}`));
   const tables = times(p.n, (k) =>
-    times(p.members, (i) => plan.tableEntry(mask(i, k + 1, Slot.standby).C, k + 1)),
+    times(p.members, (i) => plan.tableEntry(tableEntry(plan.version, i, k + 1), k + 1)),
   );
   const defined = definition(plan, replicas);
   const body = join(u32(defined.length), defined, treeRoot(roll), ...tables.map(treeRoot));

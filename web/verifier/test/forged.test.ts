@@ -2,11 +2,11 @@ import assert from "node:assert/strict";
 import { before, describe, it } from "node:test";
 import { Slot } from "../src/ballot.ts";
 import { type Bytes, join, utf8 } from "../src/bytes.ts";
-import { type BallotPlan, forge, type Plan } from "./forge.ts";
+import { type BallotPlan, forge, type Plan, term } from "./forge.ts";
 import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
 
 const folder = scratch();
-const { fresh, standby, clear } = Slot;
+const { fresh, standby, clear, padded } = Slot;
 const BUNDLE = "tile/entries/000.p/7";
 const LEAVES = "tile/0/000.p/7";
 
@@ -46,7 +46,8 @@ const VALID: [name: string, Partial<Plan>, yes: number[] | null, excluded?: numb
   ["IPv6 addresses", { address: (port) => `[::1]:${port}` }, ALL],
   ["a stranger's signature line", head((text) => `${text}\u2014 x AAAAAAA=\n`), ALL],
   ["full tiles in place of partial ones", onlyFullTiles, ALL],
-  ["a standby slot", oneBallot({ slots: [standby] }), [1, 0, 1]],
+  ["a standby slot", oneBallot({ slots: [padded] }), [1, 0, 1]],
+  ["a version 1 standby slot", { ...oneBallot({ slots: [standby] }), version: 1 }, [1, 0, 1]],
   [
     "a clear slot for a junk table",
     { ...oneBallot({ slots: [fresh, clear] }), ...junkTable },
@@ -84,13 +85,28 @@ const INVALID: [name: string, Partial<Plan>, entry: number | null, cause: RegExp
     1,
     /not a sharing/,
   ],
-  ["t slots that are not fresh", oneBallot({ slots: [fresh, standby, clear] }), 1, /not fresh/],
+  ["t slots that are not fresh", oneBallot({ slots: [fresh, padded, clear] }), 1, /not fresh/],
   [
     "a standby slot not in the table",
-    { ...oneBallot({ slots: [fresh, standby] }), ...junkTable },
+    { ...oneBallot({ slots: [fresh, padded] }), ...junkTable },
     1,
     /table entry/,
   ],
+  [
+    "pads taken at her own point",
+    oneBallot({ slots: [padded], add: { x: 1n } }),
+    1,
+    /not a sharing/,
+  ],
+  ["one pad in version 2", oneBallot({ slots: [standby] }), 1, /another version/],
+  [
+    "three pads in version 1",
+    { ...oneBallot({ slots: [padded] }), version: 1 },
+    1,
+    /another version/,
+  ],
+  ["no minimum turnout", { terms: [] }, 0, /turnout is missing/],
+  ["an unknown term", { terms: [term(1, new Uint8Array(4)), term(255, utf8(""))] }, 0, /unknown/],
   ["an order with no officer", { officer: null }, 4, /no officer/],
   ["an opening's size of 2^63", { openings: [{ by: 1, size: 2n ** 63n }] }, 5, /2\^63/],
   ["a policy of 5 of 6 replicas", { replicas: 6, quorum: 5 }, null, /policy/],

@@ -27,7 +27,7 @@ export class Suspicions {
   /** The authorities to ask for a mask; none if too many are on standby to make a ballot. */
   usable(): number[] {
     const standby = this.standby();
-    if (standby.length >= this.manifest.threshold) return [];
+    if (standby.length > this.manifest.maxStandby) return [];
     return this.all.filter((j) => !standby.includes(j));
   }
 

@@ -27,12 +27,11 @@ export function readCode(manifest: Manifest, typed: string): MemberKey | Mistype
   const bytes = pack(values);
   const body = bytes.slice(0, -CHECK_BYTES);
   const member = new Reader(body).u32();
-  // A code is tied to one election id. The second check is the older form, of codes already sent.
-  const checks = [
-    hash("code-check", manifest.id, body),
-    hash("credential-check", manifest.definitionHash, body),
-  ];
-  const fits = checks.some((check) => equal(check.slice(0, CHECK_BYTES), bytes.slice(body.length)));
+  // The check ties a code to one election id.
+  const fits = equal(
+    hash("code-check", manifest.id, body).slice(0, CHECK_BYTES),
+    bytes.slice(body.length),
+  );
   if (member >= manifest.members || !fits) return { slip: "check" };
   const secret = hashToScalar("credential-key", manifest.definitionHash, body);
   return { member, secret, publicKey: Point.BASE.multiply(secret).toBytes() };

@@ -40,6 +40,7 @@ export function readManifest(entry: Bytes, idHex: string) {
     for (const { signingKey } of authorities) {
       checkSignature(signingKey, "manifest", draft, input.raw(SIGNATURE_BYTES));
     }
+    const { threshold, version } = definition;
     const faults = Math.floor((replicas.length - 1) / 3);
     return {
       ...definition,
@@ -48,6 +49,11 @@ export function readManifest(entry: Bytes, idHex: string) {
       definitionHash: sha256(definitionBytes) as Bytes,
       tableRoots,
       lanes: Math.ceil(questions.length / answersPerLane),
+      /** How many slots may be other than fresh. */
+      maxStandby: Math.min(
+        threshold - 1,
+        version === 1 ? threshold : authorities.length - threshold,
+      ),
       origin: `quorate/${idHex}`,
       faults,
       quorum: Math.floor((replicas.length + faults) / 2) + 1,

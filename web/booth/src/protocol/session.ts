@@ -29,6 +29,7 @@ import {
   type Scalar,
   secretSum,
   sign,
+  type Term,
   terms,
 } from "./group.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
@@ -36,6 +37,7 @@ import { combine, dot, pack, plus, share, weights } from "./sharing.ts";
 import {
   encodeSlots,
   freshSlot,
+  masksOf,
   readScalar,
   readScalars,
   residueHolds,
@@ -74,6 +76,7 @@ interface Prepared extends Opened {
 
 interface Committed extends Prepared {
   readonly slots: Slot[];
+  readonly masks: ReturnType<typeof masksOf>;
   readonly bits: Scalar[];
   /** y~. */
   readonly shares: Scalar[];
@@ -186,7 +189,7 @@ export class Session {
     this.slots.clear();
     if (
       slots.length !== manifest.authorities.length ||
-      slots.length - fresh.length >= manifest.threshold ||
+      slots.length - fresh.length > manifest.maxStandby ||
       answers.length !== manifest.questions.length
     ) {
       throw new Error("the slots or the answers are incomplete");
@@ -194,15 +197,18 @@ export class Session {
 
     const bits = answers.map(BigInt);
     const coefficients = times((manifest.threshold - 1) * manifest.lanes, randomScalar);
-    const masks = slots.flatMap((slot) => slot.mask);
-    const shares = plus(share(manifest, pack(manifest, bits), coefficients), masks);
+    const masks = masksOf(manifest, name, slots);
+    const shares = plus(
+      share(manifest, pack(manifest, bits), coefficients),
+      masks.flatMap(({ mask }) => mask),
+    );
     const t = secretSum(...bases.bind(shares, blinds.tau));
     const x = state.xParts.reduce(
       (sum, parts, q) => sum.add(at(parts, Number(answers[q]))),
       secretSum([blinds.xi, bases.h]),
     );
     const points = [...fresh.map((slot) => slot.residue), t, x, state.y, state.z];
-    this.committed.value = { ...state, slots, bits, shares };
+    this.committed.value = { ...state, slots, masks, bits, shares };
     return this.request(
       Step.commit,
       this.sealer,
@@ -240,7 +246,7 @@ export class Session {
       e *
         dot(
           w,
-          slots.map((slot) => slot.rho),
+          state.masks.map(({ rho }) => rho),
         );
     this.responded.value = { ...state, first, points, digest, e, w };
     const body = encodeScalars(...f, z1, z2, blinds.c);
@@ -281,9 +287,8 @@ export class Session {
     const bitSum = publicSum(...terms(f, bases.k), ...terms(squares, bases.u), [z1, bases.h]);
     check(bitSum.equals(publicSum([e, X]).add(Y)), "the bit equation fails");
     const committed = publicSum(
-      ...terms(
-        w,
-        slots.map((slot) => slot.commitment),
+      ...state.masks.flatMap(({ commitment }, j) =>
+        commitment.map(([power, point]): Term => [power * at(w, j), point]),
       ),
     );
     const D = publicSum(...bases.com(combine(manifest, w, y), 0n)).subtract(committed);

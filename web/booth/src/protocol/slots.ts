@@ -10,36 +10,62 @@ import {
   expand,
   hash,
   hashToScalar,
+  mod,
   Point,
   type Scalar,
   secretSum,
+  terms,
 } from "./group.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
+import { dot } from "./sharing.ts";
 
-/** A slot, with what only she knows of it: the mask, rho and the residue. */
+/** A mask's value for each lane, and then rho. */
+type Pad = Scalar[];
+
+/**
+ * A slot, with what only she knows of it. Its mask is the polynomial of its pads at the ballot's x.
+ * Only a standby slot has more than one.
+ */
 export interface Slot {
   readonly kind: "fresh" | "standby" | "clear";
   readonly authority: number;
   readonly serial: Bytes;
-  readonly commitment: Point;
+  /** One for each pad, and none in a clear slot. */
+  readonly commitments: Point[];
   readonly signature: Bytes;
-  readonly mask: Scalar[];
-  readonly rho: Scalar;
+  readonly pads: Pad[];
   readonly residue: Point;
 }
 
-const KINDS = ["fresh", "standby", "clear"];
+const KINDS = { fresh: 0, standby: 1, clear: 2, threePads: 3 };
 const NONE = new Uint8Array();
 
 export function encodeSlots(slots: Slot[], signed: boolean): Bytes {
   return concat(
     ...slots.flatMap((slot) => [
-      u8(KINDS.indexOf(slot.kind)),
+      u8(KINDS[slot.pads.length > 1 ? "threePads" : slot.kind]),
       slot.serial,
-      slot.kind === "clear" ? NONE : slot.commitment.toBytes(),
+      ...slot.commitments.map((point) => point.toBytes()),
       signed ? slot.signature : NONE,
     ]),
   );
+}
+
+/** Each slot's mask and rho in this ballot, and its C_j as terms. */
+export function masksOf(manifest: Manifest, name: Bytes, slots: Slot[]) {
+  const fresh = slots.filter((slot) => slot.kind === "fresh");
+  const numbered = fresh.flatMap((slot) => [u8(slot.authority), encodeSlots([slot], false)]);
+  const x = hashToScalar("standby-point", manifest.id, name, ...numbered);
+  return slots.map(({ pads, commitments }) => {
+    const powers = pads.map((_, degree) => mod(x ** BigInt(degree)));
+    const value = (i: number) =>
+      dot(
+        powers,
+        pads.map((pad) => at(pad, i)),
+      );
+    const commitment = terms(powers, commitments);
+    return { mask: times(manifest.lanes, value), rho: value(manifest.lanes), commitment };
+  });
 }
 
 export const readScalar = (input: Reader) => decodeScalar(input.bytes32());
@@ -61,7 +87,8 @@ export function freshSlot(
     checkSignature(authorityOf(manifest, authority).signingKey, "slot", statement, signature);
     const commitment = decodePoint(encoded);
     const residue = commitment.subtract(secretSum(...bases.com(mask, rho)));
-    return { kind: "fresh", authority, serial, commitment, signature, mask, rho, residue };
+    const [commitments, pads] = [[commitment], [[...mask, rho]]];
+    return { kind: "fresh", authority, serial, commitments, signature, pads, residue };
   });
 }
 
@@ -92,13 +119,16 @@ export function standbySlots(
       decodePoint(authorityOf(manifest, authority).standbyKey),
     ]);
     const fields = [manifest.definitionHash, u32(key.member), u8(authority), shared.toBytes()];
-    const drawn = expand(hash("standby", ...fields), manifest.lanes + 1);
-    const [mask, rho] = [drawn.slice(0, -1), at(drawn, manifest.lanes)];
-    const commitment = secretSum(...bases.com(mask, rho));
+    const [count, width] = [manifest.version === 1 ? 1 : 3, manifest.lanes + 1];
+    const drawn = expand(hash("standby", ...fields), count * width);
+    const pads = times(count, (d) => drawn.slice(d * width, (d + 1) * width));
+    const commitments = pads.map((pad) => secretSum(...bases.com(pad, at(pad, manifest.lanes))));
+    const encoded = concat(...commitments.map((point) => point.toBytes()));
+    const entry = count === 1 ? encoded : hash("standby-entry", encoded).slice(0, 32);
     const common = { authority, serial: NONE, signature: NONE, residue: Point.ZERO };
-    return equal(commitment.toBytes(), item.entry)
-      ? { ...common, kind: "standby", commitment, mask, rho }
-      : { ...common, kind: "clear", commitment: Point.ZERO, mask: mask.map(() => 0n), rho: 0n };
+    return equal(entry, item.entry)
+      ? { ...common, kind: "standby", commitments, pads }
+      : { ...common, kind: "clear", commitments: [], pads: [times(width, () => 0n)] };
   });
 }
 

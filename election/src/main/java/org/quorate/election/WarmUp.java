@@ -45,12 +45,17 @@ public final class WarmUp {
   private static void castUntil(long end, Parameters real) {
     Parameters small =
         new Parameters(
-            real.authorities(), real.threshold(), real.questions(), real.answersPerLane(), MEMBERS);
+            real.authorities(),
+            real.threshold(),
+            real.questions(),
+            real.answersPerLane(),
+            MEMBERS,
+            real.version());
     Rehearsal rehearsal = Rehearsal.create(small, Entropy.secure());
     BallotVerifier verifier = new BallotVerifier(rehearsal.manifest(), rehearsal);
     for (int round = 0; System.nanoTime() - end < 0; round++) {
       Set<Integer> absent =
-          IntStream.range(1, round % 2 == 0 ? 0 : real.threshold())
+          IntStream.rangeClosed(1, round % 2 == 0 ? 0 : real.maxStandby())
               .boxed()
               .collect(Collectors.toSet());
       List<boolean[]> answers =

@@ -67,20 +67,20 @@ public final class BallotVerifier {
     for (int j = 1; j <= ballot.slots().size(); j++) {
       Slot slot = ballot.slots().get(j - 1);
       if (slot.kind() == Slot.Kind.STANDBY
-          && !Arrays.equals(slot.commitment(), files.standbyEntry(j, ballot.member()))) {
+          && !Arrays.equals(slot.tableEntry(), files.standbyEntry(j, ballot.member()))) {
         throw Refusal.INVALID.because("standby slot " + j + " is not the table's entry");
       }
     }
     return new Signed.Message<>(ballot.member(), entry, ballot);
   }
 
-  /** E, the first move, and each C_j. */
+  /** E, the first move, and each slot's points. */
   private static List<byte[]> points(Signed.Checked<Ballot> signed) {
     Ballot ballot = signed.item();
     List<byte[]> points = new ArrayList<>(1 + FirstMove.POINTS + ballot.slots().size());
     points.add(ballot.session());
     points.addAll(ballot.first().points());
-    ballot.slots().forEach(slot -> points.add(slot.commitment()));
+    ballot.slots().forEach(slot -> points.addAll(slot.commitments()));
     return points;
   }
 
@@ -89,13 +89,19 @@ public final class BallotVerifier {
     if (points.getFirst().isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
     }
+    List<List<Point>> bySlot = new ArrayList<>(ballot.slots().size());
+    int at = 1 + FirstMove.POINTS;
+    for (Slot slot : ballot.slots()) {
+      bySlot.add(points.subList(at, at + slot.commitments().size()));
+      at += slot.commitments().size();
+    }
     Proof proof =
         new Proof(
             manifest,
             ballot,
             Challenge.of(manifest, ballot),
             points.subList(1, 1 + FirstMove.POINTS),
-            points.subList(1 + FirstMove.POINTS, points.size()));
+            new Commitments(bySlot, Pads.x(manifest, ballot.name(), ballot.slots())));
     return new Decoded(signed.key().point(), proof);
   }
 

@@ -29,7 +29,8 @@ record CommitRequest(
   }
 
   static int maxBytes(Parameters parameters) {
-    int slotAndResidue = 1 + Sizes.SERIAL + 2 * Sizes.POINT;
+    int slotAndResidue =
+        1 + Math.max(Sizes.SERIAL + 2 * Sizes.POINT, parameters.pads() * Sizes.POINT);
     return parameters.authorities() * slotAndResidue + FirstMove.POINTS * Sizes.POINT + Sizes.HASH;
   }
 

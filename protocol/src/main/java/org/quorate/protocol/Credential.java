@@ -20,10 +20,8 @@ public final class Credential {
 
   private final int member;
   private final byte[] secret;
-  private final byte[] definitionHash;
 
-  private Credential(byte[] definitionHash, int member, byte[] secret) {
-    this.definitionHash = definitionHash;
+  private Credential(int member, byte[] secret) {
     this.member = member;
     this.secret = secret;
   }
@@ -36,41 +34,39 @@ public final class Credential {
   /** Draws from the given generator, which must be secure for any real election. */
   public static List<Credential> generate(
       Definition definition, int firstMember, int count, RandomGenerator random) {
-    byte[] hash = definition.hash();
     Parameters parameters = definition.parameters();
     List<Credential> credentials = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       byte[] secret = new byte[SECRET_BYTES];
       random.nextBytes(secret);
-      credentials.add(new Credential(hash, parameters.checkMember(firstMember + i), secret));
+      credentials.add(new Credential(parameters.checkMember(firstMember + i), secret));
     }
     return credentials;
   }
 
   /** Rebuilds a credential from {@link #member} and {@link #secret}. */
   public static Credential of(Definition definition, int member, byte[] secret) {
-    return of(definition.hash(), definition.parameters(), member, secret);
+    return of(definition.parameters(), member, secret);
   }
 
-  /** The same, without hashing the definition again. */
+  /** The same, from a manifest. */
   public static Credential of(Manifest manifest, int member, byte[] secret) {
-    return of(manifest.definitionHash(), manifest.parameters(), member, secret);
+    return of(manifest.parameters(), member, secret);
   }
 
-  /** Rebuilds many, hashing the definition once. */
+  /** Rebuilds many. */
   public static List<Credential> ofAll(Definition definition, int[] members, List<byte[]> secrets) {
-    byte[] hash = definition.hash();
     Parameters parameters = definition.parameters();
     List<Credential> credentials = new ArrayList<>(members.length);
     for (int i = 0; i < members.length; i++) {
-      credentials.add(of(hash, parameters, members[i], secrets.get(i)));
+      credentials.add(of(parameters, members[i], secrets.get(i)));
     }
     return credentials;
   }
 
-  private static Credential of(byte[] hash, Parameters parameters, int member, byte[] secret) {
+  private static Credential of(Parameters parameters, int member, byte[] secret) {
     Sizes.require(secret, SECRET_BYTES, "a credential's secret");
-    return new Credential(hash, parameters.checkMember(member), secret.clone());
+    return new Credential(parameters.checkMember(member), secret.clone());
   }
 
   /**
@@ -86,10 +82,9 @@ public final class Credential {
           Reader.field(
               "code",
               Arrays.copyOf(bytes, bytes.length - CHECK_BYTES),
-              in -> new Credential(manifest.definitionHash(), in.u32(), in.raw(SECRET_BYTES)));
+              in -> new Credential(in.u32(), in.raw(SECRET_BYTES)));
       if (credential.member < manifest.parameters().members()
-          && (MessageDigest.isEqual(bytes, credential.tiedTo(manifest))
-              || MessageDigest.isEqual(bytes, credential.untied()))) {
+          && MessageDigest.isEqual(bytes, credential.tiedTo(manifest))) {
         return credential;
       }
     }
@@ -117,16 +112,8 @@ public final class Credential {
   }
 
   private byte[] tiedTo(Manifest manifest) {
-    return bytes(Label.CODE_CHECK, manifest.idBytes());
-  }
-
-  /** The older form, which is read so that codes already sent stay good, and is never written. */
-  private byte[] untied() {
-    return bytes(Label.CREDENTIAL_CHECK, definitionHash);
-  }
-
-  private byte[] bytes(Label label, byte[] scope) {
-    byte[] check = Hashes.hash(label.begin().raw(scope).u32(member).raw(secret));
+    byte[] check =
+        Hashes.hash(Label.CODE_CHECK.begin().raw(manifest.idBytes()).u32(member).raw(secret));
     return new Writer(TypedCode.BYTES)
         .u32(member)
         .raw(secret)

@@ -226,7 +226,7 @@ public record Definition(
 
   public Parameters parameters() {
     return new Parameters(
-        authorities.size(), threshold, questions.size(), answersPerLane, rollSize());
+        authorities.size(), threshold, questions.size(), answersPerLane, rollSize(), version);
   }
 
   /** Returns authority j, counting from 1. */

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.quorate.group.Point;
@@ -18,7 +19,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
   /** A fresh slot's m_j and whole blinding r_j, which only its authority can compute. */
   static Mask fresh(Manifest manifest, AuthoritySecrets secrets, SessionName name, byte[] serial) {
     Writer input = name.write(Label.MASK.begin().raw(manifest.idBytes()).raw(secrets.seed()));
-    return expand(input.raw(serial), manifest.parameters());
+    return expand(input.raw(serial), manifest.parameters(), 1).getFirst();
   }
 
   /**
@@ -33,22 +34,31 @@ record Mask(List<Scalar> values, Scalar blinding) {
   }
 
   /**
-   * A standby slot's m and rho.
+   * A standby slot's {@link Pads}.
    *
    * @param shared x_j P_i, which the member computes from her key and X_j
    */
-  static Mask standby(
+  static List<Mask> standby(
       byte[] definitionHash, Parameters parameters, int member, int authority, Point shared) {
     Writer input = Label.STANDBY.begin().raw(definitionHash).u32(member).u8(authority);
-    return expand(input.raw(shared.encode()), parameters);
+    return expand(input.raw(shared.encode()), parameters, parameters.pads());
   }
 
   Mask plus(Mask other) {
     return new Mask(Sharing.plus(values, other.values), blinding.add(other.blinding));
   }
 
-  private static Mask expand(Writer input, Parameters parameters) {
-    List<Scalar> scalars = Hashes.expand(Hashes.hash(input), parameters.lanes() + 1);
-    return new Mask(scalars.subList(0, parameters.lanes()), scalars.getLast());
+  Mask times(Scalar factor) {
+    return new Mask(values.stream().map(factor::multiply).toList(), factor.multiply(blinding));
+  }
+
+  private static List<Mask> expand(Writer input, Parameters parameters, int count) {
+    int lanes = parameters.lanes();
+    List<Scalar> scalars = Hashes.expand(Hashes.hash(input), count * (lanes + 1));
+    List<Mask> masks = new ArrayList<>(count);
+    for (int at = 0; at < scalars.size(); at += lanes + 1) {
+      masks.add(new Mask(scalars.subList(at, at + lanes), scalars.get(at + lanes)));
+    }
+    return masks;
   }
 }

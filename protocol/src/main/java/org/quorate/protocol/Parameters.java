@@ -8,9 +8,10 @@ package org.quorate.protocol;
  * @param questions Q
  * @param answersPerLane how many answers share one polynomial
  * @param members the roll's size
+ * @param version the definition's
  */
 public record Parameters(
-    int authorities, int threshold, int questions, int answersPerLane, int members) {
+    int authorities, int threshold, int questions, int answersPerLane, int members, int version) {
   /** Every ballot has a slot for each authority, so its cost grows with their number. */
   public static final int MAX_AUTHORITIES = 32;
 
@@ -32,6 +33,25 @@ public record Parameters(
           "a ballot would take %d bytes and a log entry holds %d: raise answers per lane"
               .formatted(bytes, Entry.MAX_BYTES));
     }
+  }
+
+  /** The shape of a new election. */
+  public Parameters(
+      int authorities, int threshold, int questions, int answersPerLane, int members) {
+    this(authorities, threshold, questions, answersPerLane, members, Definition.VERSION);
+  }
+
+  /**
+   * How many slots may be other than fresh. From version 2, t stay fresh, so that one honest
+   * authority's serial always makes the standby masks new.
+   */
+  public int maxStandby() {
+    return version == 1 ? threshold - 1 : Math.min(threshold - 1, authorities - threshold);
+  }
+
+  /** How many pads make a standby mask. */
+  int pads() {
+    return version == 1 ? 1 : 3;
   }
 
   /** The most answers that fit in a lane, which is the default. */

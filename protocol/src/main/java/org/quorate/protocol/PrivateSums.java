@@ -108,10 +108,10 @@ public final class PrivateSums {
     Point.encodeAll(shared);
     for (int i = 0; i < shared.length; i++) {
       int member = standby.get(i).member();
-      sum =
-          sum.plus(
-              Mask.standby(
-                  manifest.definitionHash(), manifest.parameters(), member, authority, shared[i]));
+      List<Mask> pads =
+          Mask.standby(
+              manifest.definitionHash(), manifest.parameters(), member, authority, shared[i]);
+      sum = sum.plus(Pads.at(pads, standby.get(i).commitments().x()));
     }
   }
 }

@@ -17,7 +17,7 @@ record Proof(
     Ballot ballot,
     Challenge challenge,
     List<Point> first,
-    List<Point> commitments) {
+    Commitments commitments) {
 
   void addAll(MultiScalar sum) {
     addBinding(sum);
@@ -64,8 +64,8 @@ record Proof(
       Scalar scalar = r.multiply(packed.get(lane)).subtract(re.multiply(posted.get(lane)));
       sum.add(scalar, bases.g.get(lane));
     }
-    for (int j = 0; j < commitments.size(); j++) {
-      sum.add(re.multiply(challenge.weights().get(j)), commitments.get(j));
+    for (int j = 1; j <= challenge.weights().size(); j++) {
+      commitments.addTo(sum, j, re.multiply(challenge.weights().get(j - 1)));
     }
     sum.add(r.multiply(ballot.responses().z2()), bases.h).add(r.negate(), first.get(3));
   }

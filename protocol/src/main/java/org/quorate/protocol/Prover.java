@@ -93,10 +93,11 @@ final class Prover {
     Choices choices = Choices.draw(parameters, session.random());
     List<Scalar> bits = Sharing.bits(answers);
     List<Scalar> masks = new ArrayList<>();
-    slots.forEach(slot -> masks.addAll(slot.mask().values()));
+    Scalar x = Pads.x(manifest, gathering.name(), slots.stream().map(Filled::slot).toList());
+    slots.forEach(slot -> masks.addAll(Pads.at(slot.pads(), x).values()));
     List<Scalar> shares =
         Sharing.plus(sharing.share(sharing.pack(bits), choices.coefficients()), masks);
-    Committed commit = new Committed(gathering.name(), slots, bits, choices, shares);
+    Committed commit = new Committed(gathering.name(), slots, x, bits, choices, shares);
     return new Committing(session, answers, gathering.blinders(), commit);
   }
 
@@ -164,7 +165,9 @@ final class Prover {
     FirstMove first = challenged.reply.first();
     Challenge challenge = Challenge.of(manifest, commit.name(), commit.publicSlots(), first);
     Scalar e = challenge.e();
-    Scalar rho = challenge.weigh(commit.slots().stream().map(s -> s.mask().blinding()).toList());
+    Scalar rho =
+        challenge.weigh(
+            commit.slots().stream().map(s -> Pads.at(s.pads(), commit.x()).blinding()).toList());
     Responses responses =
         new Responses(
             Sharing.plus(commit.bits().stream().map(e::multiply).toList(), choices.a()),
@@ -191,7 +194,8 @@ final class Prover {
             commit.choices().tau().add(reply.tau()),
             reply.responses(),
             reply.seal());
-    List<Point> commitments = commit.slots().stream().map(Filled::commitment).toList();
+    Commitments commitments =
+        new Commitments(commit.slots().stream().map(Filled::commitments).toList(), commit.x());
     Proof proof = new Proof(manifest, ballot, state.challenge(), state.points(), commitments);
     return new Sealed(in.session(), state, reply.u(), proof);
   }

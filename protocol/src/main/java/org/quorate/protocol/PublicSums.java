@@ -47,7 +47,12 @@ public final class PublicSums {
   }
 
   public void add(List<VerifiedBallot> verified) {
-    verified.forEach(ballot -> add(1, ballot.commitments(), ballot.ballot().shares()));
+    List<Commitments> all = verified.stream().map(VerifiedBallot::commitments).toList();
+    for (int j = 1; j <= commitments.length; j++) {
+      commitments[j - 1] = commitments[j - 1].add(Commitments.sum(all, j));
+    }
+    verified.forEach(ballot -> shares = Sharing.plus(shares, ballot.ballot().shares()));
+    ballots += verified.size();
   }
 
   public void merge(PublicSums other) {

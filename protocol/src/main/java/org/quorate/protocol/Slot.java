@@ -7,49 +7,55 @@ import org.quorate.group.Schnorr;
  * One authority's place in a ballot.
  *
  * @param serial what the authority drew for a fresh mask; otherwise empty
- * @param commitment C_j; the identity in a clear slot
+ * @param commitments C_j in a fresh slot, one for each of its {@link Pads} in a standby slot, and
+ *     none in a clear slot
  * @param signature the authority's, on a fresh slot in a ballot; otherwise empty
  */
-public record Slot(Kind kind, byte[] serial, byte[] commitment, byte[] signature) {
+public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] signature) {
   private static final byte[] NONE = {};
+
+  // The byte that begins a slot.
+  private static final int FRESH = 0;
+  private static final int ONE_PAD = 1;
+  private static final int CLEAR = 2;
+  private static final int THREE_PADS = 3;
 
   /** Where the slot's mask came from. */
   public enum Kind {
     /** From the authority, in the booth. */
-    FRESH(0),
+    FRESH,
     /** From her credential, since the authority failed. */
-    STANDBY(1),
+    STANDBY,
     /** There is none, since the authority's table is wrong too. */
-    CLEAR(2);
-
-    private final int code;
-
-    Kind(int code) {
-      this.code = code;
-    }
+    CLEAR
   }
 
   public static Slot fresh(byte[] serial, byte[] commitment, byte[] signature) {
-    return new Slot(Kind.FRESH, serial, commitment, signature);
+    return new Slot(Kind.FRESH, serial, List.of(commitment), signature);
   }
 
-  public static Slot standby(byte[] commitment) {
-    return new Slot(Kind.STANDBY, NONE, commitment, NONE);
+  public static Slot standby(List<byte[]> commitments) {
+    return new Slot(Kind.STANDBY, NONE, List.copyOf(commitments), NONE);
   }
 
   public static Slot clear() {
-    return new Slot(Kind.CLEAR, NONE, new byte[Sizes.POINT], NONE);
+    return new Slot(Kind.CLEAR, NONE, List.of(), NONE);
   }
 
   public boolean isFresh() {
     return kind == Kind.FRESH;
   }
 
-  /** Reads every authority's slot, and refuses them if t or more are not fresh. */
+  /** What the authority's table must hold for this standby slot. */
+  public byte[] tableEntry() {
+    return Pads.entry(commitments);
+  }
+
+  /** Reads every authority's slot, and refuses them if too many are not fresh. */
   static List<Slot> readAll(Parameters parameters, Reader in, boolean signed) {
-    List<Slot> slots = in.list(parameters.authorities(), _ -> read(in, signed));
-    if (slots.size() - countFresh(slots) >= parameters.threshold()) {
-      throw in.malformed("more than " + (parameters.threshold() - 1) + " slots are not fresh");
+    List<Slot> slots = in.list(parameters.authorities(), _ -> read(parameters, in, signed));
+    if (slots.size() - countFresh(slots) > parameters.maxStandby()) {
+      throw in.malformed("more than " + parameters.maxStandby() + " slots are not fresh");
     }
     return slots;
   }
@@ -65,11 +71,19 @@ public record Slot(Kind kind, byte[] serial, byte[] commitment, byte[] signature
   /** Writes the slots, with signatures for a ballot and without for a commit or a challenge. */
   static Writer writeAll(Writer out, List<Slot> slots, boolean signed) {
     for (Slot slot : slots) {
-      out.u8(slot.kind.code).raw(slot.serial);
-      out.raw(slot.kind == Kind.CLEAR ? NONE : slot.commitment);
-      out.raw(signed ? slot.signature : NONE);
+      slot.write(out, signed);
     }
     return out;
+  }
+
+  void write(Writer out, boolean signed) {
+    int code =
+        switch (kind) {
+          case FRESH -> FRESH;
+          case STANDBY -> commitments.size() == 1 ? ONE_PAD : THREE_PADS;
+          case CLEAR -> CLEAR;
+        };
+    out.u8(code).raw(serial).raw(commitments).raw(signed ? signature : NONE);
   }
 
   /** What an authority signs for a fresh slot. */
@@ -84,16 +98,19 @@ public record Slot(Kind kind, byte[] serial, byte[] commitment, byte[] signature
     return new Schnorr.Claim(
         manifest.signingKey(authority),
         Label.SLOT.text(),
-        statement(manifest, name, authority, serial, commitment),
+        statement(manifest, name, authority, serial, commitments.getFirst()),
         signature);
   }
 
-  private static Slot read(Reader in, boolean signed) {
-    return switch (in.u8()) {
-      case 0 -> fresh(in.raw(Sizes.SERIAL), in.bytes32(), signed ? in.signature() : NONE);
-      case 1 -> standby(in.bytes32());
-      case 2 -> clear();
-      default -> throw in.malformed("a slot's kind is unknown");
+  private static Slot read(Parameters parameters, Reader in, boolean signed) {
+    int code = in.u8();
+    if (code == (parameters.pads() == 1 ? ONE_PAD : THREE_PADS)) {
+      return standby(in.list(parameters.pads(), Reader::bytes32));
+    }
+    return switch (code) {
+      case FRESH -> fresh(in.raw(Sizes.SERIAL), in.bytes32(), signed ? in.signature() : NONE);
+      case CLEAR -> clear();
+      default -> throw in.malformed("a slot's kind is unknown in this election's version");
     };
   }
 }

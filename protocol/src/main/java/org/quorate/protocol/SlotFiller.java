@@ -21,7 +21,7 @@ final class SlotFiller {
 
   private record Listed(VoterSession session, int authority, byte[] entry) {}
 
-  private record Derived(Listed listed, Mask mask) {}
+  private record Derived(Listed listed, List<Mask> pads) {}
 
   private final Manifest manifest;
   private final Generators bases;
@@ -70,7 +70,9 @@ final class SlotFiller {
                     d.reply.rho().negate()),
             (d, residue) -> {
               Mask mask = new Mask(d.reply.mask(), d.reply.rho());
-              Filled filled = new Filled(d.reply.slot(), mask, d.commitment, residue.getFirst());
+              Filled filled =
+                  new Filled(
+                      d.reply.slot(), List.of(mask), List.of(d.commitment), residue.getFirst());
               d.offer.session.fill(d.offer.authority, filled);
               return filled;
             })
@@ -125,18 +127,19 @@ final class SlotFiller {
                         l.authority,
                         shared.getFirst())))
         .combine(
-            (d, sums) -> bases.com(sums.get(), d.mask.values(), d.mask.blinding()),
-            (d, points) -> fill(d, points.getFirst()))
+            (d, sums) -> d.pads.forEach(pad -> bases.com(sums.get(), pad.values(), pad.blinding())),
+            this::fill)
         .values();
   }
 
-  private Slot fill(Derived derived, Point commitment) {
+  private Slot fill(Derived derived, List<Point> commitments) {
     Listed listed = derived.listed;
+    Slot standby = Slot.standby(commitments.stream().map(Point::encode).toList());
     Filled filled =
-        Arrays.equals(commitment.encode(), listed.entry)
-            ? new Filled(Slot.standby(listed.entry), derived.mask, commitment, Point.IDENTITY)
+        Arrays.equals(standby.tableEntry(), listed.entry)
+            ? new Filled(standby, derived.pads, commitments, Point.IDENTITY)
             : new Filled(
-                Slot.clear(), Mask.zero(manifest.parameters()), Point.IDENTITY, Point.IDENTITY);
+                Slot.clear(), List.of(Mask.zero(manifest.parameters())), List.of(), Point.IDENTITY);
     listed.session.fill(listed.authority, filled);
     return filled.slot();
   }

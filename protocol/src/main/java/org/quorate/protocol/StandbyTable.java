@@ -11,8 +11,8 @@ import org.quorate.group.Sums;
 import org.quorate.group.VerifyingKey;
 
 /**
- * An authority's standby table: for each member, the commitment to a mask that she can derive
- * herself while that authority is away. Calls take any stretch of the roll; about a thousand
+ * An authority's standby table: for each member, a commitment to the {@link Pads} that she can
+ * derive herself while that authority is away. Calls take any stretch of the roll; about a thousand
  * members a call fills the vector lanes and stays in cache.
  */
 public final class StandbyTable {
@@ -95,13 +95,18 @@ public final class StandbyTable {
     Generators generators = new Generators(parameters);
     byte[] hash = definition.hash();
     Point.encodeAll(shared);
-    Sums entries = new Sums();
+    Sums pads = new Sums();
     for (int i = 0; i < shared.length; i++) {
       int member = parameters.checkMember(memberAt.applyAsInt(i));
-      Mask mask = Mask.standby(hash, parameters, member, authority, shared[i]);
-      generators.com(entries.next(), mask.values(), mask.blinding());
+      for (Mask pad : Mask.standby(hash, parameters, member, authority, shared[i])) {
+        generators.com(pads.next(), pad.values(), pad.blinding());
+      }
     }
+    List<byte[]> commitments = List.of(Point.encodeAll(pads.evaluate()));
     Writer out = new Writer(shared.length * Sizes.POINT);
-    return out.raw(List.of(Point.encodeAll(entries.evaluate()))).bytes();
+    for (int at = 0; at < commitments.size(); at += parameters.pads()) {
+      out.raw(Pads.entry(commitments.subList(at, at + parameters.pads())));
+    }
+    return out.bytes();
   }
 }

@@ -9,10 +9,10 @@ import org.quorate.group.Point;
  */
 public final class VerifiedBallot {
   private final Ballot ballot;
-  private final List<Point> commitments;
+  private final Commitments commitments;
   private final Point memberKey;
 
-  VerifiedBallot(Ballot ballot, List<Point> commitments, Point memberKey) {
+  VerifiedBallot(Ballot ballot, Commitments commitments, Point memberKey) {
     this.ballot = ballot;
     this.commitments = commitments;
     this.memberKey = memberKey;
@@ -26,7 +26,12 @@ public final class VerifiedBallot {
     return ballot;
   }
 
-  List<Point> commitments() {
+  /** Returns C_j. */
+  public Point commitment(int authority) {
+    return Commitments.sum(List.of(commitments), authority);
+  }
+
+  Commitments commitments() {
     return commitments;
   }
 

@@ -17,8 +17,8 @@ import org.quorate.group.Scalar;
  * ends, either way, it drops all that it held.
  */
 public final class VoterSession {
-  /** A slot with what only she knows of it: the mask, rho, and the residue R_j. */
-  record Filled(Slot slot, Mask mask, Point commitment, Point residue) {}
+  /** A slot with what only she knows of it: the mask or pads, and the residue R_j. */
+  record Filled(Slot slot, List<Mask> pads, List<Point> commitments, Point residue) {}
 
   /** Where the attempt stands. */
   sealed interface State {}
@@ -35,10 +35,16 @@ public final class VoterSession {
   /**
    * She has sent her commit.
    *
+   * @param x where the standby slots take their {@link Pads}
    * @param shares y~
    */
   record Committed(
-      SessionName name, List<Filled> slots, List<Scalar> bits, Choices choices, List<Scalar> shares)
+      SessionName name,
+      List<Filled> slots,
+      Scalar x,
+      List<Scalar> bits,
+      Choices choices,
+      List<Scalar> shares)
       implements State {
     List<Slot> publicSlots() {
       return slots.stream().map(Filled::slot).toList();
@@ -98,12 +104,12 @@ public final class VoterSession {
    * Names the authorities that she herself saw fail, in place of any named before. Only these can
    * get a standby or clear slot, whatever a replica sends.
    *
-   * @throws IllegalArgumentException if there are t or more
+   * @throws IllegalArgumentException if there are more than {@link Parameters#maxStandby}
    */
   public synchronized void wantStandby(Set<Integer> authorities) {
     authorities.forEach(parameters::checkAuthority);
     Parameters.within(
-        authorities.size(), 0, parameters.threshold() - 1, "the number of standby slots");
+        authorities.size(), 0, parameters.maxStandby(), "the number of standby slots");
     wanted.clear();
     wanted.addAll(authorities);
   }
@@ -159,7 +165,7 @@ public final class VoterSession {
       throw Refusal.WRONG_STEP.because("there is no slot yet for authorities " + missing());
     }
     List<Filled> all = List.copyOf(slots.values());
-    if (all.stream().filter(f -> !f.slot.isFresh()).count() >= parameters.threshold()) {
+    if (all.stream().filter(f -> !f.slot.isFresh()).count() > parameters.maxStandby()) {
       throw Refusal.WRONG_STEP.because("too few slots are fresh");
     }
     state = null;

@@ -8,10 +8,12 @@ import static org.quorate.protocol.Fixtures.ELECTION;
 import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -33,23 +35,27 @@ class SecondElectionTest {
   /** Authority 7 has published another table, so the id differs and nothing else does. */
   private static final Rehearsal RERUN = ELECTION.withTable(7, new byte[32 * STANDARD.members()]);
 
+  private static final Rehearsal OLD =
+      Rehearsal.create(new Parameters(7, 4, 18, 10, 40, 1), new Random(1));
+  private static final Rehearsal OLD_RERUN = OLD.withTable(7, new byte[32 * STANDARD.members()]);
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void eachStandbySlotInBothBallotsStandsInForAColluder(int standby) {
-    assertNotEquals(MANIFEST.idHex(), RERUN.manifest().idHex());
-    assertEquals(CHANGE, compare(RERUN, standby, standby));
+  void inVersion1EachStandbySlotInBothBallotsStandsInForAColluder(int standby) {
+    assertNotEquals(OLD.manifest().idHex(), OLD_RERUN.manifest().idHex());
+    assertEquals(CHANGE, compare(OLD, OLD_RERUN, standby, standby));
+    assertNotEquals(CHANGE, compare(ELECTION, RERUN, standby, standby));
   }
 
   @Test
   void aSlotThatIsFreshInOneOfThemDoesNot() {
-    assertNotEquals(CHANGE, compare(RERUN, 3, 2));
+    assertNotEquals(CHANGE, compare(OLD, OLD_RERUN, 3, 2));
   }
 
   @Test
   void anotherRollOverTheSameDefinitionSharesNoMask() {
-    List<AuthoritySecrets> secrets =
-        IntStream.rangeClosed(1, 7).mapToObj(ELECTION::secrets).toList();
-    assertNotEquals(CHANGE, compare(Rehearsal.of(MANIFEST.definition(), secrets), 3, 3));
+    List<AuthoritySecrets> secrets = IntStream.rangeClosed(1, 7).mapToObj(OLD::secrets).toList();
+    assertNotEquals(CHANGE, compare(OLD, Rehearsal.of(OLD.manifest().definition(), secrets), 3, 3));
   }
 
   @Test
@@ -69,30 +75,35 @@ class SecondElectionTest {
   }
 
   @Test
-  void aCodeOfTheOlderFormIsStillRead() {
+  void aCodeThatIsTiedToNoElectionIdIsRefused() {
     byte[] secret = ELECTION.credential(5).secret();
     byte[] check =
         Hashes.hash(
-            Label.CREDENTIAL_CHECK.begin().raw(MANIFEST.definition().hash()).u32(5).raw(secret));
+            new Writer()
+                .u8(26)
+                .raw("quorate/1/credential-check".getBytes(StandardCharsets.US_ASCII))
+                .raw(MANIFEST.definition().hash())
+                .u32(5)
+                .raw(secret));
     String code =
         TypedCode.format(new Writer().u32(5).raw(secret).raw(Arrays.copyOf(check, 5)).bytes());
-    assertArrayEquals(secret, Credential.parse(MANIFEST, code).secret());
+    assertThrows(IllegalArgumentException.class, () -> Credential.parse(MANIFEST, code));
   }
 
   /**
    * Member 0 votes in both elections, with the first few authorities away. Returns the difference
    * of her answers as the other authorities up to t work it out, taking standby masks to cancel.
    */
-  private static List<Scalar> compare(Rehearsal other, int awayFirst, int awaySecond) {
-    VerifiedBallot first = cast(ELECTION, FIRST, awayFirst);
+  private static List<Scalar> compare(
+      Rehearsal one, Rehearsal other, int awayFirst, int awaySecond) {
+    VerifiedBallot first = cast(one, FIRST, awayFirst);
     VerifiedBallot second = cast(other, SECOND, awaySecond);
     List<Scalar> masked = Sharing.minus(first.ballot().shares(), second.ballot().shares());
     Map<Integer, List<Scalar>> points = new TreeMap<>();
     for (int j = 1; j <= STANDARD.threshold(); j++) {
       List<Scalar> point = SHARING.of(j, masked);
       if (j > awayFirst) {
-        point =
-            Sharing.minus(point, Sharing.minus(mask(ELECTION, first, j), mask(other, second, j)));
+        point = Sharing.minus(point, Sharing.minus(mask(one, first, j), mask(other, second, j)));
       }
       points.put(j, point);
     }

@@ -211,13 +211,19 @@ class VerificationTest {
     }
     assertNotEquals(
         Challenge.of(MANIFEST, withFirstSlots(1, Slot.clear())).e(),
-        Challenge.of(MANIFEST, withFirstSlots(1, Slot.standby(Point.IDENTITY.encode()))).e());
+        Challenge.of(
+                MANIFEST,
+                withFirstSlots(1, Slot.standby(Collections.nCopies(3, Point.IDENTITY.encode()))))
+            .e());
   }
 
   @Test
   void slotsOfTheWrongKindAreRefused() {
     assertRefused("not fresh", Cheat.entry(withFirstSlots(4, Slot.clear())));
-    Slot anothers = Slot.standby(ELECTION.standbyEntry(1, 6));
+    Slot anothers =
+        Ballot.decode(STANDARD, ELECTION.ballots(6, List.of(ANSWERS), Set.of(1)).getFirst())
+            .slots()
+            .getFirst();
     assertRefused("table's entry", Cheat.entry(withFirstSlots(1, anothers)));
   }
 
@@ -263,7 +269,7 @@ class VerificationTest {
   private static Slot withResponseShifted(Slot slot, Scalar by) {
     byte[] signature = slot.signature().clone();
     Scalar.decode(signature, Sizes.POINT).add(by).encode(signature, Sizes.POINT);
-    return Slot.fresh(slot.serial(), slot.commitment(), signature);
+    return Slot.fresh(slot.serial(), slot.commitments().getFirst(), signature);
   }
 
   private static void assertRefused(String cause, byte[] entry) {

@@ -26,7 +26,7 @@ final class BallotMaker {
     parts.counters().time(Event.ENTER_US, began);
     this.pass = parts.booth().pass();
     Parameters parameters = parts.manifest().parameters();
-    this.suspicions = new Suspicions(parameters.authorities(), parameters.threshold());
+    this.suspicions = new Suspicions(parameters.authorities(), parameters.maxStandby());
     this.search = new SealerSearch(parts, key, suspicions, pass);
   }
 

@@ -28,9 +28,9 @@ final class Suspicions {
   private final Set<Integer> failedAsSealer = new HashSet<>();
   private int patience = 1;
 
-  Suspicions(int authorities, int threshold) {
+  Suspicions(int authorities, int maxStandby) {
     this.authorities = authorities;
-    this.maxStandby = threshold - 1;
+    this.maxStandby = maxStandby;
   }
 
   void caught(List<Blame> lies) {

@@ -47,6 +47,7 @@ public final class Coalition {
   private final Parameters parameters;
   private final Sharing sharing;
   private final Generators bases;
+  private final VerifiedBallot verified;
   private final Ballot ballot;
   private final Challenge challenge;
 
@@ -58,6 +59,7 @@ public final class Coalition {
     parameters = manifest.parameters();
     sharing = manifest.sharing();
     bases = manifest.generators();
+    this.verified = verified;
     ballot = verified.ballot();
     challenge = Challenge.of(manifest, ballot);
     PublicSums alone = new PublicSums(parameters);
@@ -93,6 +95,45 @@ public final class Coalition {
     return Optional.of(answers);
   }
 
+  /**
+   * Returns how the answers in another ballot of the same member differ from this one's: 1 where no
+   * became yes, -1 where yes became no, and otherwise 0. It works if the masks that they hold and
+   * the masks that repeat in both ballots make t.
+   */
+  public Optional<List<Integer>> changesIn(Coalition other) {
+    Map<Integer, List<Scalar>> differences = new TreeMap<>();
+    List<Scalar> posted = Sharing.minus(other.ballot.shares(), ballot.shares());
+    for (int j = 1;
+        j <= parameters.authorities() && differences.size() < parameters.threshold();
+        j++) {
+      List<Scalar> before = known.get(j);
+      List<Scalar> after = other.known.get(j);
+      if (before != null && after != null) {
+        differences.put(j, Sharing.minus(sharing.of(j, posted), Sharing.minus(after, before)));
+      } else if (isStandby(j) && other.isStandby(j)) {
+        differences.put(j, sharing.of(j, posted));
+      }
+    }
+    return differences.size() < parameters.threshold()
+        ? Optional.empty()
+        : smallDigits(sharing.at(0, differences));
+  }
+
+  /** Returns the digits of some lanes, if each is -1, 0 or 1. Noise never passes for that. */
+  private Optional<List<Integer>> smallDigits(List<Scalar> lanes) {
+    List<Scalar> ones = sharing.pack(Collections.nCopies(parameters.questions(), Scalar.ONE));
+    List<Scalar> raised = Sharing.plus(lanes, ones);
+    List<Long> digits = sharing.unpack(raised);
+    boolean fits = sharing.pack(digits.stream().map(Scalar::of).toList()).equals(raised);
+    return fits && digits.stream().allMatch(digit -> digit <= 2)
+        ? Optional.of(digits.stream().map(digit -> digit.intValue() - 1).toList())
+        : Optional.empty();
+  }
+
+  private boolean isStandby(int authority) {
+    return ballot.slots().get(authority - 1).kind() == Slot.Kind.STANDBY;
+  }
+
   /** Builds the best explanation for these answers. {@link #objection} says whether it fits. */
   public Explanation explain(List<Scalar> digits) {
     Map<Integer, List<Scalar>> points = heldShares(parameters.threshold() - 1);
@@ -103,7 +144,7 @@ public final class Coalition {
     List<Scalar> shares = sharing.through(points);
     List<Point> blindings = new ArrayList<>();
     for (int j = 1; j <= parameters.authorities(); j++) {
-      blindings.add(commitment(j).subtract(unblinded(maskUnder(shares, j))));
+      blindings.add(verified.commitment(j).subtract(unblinded(maskUnder(shares, j))));
     }
     List<Scalar> a = Sharing.minus(ballot.responses().f(), times(challenge.e(), digits));
     return new Explanation(digits, shares, blindings, a);
@@ -120,7 +161,7 @@ public final class Coalition {
     }
     for (int j = 1; j <= parameters.authorities(); j++) {
       List<Scalar> mask = maskUnder(explanation.shares, j);
-      if (!unblinded(mask).add(explanation.blindings.get(j - 1)).equals(commitment(j))) {
+      if (!unblinded(mask).add(explanation.blindings.get(j - 1)).equals(verified.commitment(j))) {
         return Optional.of("slot " + j + " does not commit to that mask");
       }
       List<Scalar> held = known.get(j);
@@ -170,10 +211,6 @@ public final class Coalition {
 
   private List<Scalar> maskUnder(List<Scalar> shares, int authority) {
     return sharing.of(authority, Sharing.minus(ballot.shares(), shares));
-  }
-
-  private Point commitment(int authority) {
-    return Point.decode(ballot.slots().get(authority - 1).commitment());
   }
 
   private Point unblinded(List<Scalar> m) {

@@ -81,7 +81,7 @@ public final class Coercer {
           // The replay has checked its path to the manifest.
           @Override
           public byte[] standbyEntry(int authority, int member) {
-            return ballot.slots().get(authority - 1).commitment();
+            return ballot.slots().get(authority - 1).tableEntry();
           }
         };
     for (Exchange exchange : transcript.exchanges()) {

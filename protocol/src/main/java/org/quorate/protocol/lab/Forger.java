@@ -101,7 +101,8 @@ public final class Forger {
   /** Draws forged masks until the program's plan suits, and leaves no standby slot shifted. */
   private Optional<Draw> draw(Shown real, Set<Integer> standby, Predicate<Plan> suits) {
     for (int i = 0; i < MAX_DRAWS; i++) {
-      Set<Integer> unshifted = Program.topUp(parameters, standby, Entropy.secure());
+      Set<Integer> unshifted =
+          Program.topUp(parameters, standby, parameters.threshold() - 1, Entropy.secure());
       List<Scalar> coefficients = vanishingOn(unshifted);
       List<Scalar> shift = manifest.sharing().share(difference, coefficients);
       SortedMap<Integer, List<byte[]>> offers = new TreeMap<>();

@@ -83,7 +83,7 @@ public enum Program {
     }
     Set<Integer> standby = others(parameters, sorted.keySet());
     if (this == HASH_IN_STANDBY) {
-      standby = topUp(parameters, standby, hash);
+      standby = topUp(parameters, standby, parameters.maxStandby(), hash);
     }
     SortedMap<Integer, Integer> picks = new TreeMap<>();
     for (int j : others(parameters, standby)) {
@@ -94,12 +94,13 @@ public enum Program {
     return new Plan(picks, hash.nextSeed());
   }
 
-  /** Adds random authorities to a set until it has t - 1. */
-  static Set<Integer> topUp(Parameters parameters, Set<Integer> some, RandomGenerator random) {
+  /** Adds random authorities to a set until it has this size. */
+  static Set<Integer> topUp(
+      Parameters parameters, Set<Integer> some, int size, RandomGenerator random) {
     List<Integer> rest = new ArrayList<>(others(parameters, some));
     Collections.shuffle(rest, random);
     Set<Integer> all = new TreeSet<>(some);
-    all.addAll(rest.subList(0, Math.max(0, parameters.threshold() - 1 - some.size())));
+    all.addAll(rest.subList(0, Math.max(0, size - some.size())));
     return all;
   }
 

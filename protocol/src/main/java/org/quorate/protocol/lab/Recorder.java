@@ -73,7 +73,7 @@ public final class Recorder {
         offers.computeIfAbsent(j, _ -> new ArrayList<>()).add(reply);
       }
     }
-    if (requests.size() - offers.size() >= setup.manifest().parameters().threshold()) {
+    if (requests.size() - offers.size() > setup.manifest().parameters().maxStandby()) {
       throw new IllegalArgumentException("too few authorities answer to make a ballot");
     }
     return new Shown(openReply, offers);

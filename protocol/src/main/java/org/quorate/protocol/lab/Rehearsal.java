@@ -30,6 +30,7 @@ import org.quorate.protocol.PublicSums;
 import org.quorate.protocol.RollProof;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.Terms;
 import org.quorate.protocol.VerifiedBallot;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -100,7 +101,9 @@ public final class Rehearsal implements PublicFiles {
   /** An election of any shape, with placeholder addresses and replicas that nobody can run. */
   public static Rehearsal create(Parameters parameters, RandomGenerator random) {
     List<AuthoritySecrets> secrets = secrets(parameters, random);
-    return of(definition(parameters, secrets, random), secrets, random);
+    Definition definition = definition(parameters, secrets, random);
+    return of(
+        parameters.version() == 1 ? definition.with(1, Terms.NONE) : definition, secrets, random);
   }
 
   /** Sets up the given definition: credentials, roll, tables and manifest. */

@@ -1,0 +1,49 @@
+package org.quorate.protocol;
+
+import java.util.Arrays;
+import java.util.List;
+import org.quorate.group.Scalar;
+
+/**
+ * How a standby slot's mask differs from ballot to ballot. The member has three pads for each
+ * authority, and her mask is their polynomial at a point x that honest authorities make new. Any
+ * three of her ballots then have independent masks. Version 1 has one pad, which repeats.
+ */
+final class Pads {
+  private Pads() {}
+
+  /** A standby table's entry, from the commitments to its pads. */
+  static byte[] entry(List<byte[]> commitments) {
+    if (commitments.size() == 1) {
+      return commitments.getFirst();
+    }
+    return Arrays.copyOf(Hashes.hash(Label.STANDBY_ENTRY.begin().raw(commitments)), Sizes.HASH);
+  }
+
+  /**
+   * x, which holds nothing that the voter drew. It is zero where no slot depends on it, which saves
+   * most ballots the hash.
+   */
+  static Scalar x(Manifest manifest, SessionName name, List<Slot> slots) {
+    if (slots.stream().allMatch(slot -> slot.commitments().size() <= 1)) {
+      return Scalar.ZERO;
+    }
+    Writer input = name.write(Label.STANDBY_POINT.begin().raw(manifest.idBytes()));
+    for (int j = 1; j <= slots.size(); j++) {
+      Slot slot = slots.get(j - 1);
+      if (slot.isFresh()) {
+        slot.write(input.u8(j), false);
+      }
+    }
+    return Hashes.scalar(input);
+  }
+
+  /** The mask that some pads give at x. A fresh or clear slot's mask counts as one pad. */
+  static Mask at(List<Mask> pads, Scalar x) {
+    Mask mask = pads.getLast();
+    for (int degree = pads.size() - 2; degree >= 0; degree--) {
+      mask = mask.times(x).plus(pads.get(degree));
+    }
+    return mask;
+  }
+}
