@@ -1,30 +1,47 @@
-// Builds static/booth.js. It is committed, so that building and running Quorate needs only a JDK.
+// Builds the scripts in static/. They are committed, so that building Quorate needs only a JDK.
 import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 
 const here = (path: string) => fileURLToPath(new URL(path, import.meta.url));
 
-export const BUNDLE = here("static/booth.js");
+export const STATIC = here("static");
 
-export async function bundle(): Promise<string> {
+/** The oldest browsers that work. start.ts tells older ones so, and docs/members.md lists them. */
+const OLDEST = ["chrome87", "firefox85", "safari14.1", "ios14.5"];
+
+const SCRIPTS = [
+  { name: "page.js", source: "src/main.ts" },
+  { name: "worker.js", source: "src/worker.ts" },
+];
+
+/** Each script's text, by its file name. */
+export async function bundle(): Promise<Map<string, string>> {
   const licence = await readFile(here("node_modules/@noble/curves/LICENSE"), "utf8");
   const banner = `/* Generated from web/booth/src by \`npm run bundle\`. Do not edit.
-Includes @noble/curves and @noble/hashes, under this licence:\n\n${licence.trim()}\n*/`;
-  const { outputFiles } = await build({
-    absWorkingDir: here("."),
-    entryPoints: ["src/main.ts"],
-    bundle: true,
-    minify: true,
-    format: "iife",
-    target: "es2022",
-    legalComments: "none",
-    banner: { js: banner },
-    write: false,
-  });
-  return outputFiles.map((file) => file.text).join("");
+May include Comlink (Copyright 2019 Google LLC, https://www.apache.org/licenses/LICENSE-2.0),
+and the @noble libraries, under this licence:\n\n${licence.trim()}\n*/`;
+  const scripts = new Map<string, string>();
+  for (const { name, source } of SCRIPTS) {
+    const { outputFiles } = await build({
+      absWorkingDir: here("."),
+      entryPoints: [source],
+      bundle: true,
+      minify: true,
+      format: "iife",
+      target: OLDEST,
+      legalComments: "none",
+      banner: { js: banner },
+      write: false,
+    });
+    scripts.set(name, outputFiles.map((file) => file.text).join(""));
+  }
+  return scripts;
 }
 
-if (process.argv[1] === fileURLToPath(import.meta.url)) {
-  await writeFile(BUNDLE, await bundle());
+export async function bundleInto(folder: string): Promise<void> {
+  for (const [name, text] of await bundle()) await writeFile(join(folder, name), text);
 }
+
+if (process.argv[1] === fileURLToPath(import.meta.url)) await bundleInto(STATIC);

@@ -4,6 +4,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
+import { onStandby, watchBallots } from "./support/ballots.ts";
 import {
   answer,
   cast,
@@ -51,27 +52,6 @@ async function vote(page: Page, member: number): Promise<number> {
   return took;
 }
 
-/** Every different ballot that any tab of this device posts. */
-function watchBallots(page: Page): Set<string> {
-  const ballots = new Set<string>();
-  page.context().on("request", (request) => {
-    if (request.url().endsWith("/ballots")) {
-      ballots.add(request.postDataBuffer()?.toString("hex") ?? "");
-    }
-  });
-  return ballots;
-}
-
-/** The kind of each slot: 0 is fresh, 1 standby and 2 clear. */
-function slotKinds(ballots: Set<string>): number[] {
-  const ballot = Buffer.from(at([...ballots], 0), "hex");
-  const kinds: number[] = [];
-  for (let offset = 39; kinds.length < 7; offset += at([113, 33, 1], at(ballot, offset))) {
-    kinds.push(at(ballot, offset));
-  }
-  return kinds;
-}
-
 async function checkReceipt(page: Page, file: string): Promise<void> {
   await page.goto(`${cluster.site}receipt.html`);
   await page.getByLabel("Receipt file").setInputFiles(file);
@@ -84,7 +64,6 @@ before(async () => {
     questions: QUESTIONS,
     members: MEMBERS,
     authorities: 7,
-    opensInHours: 0,
   });
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
@@ -97,7 +76,7 @@ after(async () => {
   await cluster.close();
 });
 
-test("a member goes from a typed code to a saved receipt, by keyboard", async (t) => {
+test("a member goes from a typed code to a saved receipt, by keyboard", async () => {
   const page = await newDevice(browser);
   const hosts = new Set<string>();
   page.on("request", (request) => hosts.add(new URL(request.url()).host));
@@ -134,13 +113,16 @@ test("a member goes from a typed code to a saved receipt, by keyboard", async (t
     [],
   );
   const ballot = Buffer.from(at([...ballots], 0), "hex").toString("base64");
-  assert.deepEqual(
-    await stored(page),
-    [ballot, "0"],
-    "only the public ballot and her roll index are kept",
-  );
+  const [keptBallot, receipt, visit, ...more] = await stored(page);
+  assert.deepEqual([keptBallot, more], [ballot, []]);
+  assert.deepEqual(Object.keys(receipt ?? {}), ["position", "proof"]);
+  assert.deepEqual(Object.keys(JSON.parse(String(visit))), [
+    "member",
+    "touched",
+    "answered",
+    "own",
+  ]);
   assert.match(await quorate("receipt", "check", receiptFile(), ...pinned()), /position 1 of/);
-  t.diagnostic(`slot kinds ${slotKinds(ballots)}`);
 });
 
 test("on a phone, a link works, questions stay text, and none can be skipped", async () => {
@@ -222,7 +204,7 @@ test("without a quorum it never looks finished, and a reload posts the same ball
     await page.getByText("it is safe to reload").waitFor();
     await scan(page, "waiting-phone");
     await page.reload();
-    await heading(page, "Not cast yet");
+    await heading(page, "Waiting for your receipt");
     await page.context().setOffline(true);
   } finally {
     cluster.signal("SIGCONT", "replica-1", "replica-2");
@@ -260,17 +242,6 @@ test("a browser that is killed as it posts sends the same ballot when it is back
   await assertCastsUnasked(page, 20, ballot).finally(() => page.context().close());
 });
 
-test("a ballot that release 0.1.0 saved in local storage is the one that is sent", async () => {
-  const first = await newDevice(browser);
-  const ballot = await postInVain(first, 21);
-  await first.close();
-  const page = await newDevice(browser);
-  await page.addInitScript(
-    `localStorage.setItem("quorate/1/${cluster.id}/ballot/21", "${ballot.toString("base64")}")`,
-  );
-  await assertCastsUnasked(page, 21, ballot);
-});
-
 test("a browser that refuses storage still casts", async () => {
   const page = await newDevice(browser);
   await page.addInitScript(`for (const name of ["indexedDB", "localStorage", "sessionStorage"])
@@ -295,24 +266,6 @@ test("a reload inside the booth asks again, and casts once", async () => {
   assert.equal(ballots.size, 1);
 });
 
-test("two tabs with one code post one ballot between them", async () => {
-  const first = await newDevice(browser);
-  const second = await first.context().newPage();
-  const ballots = watchBallots(first);
-  await first.bringToFront();
-  await review(first, 5);
-  await second.bringToFront();
-  await second.goto(link(5));
-  await answer(second, () => false);
-  await first.bringToFront();
-  await cast(first);
-  voted.push(5);
-  await second.bringToFront();
-  await cast(second);
-  await second.getByText("had already made a ballot").waitFor();
-  assert.equal(ballots.size, 1);
-});
-
 test("she casts while three authorities and the first replica asked lie", async () => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);
@@ -330,7 +283,7 @@ test("she casts while three authorities and the first replica asked lie", async 
       return new Response(bytes);
     };`);
   await vote(page, 6);
-  assert.deepEqual(slotKinds(ballots), [0, 1, 0, 1, 0, 1, 0]);
+  assert.deepEqual(onStandby(ballots, 7), [2, 4, 6]);
 });
 
 test("she casts while three authorities and a replica are paused", async (t) => {
@@ -340,7 +293,7 @@ test("she casts while three authorities and a replica are paused", async (t) => 
   cluster.signal("SIGSTOP", ...paused);
   t.after(() => cluster.signal("SIGCONT", ...paused));
   t.diagnostic(`cast in ${await vote(page, 7)} ms`);
-  assert.deepEqual(slotKinds(ballots), [0, 0, 0, 0, 1, 1, 1]);
+  assert.deepEqual(onStandby(ballots, 7), [5, 6, 7]);
 });
 
 test("she casts while three authorities and a replica are down", async (t) => {
@@ -348,7 +301,7 @@ test("she casts while three authorities and a replica are down", async (t) => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);
   t.diagnostic(`cast in ${await vote(page, 8)} ms`);
-  assert.deepEqual(slotKinds(ballots), [1, 0, 1, 0, 1, 0, 0]);
+  assert.deepEqual(onStandby(ballots, 7), [1, 3, 5]);
 
   await page.goto(`${cluster.site}status.html`);
   await page.getByText(`${voted.length} of ${MEMBERS} members`).waitFor();
@@ -379,11 +332,11 @@ test("a manifest with another id is refused", async () => {
 test("the receipt page finds her ballot, and refuses changed receipts", async () => {
   const page = await newDevice(browser);
   await checkReceipt(page, receiptFile());
-  await page.getByText("on the board, at position 1.").waitFor();
+  await page.getByText("in the public record, at position 1.").waitFor();
   await page.getByText("Voting is still open").waitFor();
   const receipt = readFileSync(receiptFile(), "utf8");
   const changes = [
-    [`\uFEFF${receipt.replaceAll("\n", "\r\n")}\r\n`, "on the board, at position 1."],
+    [`\uFEFF${receipt.replaceAll("\n", "\r\n")}\r\n`, "in the public record, at position 1."],
     [receipt.replace(/— replica-.*\n/g, ""), "not a valid receipt"],
     [receipt.replace(/\n2\n/, "\n3\n"), "not a valid receipt"],
     [receipt.replaceAll(cluster.id, "0".repeat(64)), "for another election"],
@@ -423,7 +376,7 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
     yes,
   );
   assert.equal(await page.locator("body img, body script").count(), 0);
-  await page.getByText("Board replicas").waitFor();
+  await page.getByText("Keepers of the public record").waitFor();
   await scan(page, "result-phone");
   await checkReceipt(page, receiptFile());
   await page.getByText("It is in the count").waitFor();

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { BUNDLE, bundle } from "../bundle.ts";
+import { bundle, STATIC } from "../bundle.ts";
 import { tilePath } from "../src/client/board.ts";
 import { bounded } from "../src/client/timing.ts";
 import { at, type Bytes, Invalid, times, u8 } from "../src/protocol/bytes.ts";
@@ -11,9 +11,12 @@ import { hash, randomScalar } from "../src/protocol/group.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
 import { combine, share, weights } from "../src/protocol/sharing.ts";
 import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
+import { possibleCodes } from "../src/ui/pasted.ts";
 
 test("the committed bundle is up to date: if not, run `npm run bundle`", async () => {
-  assert.ok(readFileSync(BUNDLE, "utf8") === (await bundle()));
+  for (const [name, text] of await bundle()) {
+    assert.ok(readFileSync(`${STATIC}/${name}`, "utf8") === text, name);
+  }
 });
 
 test("a code works under one election id, and never under none", () => {
@@ -111,4 +114,25 @@ test("a stalling authority's wait is capped, except on a very slow link", () => 
   assert.equal(bounded(2500, 0), 2500);
   assert.equal(bounded(170_000, 5000), 12_000);
   assert.equal(bounded(170_000, 15_000), 30_000);
+});
+
+test("a code is found in a link or a mail, however it was pasted", () => {
+  const code = "00000-1ABCD-EFGHJ-KMNPQ-RSTVW-XYZ01-23456-789AB";
+  const link = `https://vote.example.org/2030/#${code}`;
+  for (const pasted of [
+    code,
+    `<${link}>.`,
+    `(${link}),`,
+    `${link}?utm_source=mail&utm_medium=x`,
+    `${link.replace("#", "?utm_source=mail#")}&fbclid=a1`,
+    `\u200e${code.replaceAll("-", "\u00ad-\u200b")}\u2069`,
+    `https://filter.example.net/?url=${encodeURIComponent(link)}&data=05%7C01`,
+    `#${code.replaceAll("-", "%20")}%E2%80%8B`,
+    `> Your code is ${code.slice(0, 18)}\r\n> ${code.slice(18)}. Keep it secret.`,
+    code.replace(/[0-9A-Z]/g, (c) => String.fromCharCode(c.charCodeAt(0) + 0xfee0)),
+  ]) {
+    const found = possibleCodes(pasted).map((text) => text.replace(/[ -]/g, ""));
+    assert.ok(found.includes(code.replaceAll("-", "")), pasted);
+  }
+  assert.equal(possibleCodes(`${link.slice(0, -1)}.`)[0], code.slice(0, -1));
 });

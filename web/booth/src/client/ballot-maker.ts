@@ -9,10 +9,14 @@ import { isBusy, NO_REPLY, type Reply } from "./network.ts";
 import { Suspicions } from "./suspicions.ts";
 import * as Timing from "./timing.ts";
 
-/** Why a round failed. All but "few" were said by t authorities, so by an honest one. */
-export type Delay = "few" | "busy" | "early" | "closed" | "unknown-code";
+/**
+ * Why a round failed. "few" authorities answered, or no server at all did: "unreachable". The others
+ * were said by t authorities, so by an honest one.
+ */
+export type Delay = "few" | "unreachable" | "busy" | "early" | "closed" | "unknown-code";
 
 const SAID: Record<number, Delay> = {
+  0: "unreachable",
   403: "unknown-code",
   410: "closed",
   425: "early",
@@ -29,10 +33,17 @@ export class BallotMaker {
   private busyReplies = 0;
   /** How long enough masks took to arrive: her measure of how slow everything is just now. */
   private pace = 0;
+  private readonly stop = new AbortController();
+  /** Gives her answers. */
+  cast: (answers: boolean[]) => void = () => {};
+  private readonly answers = new Promise<boolean[]>((give) => {
+    this.cast = give;
+  });
 
   constructor(
     private readonly board: Board,
     private readonly key: MemberKey,
+    private readonly delayed: (delay: Delay | undefined) => void,
   ) {
     this.booth = new Booth(board.manifest, board.network, key.member);
     this.suspicions = new Suspicions(board.manifest);
@@ -42,27 +53,34 @@ export class BallotMaker {
    * The first ballot that she finishes, or the board's proof that none is needed. All that needs no
    * answers is done before they come. `delayed` hears undefined when a session is ready.
    */
-  async make(
-    answers: Promise<boolean[]>,
-    delayed: (delay: Delay | undefined) => void,
-    stop?: AbortSignal,
-  ): Promise<Bytes | Verdict> {
+  make(): Promise<Bytes | Verdict> {
+    return new Promise<Bytes | Verdict>((give, fail) => {
+      const lookedUp = this.board.lookUp(this.key.member);
+      lookedUp.then((found) => typeof found === "object" && give(found), fail);
+      this.rounds().then(give, fail);
+    }).finally(() => this.stop.abort());
+  }
+
+  private async rounds(): Promise<Bytes | Verdict> {
     let failingSince: number | undefined;
     for (let round = 1; ; round++) {
       for (let opened = await this.open(); opened; opened = await this.open()) {
-        stop?.throwIfAborted();
-        const ballot = await this.attempt(...opened, answers, () => delayed(undefined));
+        if (this.stop.signal.aborted) throw new Error("stopped");
+        const ballot = await this.attempt(...opened);
         if (ballot) return ballot;
       }
-      stop?.throwIfAborted();
+      if (this.stop.signal.aborted) throw new Error("stopped");
       const { threshold } = this.board.manifest;
       const said = (delay: Delay) => this.heard.filter((d) => d === delay).length >= threshold;
-      delayed(this.heard.find(said) ?? "few");
+      const delay = this.heard.find(said) ?? "few";
+      const silent = this.heard.every((heard) => heard === "unreachable");
+      if (!silent) this.delayed(delay === "unreachable" ? "few" : delay);
       const early = said("early");
       this.heard = [];
       // Authorities refuse or vanish after the close, and only the board can prove that.
-      const verdict = await this.board.lookUp(this.key.member);
-      if (verdict) return verdict;
+      const found = await this.board.lookUp(this.key.member);
+      if (typeof found === "object") return found;
+      if (silent) this.delayed(found === "none" ? "few" : "unreachable");
       this.suspicions.newRound();
       failingSince ??= performance.now();
       const waited = performance.now() - failingSince;
@@ -95,6 +113,7 @@ export class BallotMaker {
       const [session, reply] = letter.value;
       if (reply.status === 200) {
         done.abort();
+        this.heard.push("few");
         return [session, reply.body];
       }
       this.suspicions.failedAsSealer.add(letter.from);
@@ -117,12 +136,7 @@ export class BallotMaker {
   }
 
   /** Steps 2 to 5. An attempt that fails has added to her suspicions, so a round always ends. */
-  private async attempt(
-    session: Session,
-    openReply: Bytes,
-    answers: Promise<boolean[]>,
-    ready: () => void,
-  ): Promise<Bytes | undefined> {
+  private async attempt(session: Session, openReply: Bytes): Promise<Bytes | undefined> {
     try {
       session.takeOpenReply(openReply);
       await this.collectMasks(session);
@@ -133,9 +147,11 @@ export class BallotMaker {
           session.takeStandby(standby, proofs),
         );
       }
-      ready();
-      await session.prepare(() => Timing.sleep(0));
-      const committed = await this.askSealer(session, "/commit", session.commit(await answers));
+      this.delayed(undefined);
+      session.prepare();
+      const answers = await this.answers;
+      await this.askMissingAgain(session);
+      const committed = await this.askSealer(session, "/commit", session.commit(answers));
       if (!committed) return undefined;
       const sealed = await this.askSealer(session, "/respond", session.respond(committed));
       return sealed && session.finish(sealed);
@@ -161,7 +177,7 @@ export class BallotMaker {
     const mail = new Mailbox<Reply>();
     const done = new AbortController();
     for (const [j, request] of requests) {
-      mail.expect(j, this.booth.sendUntilServed(j, "/mask", 2 * timeout, request, done.signal));
+      mail.expect(j, this.booth.mask(j, 2 * timeout, request, done.signal));
     }
     const masks = new Map<number, Bytes>();
     let deadline = start + timeout;
@@ -182,6 +198,16 @@ export class BallotMaker {
       if (mask === undefined) failedMask.add(j);
       else if (!session.takeMask(j, mask)) liedInMask.add(j);
     }
+  }
+
+  /** An authority that was missing when she began may be back by the time she casts. */
+  private async askMissingAgain(session: Session): Promise<void> {
+    const { failedMask } = this.suspicions;
+    const ask = async (j: number) => {
+      const reply = await this.booth.mask(j, Timing.LAST_MASKS, session.maskRequest(j));
+      if (reply.status === 200 && session.takeMask(j, reply.body)) failedMask.delete(j);
+    };
+    await Promise.all([...failedMask].map(ask));
   }
 
   private async askSealer(session: Session, path: string, request: Bytes) {

@@ -36,7 +36,7 @@ export function httpNetwork(prefix: string): Network {
     const timer = setTimeout(abort, timeout);
     signal?.addEventListener("abort", abort);
     try {
-      signal?.throwIfAborted();
+      if (signal?.aborted) return NO_REPLY;
       // With no content type, a POST needs no CORS preflight.
       const response = await fetch(prefix + address + path, {
         method: body === undefined ? "GET" : "POST",

@@ -159,9 +159,9 @@ export class Session {
     }
   }
 
-  /** The arithmetic that needs no answers. It calls `pause` often, to let the page respond. */
-  async prepare(pause: () => Promise<void>): Promise<void> {
-    const opened = this.opened.take();
+  /** The arithmetic that needs no answers. Masks may still come after it. */
+  prepare(): void {
+    const opened = this.opened.peek();
     const { bases } = this;
     const a = opened.blinders.map(randomScalar);
     const r = randomScalar;
@@ -174,7 +174,6 @@ export class Session {
       xParts.push([ifNo, ifYes]);
       // a K - a^2 U - 2 a B is a times (K - a U - 2 B).
       y = y.add(secretSum([at(a, q), ifYes]));
-      await pause();
     }
     const z = secretSum(...bases.com(pack(this.manifest, a), blinds.zeta));
     this.prepared.value = { ...opened, a, blinds, salt: randomBytes(32), xParts, y, z };
@@ -183,6 +182,7 @@ export class Session {
   commit(answers: boolean[]): Bytes {
     const { manifest, bases } = this;
     const state = this.prepared.take();
+    this.opened.take();
     const { blinds, name, salt } = state;
     const slots = manifest.authorities.flatMap((_, i) => this.slots.get(i + 1) ?? []);
     const fresh = slots.filter((slot) => slot.kind === "fresh");

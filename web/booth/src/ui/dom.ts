@@ -33,6 +33,7 @@ export function form(onSubmit: () => void, ...children: Child[]): HTMLFormElemen
   return element;
 }
 
+export const submit = (label: string) => h("button", { class: "button" }, label);
 export const actions = (...children: Child[]) => h("div", { class: "actions" }, ...children);
 export const hint = (text: string) => h("p", { class: "hint" }, text);
 

@@ -1,79 +1,94 @@
+// The header and footer, and the way between the three pages. They share one document, so that a
+// look at another page costs her no answers.
 import type { Manifest } from "../protocol/manifest.ts";
-import { type Child, h, notice, present } from "./dom.ts";
-import { type Key, moment, number, t } from "./texts.ts";
+import { h } from "./dom.ts";
+import { Screen } from "./screen.ts";
+import { moment, t } from "./texts.ts";
 
-const PAGES = [
-  ["vote", "./"],
-  ["receipt", "receipt.html"],
-  ["status", "status.html"],
-] as const;
+const ADDRESSES = { vote: "./", receipt: "receipt.html", status: "status.html" } as const;
 
-const STEPS = ["code", "questions", "review", "receipt"] as const;
+export type PageName = keyof typeof ADDRESSES;
 
-export interface View {
-  readonly title: Key;
-  readonly step?: (typeof STEPS)[number];
-  readonly mark?: "tick" | "spinner";
-  readonly body: Child[];
+const PAGES = Object.keys(ADDRESSES) as PageName[];
+
+/** What an entry of the browser's history stands for. */
+export interface Place {
+  readonly page: PageName;
+  readonly review?: boolean;
 }
 
-const main = h("main");
-let electionTitle = "Quorate";
-let firstView = true;
+export class Frame {
+  private readonly screens = new Map<PageName, Screen>();
+  private readonly links = new Map<PageName, HTMLElement>();
+  private readonly deadline = h("p", { class: "deadline" });
+  private shown: HTMLElement = h("main");
 
-export function mountFrame(manifest: Manifest, page: string): void {
-  electionTitle = manifest.title;
-  const links = PAGES.map(([name, href]) =>
-    h("a", { href, "aria-current": name === page && "page" }, t(`nav.${name}`)),
-  );
-  const title = h("p", { class: "election", dir: "auto" }, manifest.title);
-  document.body.replaceChildren(
-    h("header", {}, h("div", {}, title, h("nav", { "aria-label": t("nav.label") }, ...links))),
-    main,
-    h(
-      "footer",
-      {},
-      h("div", {}, `${t("footer.id")}: `, h("code", {}, manifest.idHex)),
-      h("div", {}, t("footer.compare")),
-    ),
-  );
-}
+  /** `starters` fill each page's screen, when she first goes there. */
+  constructor(
+    private readonly manifest: Manifest,
+    private readonly starters: Record<PageName, (screen: Screen, frame: Frame) => void>,
+  ) {}
 
-/** Replaces the view, and moves the focus to its heading so that a screen reader announces it. */
-export function show({ title, step, mark, body }: View): void {
-  const heading = h("h1", { tabindex: "-1" }, t(title));
-  const symbol = mark && h("div", { class: `mark ${mark}` });
-  main.replaceChildren(
-    ...present([step && steps(step), h("div", { class: "card" }, symbol, heading, ...body)]),
-  );
-  if (!main.isConnected) document.body.replaceChildren(main);
-  document.title = `${t(title)} – ${electionTitle}`;
-  if (!firstView) heading.focus({ preventScroll: true });
-  firstView = false;
-  window.scrollTo(0, 0);
-}
+  mount(first: PageName): void {
+    const { title, idHex, closes, zone } = this.manifest;
+    this.setDeadline(t("hours.deadline", { closes: moment(closes, zone) }));
+    const name = h("p", { class: "election", dir: "auto" }, title);
+    const nav = h("nav", { "aria-label": t("nav.label") }, ...PAGES.map((page) => this.link(page)));
+    document.body.replaceChildren(
+      h("header", {}, h("div", {}, name, this.deadline, nav)),
+      this.shown,
+      h(
+        "footer",
+        {},
+        h("div", {}, `${t("footer.id")}: `, h("code", {}, idHex)),
+        h("div", {}, t("footer.compare")),
+      ),
+    );
+    history.replaceState({ page: first } satisfies Place, "");
+    window.addEventListener("popstate", ({ state }) => state && this.open(state.page, true));
+    this.open(first, false);
+  }
 
-export function showFailure(why: Key): void {
-  show({ title: "error.title", body: [notice("bad", t(why))] });
+  /** The line about the close, which every view has above it. */
+  setDeadline(text: string): void {
+    this.deadline.textContent = text;
+  }
+
+  /** A link to one of the pages. */
+  linkTo(page: PageName, text: string): HTMLElement {
+    const link = h("a", { href: ADDRESSES[page] + location.search }, text);
+    link.addEventListener("click", (event) => {
+      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+      event.preventDefault();
+      if (this.screens.get(page)?.element === this.shown) return;
+      history.pushState({ page } satisfies Place, "", link.href);
+      this.open(page, true);
+    });
+    return link;
+  }
+
+  private link(page: PageName): HTMLElement {
+    const link = this.linkTo(page, t(`nav.${page}`));
+    this.links.set(page, link);
+    return link;
+  }
+
+  private open(page: PageName, focus: boolean): void {
+    const known = this.screens.get(page);
+    const screen = known ?? new Screen(this.manifest.title);
+    if (screen.element === this.shown) return;
+    this.shown.replaceWith(screen.element);
+    this.shown = screen.element;
+    for (const [name, link] of this.links) {
+      if (name === page) link.setAttribute("aria-current", "page");
+      else link.removeAttribute("aria-current");
+    }
+    this.screens.set(page, screen);
+    if (!known) this.starters[page](screen, this);
+    screen.announce(focus);
+  }
 }
 
 export function votingHours({ opens, closes, zone }: Manifest): string {
   return t("code.hours", { opens: moment(opens, zone), closes: moment(closes, zone) });
-}
-
-/** A question with its number, for a legend or a row. */
-export function question(tag: "legend" | "span", index: number, text: string): HTMLElement {
-  const label = h("span", { class: "number" }, `${number(index + 1)}. `);
-  return h(tag, { class: "question" }, label, h("bdi", {}, text));
-}
-
-function steps(current: (typeof STEPS)[number]): HTMLElement {
-  const items = STEPS.map((step, i) =>
-    h(
-      "li",
-      { class: i < STEPS.indexOf(current) && "done", "aria-current": step === current && "step" },
-      t(`steps.${step}`),
-    ),
-  );
-  return h("ol", { class: "steps", "aria-label": t("steps.label") }, ...items);
 }

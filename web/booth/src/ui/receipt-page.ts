@@ -3,7 +3,7 @@ import { checkReceipt } from "../client/receipt-check.ts";
 import { Invalid } from "../protocol/bytes.ts";
 import { MAX_RECEIPT_BYTES, OtherElection } from "../tlog/receipt.ts";
 import { h, hint, notice } from "./dom.ts";
-import { show } from "./frame.ts";
+import type { Screen } from "./screen.ts";
 import { t } from "./texts.ts";
 
 async function findings(board: Board, file: File): Promise<HTMLElement[]> {
@@ -24,7 +24,7 @@ async function findings(board: Board, file: File): Promise<HTMLElement[]> {
   }
 }
 
-export function receiptPage(board: Board): void {
+export function receiptPage(board: Board, screen: Screen): void {
   const outcome = h("div", { role: "status" });
   const input = h("input", { id: "file", class: "field", type: "file", "aria-describedby": "how" });
   let latest: File | undefined;
@@ -40,7 +40,7 @@ export function receiptPage(board: Board): void {
     const found = await findings(board, file);
     if (latest === file) outcome.replaceChildren(...found);
   });
-  show({
+  screen.show({
     title: "check.title",
     body: [
       h("p", { id: "how", class: "hint" }, t("check.hint")),

@@ -3,8 +3,10 @@ import { type Count, fetchCount, fetchJson, type Result } from "../client/result
 import { sleep } from "../client/timing.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
+import { question } from "./ballot-views.ts";
 import { type Child, h, hint, notice, present } from "./dom.ts";
-import { question, show, votingHours } from "./frame.ts";
+import { votingHours } from "./frame.ts";
+import type { Screen } from "./screen.ts";
 import { listOf, percent, t } from "./texts.ts";
 
 /** Milliseconds between updates: each asks every node, and many members may be watching. */
@@ -132,17 +134,17 @@ async function countParts(board: Board): Promise<[string, Child[]]> {
   ];
 }
 
-export async function statusPage(board: Board): Promise<void> {
+export async function statusPage(board: Board, screen: Screen): Promise<void> {
   const state = h("p", { class: "notice good", role: "status" }, t("status.loading"));
   const [count, nodes] = [h("div"), h("div")];
   const live = h("input", { type: "checkbox", checked: "" });
   const toggle = h("label", { class: "toggle hint" }, live, t("status.pause"));
-  show({
+  screen.show({
     title: "status.title",
     body: [hint(votingHours(board.manifest)), state, count, nodes, toggle],
   });
   for (let first = true; ; first = false) {
-    if (first || (live.checked && !document.hidden)) {
+    if (first || (live.checked && !document.hidden && live.isConnected)) {
       await Promise.all([
         countParts(board).then(([text, parts]) => {
           if (state.textContent !== text) state.textContent = text;

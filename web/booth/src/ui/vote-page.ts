@@ -1,206 +1,203 @@
-// From code to questions to review to receipt. Only a verified receipt makes the page look finished.
-import { BallotMaker, type Delay } from "../client/ballot-maker.ts";
-import { SavedBallots } from "../client/ballots.ts";
-import type { Board, Logged, Verdict } from "../client/board.ts";
-import { Store } from "../client/store.ts";
-import { type Bytes, equal } from "../protocol/bytes.ts";
-import { type MemberKey, type Mistyped, readCode } from "../protocol/credential.ts";
-import { actions, button, h, notice } from "./dom.ts";
-import { show, showFailure } from "./frame.ts";
-import { type Key, moment, t } from "./texts.ts";
-import { codeView, questionsView, receiptParts, reviewView } from "./vote-views.ts";
+// From her code to her receipt, and who may use this tab on the way.
+import { Casting, type Outcome } from "../device/casting.ts";
+import { SavedBallots } from "../device/saved-ballots.ts";
+import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
+import type { RemoteClient } from "../device/worker-link.ts";
+import { at } from "../protocol/bytes.ts";
+import { type Mistyped, readCode } from "../protocol/credential.ts";
+import type { Manifest } from "../protocol/manifest.ts";
+import { BallotForm } from "./ballot-form.ts";
+import { codeView } from "./code-view.ts";
+import { button, type Child, h, notice } from "./dom.ts";
+import { votingHours } from "./frame.ts";
+import { outcomeView } from "./outcome-views.ts";
+import { possibleCodes } from "./pasted.ts";
+import type { Screen, View } from "./screen.ts";
+import { t } from "./texts.ts";
 
-/** After this many milliseconds without a receipt, she is told that a reload is safe. */
+/** After this many milliseconds without a receipt, she is told whether a reload is safe. */
 const SLOW_POST = 4000;
 
-export class VotePage {
-  private readonly store: Store;
-  private readonly ballots: SavedBallots;
-  private readonly stop = new AbortController();
-  private readonly progress = h("p", { role: "status" });
-  /** "held" is too early, too late or an unknown code. From "posting" on, one ballot exists. */
-  private stage: "code" | "answering" | "held" | "sealing" | "posting" | "done" = "code";
-  private delay: Delay | undefined;
+/** The letters at a code's end that name it on the screen. They are check letters, and no secret. */
+const SHOWN_LETTERS = 5;
 
-  constructor(private readonly board: Board) {
-    this.store = new Store(board.manifest.idHex);
-    this.ballots = new SavedBallots(board.manifest.idHex);
+export class VotePage {
+  private readonly tab: TabMemory;
+  private readonly ballots: SavedBallots;
+  private form: BallotForm | undefined;
+  /** "locked" is a ballot that was left alone, until its code is entered again. */
+  private stage: "code" | "answering" | "locked" | "posting" | "done" = "code";
+  private ending = "";
+  /** A reload has cleared her answers, and she has not chosen again. */
+  private cleared = false;
+
+  constructor(
+    private readonly manifest: Manifest,
+    private readonly client: Promise<RemoteClient>,
+    private readonly screen: Screen,
+  ) {
+    this.tab = new TabMemory(manifest.idHex);
+    this.ballots = new SavedBallots(manifest.idHex);
   }
 
   start(): void {
-    window.addEventListener("hashchange", () => location.reload());
-    window.addEventListener("beforeunload", (event) => {
-      if (this.stage === "sealing" || this.stage === "posting") event.preventDefault();
-    });
-    const linked = location.hash.slice(1).replaceAll("%20", "");
-    history.replaceState(null, "", location.pathname + location.search);
-    const code = linked || this.store.code;
-    const member = this.store.member;
-    if (code) {
-      const mistyped = this.enter(code);
-      if (mistyped) this.askCode({ code, mistyped });
-    } else if (member !== undefined) {
-      this.run(this.showAgain(member));
-    } else {
-      this.askCode();
-    }
-  }
-
-  private askCode(tried?: { code: string; mistyped: Mistyped }): void {
-    show(codeView(this.board.manifest, (code) => this.enter(code), tried));
-  }
-
-  private enter(code: string): Mistyped | undefined {
-    const key = readCode(this.board.manifest, code);
-    if ("slip" in key) return key;
-    this.run(this.begin(key, code));
-    return undefined;
-  }
-
-  private async begin(key: MemberKey, code: string): Promise<void> {
-    show({ title: "check.working", mark: "spinner", body: [] });
-    const reloaded = this.store.member === key.member;
-    this.store.member = key.member;
-    this.store.code = code;
-    const saved = await this.ballots.get(key.member);
-    if (!saved) return this.vote(key);
-    this.store.code = undefined;
-    return this.post(key.member, saved, !reloaded);
-  }
-
-  /** After a reload, when the tab no longer holds her code. */
-  private async showAgain(member: number): Promise<void> {
-    const saved = await this.ballots.get(member);
-    if (saved) return this.post(member, saved, false);
-    show({ title: "check.working", mark: "spinner", body: [] });
-    const verdict = await this.board.lookUp(member);
-    if (verdict) this.conclude(verdict, false);
+    this.listen();
+    const { code, member } = this.tab.visit;
+    if (location.hash.length > 1) this.followLink();
+    else if (code !== undefined) this.enter(code);
+    else if (member !== undefined) this.begin(member);
     else this.askCode();
   }
 
-  private async vote(key: MemberKey): Promise<void> {
-    const { questions } = this.board.manifest;
-    const chosen: (boolean | undefined)[] = [];
-    let ask = () => {};
-    const answers = new Promise<boolean[]>((give) => {
-      ask = () => {
-        this.stage = "answering";
-        show(questionsView(questions, chosen, (all) => show(review(all))));
-      };
-      const cast = (all: boolean[]) => {
-        this.wait("sealing");
-        give(all);
-      };
-      const review = (all: boolean[]) => reviewView(questions, all, () => cast(all), ask);
+  private listen(): void {
+    window.addEventListener("hashchange", () => location.hash.length > 1 && this.followLink());
+    window.addEventListener("popstate", ({ state }) => state && this.form?.arrive(state));
+    window.addEventListener("beforeunload", (event) => {
+      const unsent = this.stage === "answering" && this.tab.visit.answered;
+      if (unsent || this.stage === "posting") {
+        event.preventDefault();
+        event.returnValue = true;
+      }
     });
-    ask();
-
-    this.run(
-      this.board.lookUp(key.member).then((verdict) => {
-        if (verdict && this.stage !== "posting") this.conclude(verdict, false);
-      }),
-    );
-    const maker = new BallotMaker(this.board, key);
-    const made = await maker.make(answers, (delay) => this.delayed(delay, ask), this.stop.signal);
-    chosen.length = 0;
-    if (this.stage === "done") return;
-    if ("kind" in made) return this.conclude(made, false);
-    this.stage = "posting";
-    const ballot = await this.ballots.keepFirst(key.member, made);
-    this.store.code = undefined;
-    await this.post(key.member, ballot, !equal(ballot, made));
-  }
-
-  private delayed(delay: Delay | undefined, ask: () => void): void {
-    if (this.stage === "done" || delay === this.delay) return;
-    this.delay = delay;
-    const { opens, zone } = this.board.manifest;
-    if (delay === "early") {
-      this.hold("early.title", t("early.text", { opens: moment(opens, zone) }));
-    } else if (delay === "closed") {
-      this.hold("late.title", t("late.text"));
-    } else if (delay === "unknown-code") {
-      this.hold("unknown.title", t("unknown.text"));
-    } else if (this.stage === "sealing") {
-      this.wait("sealing");
-    } else if (this.stage === "held" && delay === undefined) {
-      ask();
+    this.screen.element.addEventListener("change", () => {
+      if (this.stage !== "answering") return;
+      this.cleared = false;
+      this.tab.update({ answered: true });
+    });
+    // Timers stand still while a device sleeps, so each touch checks first.
+    for (const type of ["pointerdown", "keydown", "wheel", "click"]) {
+      window.addEventListener(type, (event) => this.touch(event), { capture: true });
     }
+    setInterval(() => this.lockIfIdle(), 1000);
   }
 
-  private hold(title: Key, text: string): void {
-    // Once she has pressed "cast", her answers stand, and the page only reports what happens.
-    if (this.stage !== "sealing") this.stage = "held";
-    show({ title, body: [notice("warn", text)] });
+  private followLink(): void {
+    const code = location.hash;
+    history.replaceState({ page: "vote" }, "", location.pathname + location.search);
+    const mistyped = this.enter(code);
+    if (mistyped === undefined) return;
+    if (this.stage === "answering") this.lock();
+    this.askCode([], { code: possibleCodes(code)[0], mistyped });
   }
 
-  private wait(stage: "sealing" | "posting"): void {
-    this.stage = stage;
-    const trouble = this.delay === "few" || this.delay === "busy" ? this.delay : undefined;
-    this.progress.textContent = t(`wait.${stage === "sealing" && trouble ? trouble : stage}`);
-    if (this.progress.isConnected) return;
-    const body = [notice("warn", t("wait.keep")), this.progress];
-    show({ title: "wait.title", step: "review", mark: "spinner", body });
+  private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
+    const hours = h("p", {}, votingHours(this.manifest));
+    this.screen.show(codeView([...above, hours], (code) => this.enter(code), tried));
   }
 
-  private async post(member: number, ballot: Bytes, madeEarlier: boolean): Promise<void> {
-    this.wait("posting");
-    const slow = setTimeout(async () => {
-      this.progress.textContent = t(
-        (await this.ballots.get(member)) ? "wait.slow" : "wait.unsaved",
-      );
-    }, SLOW_POST);
-    const verdict = await this.board.post(member, ballot);
-    clearTimeout(slow);
-    if (verdict.kind === "invalid") await this.ballots.drop(member);
-    this.conclude(verdict, madeEarlier);
+  private enter(typed: string): Mistyped | undefined {
+    const tries = possibleCodes(typed).map((code) => ({
+      code,
+      key: readCode(this.manifest, code),
+    }));
+    const { code, key } = tries.find(({ key }) => !("slip" in key)) ?? at(tries, 0);
+    if ("slip" in key) return key;
+    const same = this.tab.visit.member === key.member;
+    const visit = { ...(same && this.tab.visit), member: key.member, code, touched: Date.now() };
+    if (this.stage === "code") {
+      this.tab.replace(visit);
+      this.begin(key.member, code);
+    } else if (same && (this.stage === "locked" || this.stage === "answering")) {
+      this.tab.replace(visit);
+      this.stage = "answering";
+      this.form?.draw(true);
+    } else {
+      this.restart(same && this.stage === "done" ? { ...visit, own: false } : visit);
+    }
+    return undefined;
   }
 
-  private conclude(verdict: Verdict, madeEarlier: boolean): void {
-    if (this.stage === "done") return;
+  /** A reload leaves nothing of the last member in memory. */
+  private restart(visit: Visit): void {
     this.stage = "done";
-    this.stop.abort();
-    this.store.code = undefined;
-    const finish = () => {
-      this.store.member = undefined;
-      location.reload();
-    };
-    if (!("logged" in verdict)) {
-      const closed = verdict.kind === "closed";
-      const text = notice(closed ? "warn" : "bad", t(closed ? "closed.text" : "invalid.text"));
-      const next = actions(button(t(closed ? "receipt.finish" : "again"), finish));
-      show({ title: closed ? "late.title" : "invalid.title", body: [text, next] });
+    this.tab.replace(visit);
+    this.screen.show({ title: "check.working", mark: "spinner", body: [] });
+    location.reload();
+  }
+
+  private begin(member: number, code?: string): void {
+    this.screen.show({ title: "check.working", mark: "spinner", body: [] });
+    this.ending = code?.replace(/[^\p{L}\p{N}]/gu, "").slice(-SHOWN_LETTERS) ?? "";
+    this.cleared = this.tab.visit.answered === true;
+    const casting: Casting = new Casting(this.client, this.ballots, this.tab, member, {
+      ask: () => {
+        this.stage = "answering";
+        this.tab.update({ answered: false });
+        const cast = (answers: boolean[]) => this.run(casting.cast(answers));
+        this.form = new BallotForm(this.manifest, (view) => this.showForm(view), cast);
+        this.form.draw();
+      },
+      delayed: (delay) => this.form?.delayed(delay),
+      posting: (saved) => this.showPosting(saved),
+    });
+    this.run(casting.run(code).then((outcome) => this.conclude(outcome)));
+  }
+
+  private showForm(view: View): void {
+    if (this.stage !== "answering") return;
+    const whose = h("span", {}, t("leave.whose", { ending: this.ending.toUpperCase() }));
+    const leave = button(t("leave.button"), () => this.restart({}), true);
+    const cleared = this.cleared && notice("warn", t("questions.cleared"));
+    const body = [cleared, ...view.body, h("div", { class: "leave hint" }, whose, leave)];
+    this.screen.show({ ...view, body });
+  }
+
+  private showPosting(saved: boolean): void {
+    this.stage = "posting";
+    this.form = undefined;
+    const progress = h("p", { role: "status" }, t("wait.posting"));
+    const leave = button(t("leave.posting"), () => this.restart({}), true);
+    setTimeout(() => {
+      progress.textContent = t(saved ? "wait.slow" : "wait.unsaved");
+      if (saved) progress.after(h("div", { class: "actions" }, leave));
+    }, SLOW_POST);
+    const body = [notice("warn", t("posting.unknown")), progress];
+    this.screen.show({ title: "posting.title", step: "review", mark: "spinner", body });
+  }
+
+  private touch(event: Event): void {
+    if (this.lockIfIdle()) event.stopPropagation();
+    else if (this.stage === "answering") this.tab.update({ touched: Date.now() });
+  }
+
+  private lockIfIdle(): boolean {
+    const idle = Date.now() - (this.tab.visit.touched ?? 0) > IDLE_LIMIT;
+    if (!idle || this.stage !== "answering" || this.form?.sealing) return false;
+    this.lock();
+    this.askCode([notice("warn", t("leave.idle"))]);
+    return true;
+  }
+
+  private lock(): void {
+    this.stage = "locked";
+    this.tab.update({ code: undefined });
+  }
+
+  private conclude(outcome: Outcome | undefined): void {
+    if (outcome === undefined) {
+      this.tab.replace({});
+      this.askCode([this.cleared && notice("warn", t("questions.cleared"))]);
       return;
     }
-    const cast = verdict.kind === "receipt";
-    const warning = h("div", { role: "alert" });
-    show({
-      title: cast ? "cast.title" : "voted.title",
-      step: "receipt",
-      mark: cast ? "tick" : undefined,
-      body: [
-        h("p", {}, t(cast ? "cast.text" : "voted.text")),
-        cast && madeEarlier && notice("warn", t("cast.earlier")),
-        warning,
-        ...receiptParts(verdict.logged, finish),
-      ],
-    });
-    this.run(this.warnOfFork(verdict.logged, warning));
+    this.stage = "done";
+    this.form = undefined;
+    this.tab.update({ code: undefined });
+    const news = h("div", { role: "status" });
+    const unusedAnswers = this.tab.visit.answered === true;
+    this.screen.show(outcomeView({ outcome, unusedAnswers, news, finish: () => this.restart({}) }));
+    if ("receipt" in outcome) this.run(this.warnOfFork(outcome.receipt.proof, news));
   }
 
-  private async warnOfFork(logged: Logged, place: HTMLElement): Promise<void> {
-    const other = await this.board.head();
-    if (other && (await this.board.compare(logged.head, other)) === "conflict") {
-      place.append(notice("bad", t("fork.text")));
-    }
+  private async warnOfFork(proof: string, place: HTMLElement): Promise<void> {
+    if (await (await this.client).showsFork(proof)) place.append(notice("bad", t("fork.text")));
   }
 
   private run(task: Promise<void>): void {
     task.catch((error: unknown) => {
+      console.error(error);
       if (this.stage === "done") return;
       this.stage = "done";
-      showFailure("error.other");
-      reportError(error);
+      this.screen.showFailure("error.other");
     });
   }
 }

@@ -12,7 +12,7 @@ import org.quorate.election.ReplicaAddresses;
 /**
  * Sets up an election of 4 replicas for the browser tests, and prints its id and the members' codes.
  * Arguments: folder, members, hours until it opens, a file with the title and the questions, the
- * authorities' addresses, and the replicas' public and peer addresses in turn.
+ * authorities' addresses, the replicas' public and peer addresses in turn, and the version.
  */
 final class MakeElection {
   public static void main(String[] args) throws Exception {
@@ -30,6 +30,7 @@ final class MakeElection {
             .title(texts.getFirst())
             .questions(texts.subList(1, texts.size()))
             .members(members)
+            .version(Integer.parseInt(args[6]))
             .answersPerLane(Math.min(10, texts.size() - 1))
             .opens(Instant.ofEpochSecond(opens.getEpochSecond()))
             .create(Path.of(args[0]));

@@ -4,6 +4,9 @@ import { delimiter, join } from "node:path";
 import axe from "axe-core";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 
+/** How long a test waits for the page. It only catches one that is stuck. */
+const PATIENCE = Number(process.env.PATIENCE_MS ?? 60_000);
+
 function findChromium(): string {
   const onPath = (process.env.PATH ?? "")
     .split(delimiter)
@@ -27,7 +30,7 @@ export const launch = (trusted?: string): Promise<Browser> => chromium.launch(se
 /** A page in a browser of its own, which keeps its storage in that folder. */
 export async function launchOnDisk(folder: string, trusted: string): Promise<Page> {
   const context = await chromium.launchPersistentContext(folder, settings(trusted));
-  context.setDefaultTimeout(60_000);
+  context.setDefaultTimeout(PATIENCE);
   return context.newPage();
 }
 
@@ -53,7 +56,7 @@ export function stored(page: Page): Promise<unknown[]> {
       const database = await result(indexedDB.open(name));
       for (const store of database.objectStoreNames) {
         const all = await result(database.transaction(store).objectStore(store).getAll());
-        values.push(...all.map((bytes) => btoa(String.fromCharCode(...bytes))));
+        values.push(...all.map((it) => (it.buffer ? btoa(String.fromCharCode(...it)) : it)));
       }
     }
     return [...values, ...Object.values(sessionStorage)];
@@ -65,7 +68,7 @@ export const PHONE = { viewport: { width: 375, height: 760 }, isMobile: true, ha
 /** A page on a device of its own, with empty storage. */
 export async function newDevice(browser: Browser, options: BrowserContextOptions = {}) {
   const context = await browser.newContext({ viewport: { width: 1100, height: 800 }, ...options });
-  context.setDefaultTimeout(60_000);
+  context.setDefaultTimeout(PATIENCE);
   context.on("dialog", (dialog) => dialog.accept());
   return context.newPage();
 }

@@ -10,6 +10,7 @@ import { get } from "node:https";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { basename, extname, join } from "node:path";
+import { bundleInto } from "../../bundle.ts";
 import { at, times } from "../../src/protocol/bytes.ts";
 import {
   eventually,
@@ -27,7 +28,9 @@ export interface Plan {
   readonly questions: string[];
   readonly members: number;
   readonly authorities: number;
-  readonly opensInHours: number;
+  readonly opensInHours?: number;
+  /** Of the definition. */
+  readonly version?: 1 | 2;
 }
 
 /** As in "authority-3" or "replica-1". */
@@ -70,8 +73,8 @@ export class Cluster {
     writeFileSync(this.path("texts"), [plan.title, ...plan.questions].join("\n"));
     const printed = await java(
       `${ROOT}web/booth/test/support/MakeElection.java`,
-      ...[this.path("made"), plan.members, plan.opensInHours, this.path("texts")].map(String),
-      ...[authorities, replicas].map(String),
+      ...[this.path("made"), plan.members, plan.opensInHours ?? 0, this.path("texts")].map(String),
+      ...[authorities, replicas, plan.version ?? 2].map(String),
     );
     [this.id = "", ...this.codes] = printed.trim().split("\n");
 
@@ -85,6 +88,7 @@ export class Cluster {
     this.certificateHash = createHash("sha256").update(spki).digest("base64");
 
     await quorate("site", "--election", this.election, "--out", this.path("site"));
+    await bundleInto(this.path("site"));
     await once(this.server.listen(0, "127.0.0.1"), "listening");
     this.site = `http://127.0.0.1:${(this.server.address() as AddressInfo).port}/`;
   }

@@ -13,7 +13,6 @@ await cluster.setUp({
   ],
   members: 10,
   authorities: 7,
-  opensInHours: 0,
 });
 try {
   await cluster.start(...cluster.addresses.keys());

@@ -45,7 +45,8 @@ export async function java(...args: string[]): Promise<string> {
 /** Loopback addresses that are free now, below the range that outgoing connections draw from. */
 export async function freeAddresses(count: number): Promise<string[]> {
   const found: string[] = [];
-  for (let port = 12_000 + Math.floor(Math.random() * 6000); found.length < count; port++) {
+  const first = Number(process.env.FIRST_PORT ?? 12_000 + Math.floor(Math.random() * 6000));
+  for (let port = first; found.length < count; port++) {
     const server = createServer().listen(port, "127.0.0.1");
     if (await once(server, "listening").catch(() => undefined)) {
       found.push(`127.0.0.1:${(server.address() as AddressInfo).port}`);

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Terms;
 
 /**
  * An election in which one machine plays every party, for drills and tests. It runs the same {@link
@@ -126,6 +127,7 @@ public final class LocalElection {
     private @Nullable Instant closes;
     private Duration grace = Duration.ZERO;
     private boolean officer = true;
+    private int version = 2;
     private Progress progress = Progress.NONE;
 
     private Builder(List<AuthorityAddresses> authorities, List<ReplicaAddresses> replicas) {
@@ -183,6 +185,12 @@ public final class LocalElection {
       return this;
     }
 
+    /** The definition's version: 1 makes an election as release 0.2.0 did. */
+    public Builder version(int version) {
+      this.version = version;
+      return this;
+    }
+
     public Builder progress(Progress progress) {
       this.progress = progress;
       return this;
@@ -237,22 +245,24 @@ public final class LocalElection {
         Card card = replicaKeys.get(i).card();
         listedReplicas.add(card.asReplica("Replica " + (i + 1), replicas.get(i)));
       }
-      return new Definition(
-          title,
-          questions,
-          threshold,
-          answersPerLane != null
-              ? answersPerLane
-              : Definition.widestPacking(members, questions.size()),
-          members,
-          opens,
-          closes != null ? closes : opens.plus(Duration.ofDays(1)),
-          ZoneId.of("UTC"),
-          grace,
-          Entropy.bytes(32),
-          officer ? officerKeys.card().asOfficerKey() : null,
-          listedAuthorities,
-          listedReplicas);
+      Definition definition =
+          new Definition(
+              title,
+              questions,
+              threshold,
+              answersPerLane != null
+                  ? answersPerLane
+                  : Definition.widestPacking(members, questions.size()),
+              members,
+              opens,
+              closes != null ? closes : opens.plus(Duration.ofDays(1)),
+              ZoneId.of("UTC"),
+              grace,
+              Entropy.bytes(32),
+              officer ? officerKeys.card().asOfficerKey() : null,
+              listedAuthorities,
+              listedReplicas);
+      return version == 1 ? definition.with(1, Terms.NONE) : definition;
     }
 
     private static List<String> motions(int count) {

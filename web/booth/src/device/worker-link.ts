@@ -1,0 +1,48 @@
+// Starts the client in a Web Worker, so that its arithmetic never holds up the page. The worker
+// sends its requests through this thread, where the page's content security policy applies.
+import { proxy, type Remote, wrap } from "comlink";
+import type { Client } from "../client/client.ts";
+import { httpNetwork } from "../client/network.ts";
+import type { Bytes } from "../protocol/bytes.ts";
+import type { Connect, Requests } from "../worker.ts";
+
+export type RemoteClient = Remote<Client>;
+
+declare const trustedTypes: { createPolicy<Rules>(name: string, rules: Rules): Rules } | undefined;
+
+function startWorker(): Worker {
+  const rules = { createScriptURL: (_: string) => "worker.js" };
+  const policy =
+    typeof trustedTypes === "undefined" ? rules : trustedTypes.createPolicy("worker", rules);
+  return new Worker(policy.createScriptURL(""));
+}
+
+function requests(prefix: string): Requests {
+  const network = httpNetwork(prefix);
+  const inFlight = new Map<number, AbortController>();
+  return {
+    async send(id, call) {
+      const own = new AbortController();
+      inFlight.set(id, own);
+      const reply = await network({ ...call, signal: own.signal });
+      inFlight.delete(id);
+      return reply;
+    },
+    abort: (id) => inFlight.get(id)?.abort(),
+  };
+}
+
+/** `prefix` goes before a node's address. The result is a proxy, which must not be awaited again. */
+export async function startClient(
+  manifest: Promise<Bytes>,
+  electionId: string,
+  prefix: string,
+): Promise<RemoteClient> {
+  const worker = startWorker();
+  const broken = new Promise<never>((_, reject) => {
+    worker.onerror = () => reject(new Error("worker.js did not load"));
+  });
+  const connect = wrap<Connect>(worker);
+  const connected = manifest.then((bytes) => connect(bytes, electionId, proxy(requests(prefix))));
+  return Promise.race([connected, broken]);
+}

@@ -1,0 +1,114 @@
+// The views between her code and a finished ballot, and which of them she sees.
+import type { Delay } from "../client/ballot-maker.ts";
+import type { Manifest } from "../protocol/manifest.ts";
+import { answerBits, type Choices, questionsView, reviewView } from "./ballot-views.ts";
+import { h, notice, present } from "./dom.ts";
+import type { Place } from "./frame.ts";
+import type { View } from "./screen.ts";
+import { moment, t } from "./texts.ts";
+
+export class BallotForm {
+  private readonly choices: Choices = [];
+  private readonly progress = h("p", { role: "status" });
+  private readonly trouble = h("div", { role: "status" });
+  private step: "questions" | "review" | "sealing" = "questions";
+  /** "unasked" lasts until the authorities have either given her a session or failed to. */
+  private delay: Delay | "unasked" | undefined = "unasked";
+  private shown = "";
+
+  constructor(
+    private readonly manifest: Manifest,
+    private readonly show: (view: View) => void,
+    private readonly cast: (answers: boolean[]) => void,
+  ) {}
+
+  /** She has pressed Cast, so her answers stand and the page only reports what happens. */
+  get sealing(): boolean {
+    return this.step === "sealing";
+  }
+
+  /** The browser's Back and Forward have led here. Forward never skips the check of her answers. */
+  arrive(place: Place): void {
+    if (this.step === "review" && place.page === "vote" && !place.review) this.go("questions");
+  }
+
+  delayed(delay: Delay | undefined): void {
+    if (delay === this.delay) return;
+    this.delay = delay;
+    this.draw();
+  }
+
+  /** Shows the view that fits. One that is showing already is left alone, unless `anew`. */
+  draw(anew = false): void {
+    const { delay } = this;
+    const trouble = delay === "few" || delay === "unreachable" || delay === "busy" ? delay : false;
+    const text = trouble && t(trouble === "busy" ? "wait.busy" : "wait.few");
+    this.progress.textContent = text || t("wait.sealing");
+    this.trouble.replaceChildren(...present([text && notice("warn", text)]));
+    const held = this.heldView();
+    const name = held ? `${held.title} ${delay}` : this.step;
+    if (anew || name !== this.shown) this.show(held ?? this.stepView());
+    this.shown = name;
+  }
+
+  /** What stands in the ballot's place while it could not be cast. Her choices are kept. */
+  private heldView(): View | undefined {
+    const { opens, closes, zone } = this.manifest;
+    const held = (title: View["title"], text: string) => ({ title, body: [notice("warn", text)] });
+    switch (this.delay) {
+      case "early":
+        return held("early.title", t("early.text", { opens: moment(opens, zone) }));
+      case "closed":
+        return held("late.title", t("late.text"));
+      case "unknown-code":
+        return held("unknown.title", t("unknown.text"));
+      case "unreachable":
+        if (this.sealing) return undefined;
+        return held("silent.title", t(Date.now() < closes ? "silent.text" : "silent.late"));
+      case "unasked":
+        // Her own clock may be wrong, so it only makes the page wait for the authorities' word.
+        if (opens <= Date.now() && Date.now() < closes) return undefined;
+        return { title: "check.working", mark: "spinner", body: [] };
+      default:
+        return undefined;
+    }
+  }
+
+  private stepView(): View {
+    if (this.sealing) {
+      const body = [notice("warn", t("wait.keep")), this.progress];
+      return { title: "sealing.title", step: "review", mark: "spinner", body };
+    }
+    const view =
+      this.step === "questions"
+        ? questionsView(this.manifest, this.choices, () => this.review())
+        : reviewView(
+            this.manifest,
+            this.choices,
+            () => this.seal(),
+            () => this.change(),
+          );
+    return { ...view, body: [this.trouble, ...view.body] };
+  }
+
+  private review(): void {
+    history.pushState({ page: "vote", review: true } satisfies Place, "");
+    this.go("review");
+  }
+
+  private change(): void {
+    if ((history.state as Place | null)?.review) history.back();
+    this.go("questions");
+  }
+
+  private seal(): void {
+    this.go("sealing");
+    this.cast(answerBits(this.manifest, this.choices));
+    this.choices.length = 0;
+  }
+
+  private go(step: typeof this.step): void {
+    this.step = step;
+    this.draw();
+  }
+}

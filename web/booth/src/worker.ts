@@ -1,0 +1,36 @@
+// The Web Worker's script. device/worker-link.ts is its other end.
+import { expose, proxy, type Remote } from "comlink";
+import { Client } from "./client/client.ts";
+import { type Call, type Network, NO_REPLY, type Reply } from "./client/network.ts";
+import type { Bytes } from "./protocol/bytes.ts";
+import { readManifest } from "./protocol/manifest.ts";
+
+/** The page's network, in a form that can cross between threads. */
+export interface Requests {
+  send(id: number, call: Omit<Call, "signal">): Promise<Reply>;
+  abort(id: number): void;
+}
+
+function networkOf(page: Remote<Requests>): Network {
+  let lastId = 0;
+  return async ({ signal, ...call }) => {
+    if (signal?.aborted) return NO_REPLY;
+    const id = ++lastId;
+    const abort = () => page.abort(id);
+    signal?.addEventListener("abort", abort);
+    try {
+      return await page.send(id, call);
+    } finally {
+      signal?.removeEventListener("abort", abort);
+    }
+  };
+}
+
+function connect(manifest: Bytes, electionId: string, page: Requests) {
+  const network = networkOf(page as unknown as Remote<Requests>);
+  return proxy(new Client(readManifest(manifest, electionId), network));
+}
+
+export type Connect = typeof connect;
+
+expose(connect);

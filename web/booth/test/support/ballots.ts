@@ -1,0 +1,25 @@
+import type { Page } from "playwright-core";
+import { at } from "../../src/protocol/bytes.ts";
+
+/** Every different ballot that any tab of this device posts, in hex. */
+export function watchBallots(page: Page): Set<string> {
+  const ballots = new Set<string>();
+  page.context().on("request", (request) => {
+    if (request.url().endsWith("/ballots")) {
+      ballots.add(request.postDataBuffer()?.toString("hex") ?? "");
+    }
+  });
+  return ballots;
+}
+
+/** The authorities whose slots are not fresh, in the first of these ballots. */
+export function onStandby(ballots: Set<string>, authorities: number): number[] {
+  const ballot = Buffer.from(at([...ballots], 0), "hex");
+  const standby: number[] = [];
+  for (let j = 1, offset = 39; j <= authorities; j++) {
+    const kind = at(ballot, offset);
+    if (kind !== 0) standby.push(j);
+    offset += at([113, 33, 1, 97], kind);
+  }
+  return standby;
+}
