@@ -51,11 +51,11 @@ export class Board {
     return this.settle({ path: "/ballots", body: ballot, member, judge });
   }
 
-  /** Already voted, or closed; undefined if neither is proven just now. */
-  lookUp(member: number): Promise<Verdict | undefined> {
+  /** Already voted, closed, or "none" for no ballot yet; undefined if nothing is proven just now. */
+  lookUp(member: number): Promise<Verdict | "none" | undefined> {
     const closed = this.closedBy();
-    const none = this.vouched(undefined);
-    const judge = ({ status, body }: Reply): Ruling<Verdict | undefined> => {
+    const none = this.vouched<"none">("none");
+    const judge = ({ status, body }: Reply): Ruling<Verdict | "none"> => {
       if (status === 200) {
         return { final: { kind: "already-voted", logged: this.ballotOf(member, body) } };
       }

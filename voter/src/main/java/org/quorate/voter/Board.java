@@ -5,19 +5,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.WorkerChoice;
 import org.quorate.voter.Counters.Event;
 import org.quorate.voter.Inquiry.Ruling;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
+import org.quorate.wire.Response;
 
 /** What a member asks of the board. Every call blocks her own thread. */
 record Board(
     Manifest manifest,
     Network network,
     ForkWatch forks,
-    Pace posts,
-    ReplicaLoad load,
+    WorkerChoice workers,
     RetryBudget retries,
     Counters counters) {
 
@@ -27,18 +29,46 @@ record Board(
     Optional<List<Integer>> take(byte[] proofs) throws InterruptedException;
   }
 
-  Board over(Network other) {
-    return new Board(manifest, other, forks, posts, load, retries, counters);
+  /** A board of which nothing is known yet. It is cheap to make. */
+  Board(Manifest manifest, Network network, ForkWatch forks, Counters counters) {
+    this(
+        manifest,
+        network,
+        forks,
+        WorkerChoice.of(manifest.definition(), network),
+        new RetryBudget(System::nanoTime),
+        counters);
   }
 
-  /** The preferred replica, or a random other one if that is much less loaded by this client. */
+  Board over(Network other) {
+    return new Board(manifest, other, forks, workers, retries, counters);
+  }
+
+  /** The preferred replica, unless this client finds it slow, or another much less loaded. */
   int firstChoice(int preferred) {
-    int other = anyReplica();
-    if (!load.shouldYield(preferred, other)) {
-      return preferred;
+    int choice = workers.firstChoice(preferred);
+    if (choice != preferred) {
+      counters.count(Event.SPILLED_POSTS);
     }
-    counters.count(Event.SPILLED_POSTS);
-    return other;
+    return choice;
+  }
+
+  /**
+   * The verdict in a reply that somebody passed on, if the reply proves it by itself.
+   *
+   * @param ballot what was posted, or null if the reply is to a look-up
+   */
+  Optional<Verdict> proven(int member, byte @Nullable [] ballot, Response reply) {
+    if (reply.status() != 200 && (ballot == null || reply.status() != 409)) {
+      return Optional.empty();
+    }
+    Testimony testimony = new Testimony(manifest, forks, member);
+    try {
+      return Optional.of(
+          ballot == null ? testimony.herBallot(reply) : testimony.logged(ballot, reply));
+    } catch (IllegalArgumentException unproven) {
+      return Optional.empty();
+    }
   }
 
   Verdict post(int member, byte[] ballot, int replica) throws InterruptedException {

@@ -8,8 +8,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Definition;
-import org.quorate.reader.Endpoints;
+import org.quorate.reader.WorkerChoice;
 import org.quorate.voter.Counters.Event;
 import org.quorate.voter.Mailbox.Letter;
 import org.quorate.wire.Network;
@@ -20,9 +21,10 @@ import org.quorate.wire.Response;
  * One request, put to one replica after another until the replies settle it.
  *
  * <p>She goes on to the next replica at once after a refusal or one of the first f failures, after
- * a pause on later failures, and after a short silence without giving up on the silent one. At most
- * f + 1 requests are in flight: one of those is with an honest replica, so more would only add load
- * to a board that is already stuck.
+ * a pause on later failures, and after a short silence, or once her post is overtaken, without
+ * giving up on the silent one. Workers known to be slow come last. At most f + 1 requests are in
+ * flight: one of those is with an honest replica, so more would only add load to a board that is
+ * already stuck.
  */
 final class Inquiry {
 
@@ -50,8 +52,7 @@ final class Inquiry {
   private final Definition definition;
   private final Network network;
   private final Counters counters;
-  private final Pace posts;
-  private final ReplicaLoad load;
+  private final WorkerChoice workers;
   private final RetryBudget retries;
   private final boolean post;
   private final long began = System.nanoTime();
@@ -59,7 +60,7 @@ final class Inquiry {
   private final Request request;
   private final Deque<Integer> turns = new ArrayDeque<>();
   private final int[] timesAsked;
-  private final long[] askedAt;
+  private final WorkerChoice.@Nullable Post[] posts;
   private final Mailbox<Response> mail = new Mailbox<>();
 
   /** Whether the next request follows a failure or a silence, and so needs a token. */
@@ -67,19 +68,21 @@ final class Inquiry {
 
   private int looksForToken;
 
+  /** The latest post, while it is neither answered nor overtaken. */
+  private WorkerChoice.@Nullable Post watched;
+
   Inquiry(Board board, int member, int preferred, Request request) {
     this.definition = board.manifest().definition();
     this.network = board.network();
     this.counters = board.counters();
-    this.posts = board.posts();
-    this.load = board.load();
+    this.workers = board.workers();
     this.retries = board.retries();
     this.post = request.method().equals("POST");
     this.member = member;
     this.request = request;
     int replicas = definition.replicas().size();
     timesAsked = new int[replicas + 1];
-    askedAt = new long[replicas + 1];
+    posts = new WorkerChoice.Post[replicas + 1];
     List<Integer> others = new ArrayList<>(replicas);
     for (int r = 1; r <= replicas; r++) {
       if (r != preferred) {
@@ -111,9 +114,13 @@ final class Inquiry {
     long nextAsk = System.nanoTime();
     while (true) {
       long now = System.nanoTime();
+      if (watched != null && watched.isOvertaken()) {
+        watched = null;
+        nextAsk = now;
+      }
       if (mayAsk() && now - nextAsk >= 0) {
         nextAsk =
-            now + (once || mayRetry() ? ask(turns.remove()) : Timing.afterNoToken(++looksForToken));
+            now + (once || mayRetry() ? ask(nextTurn()) : Timing.afterNoToken(++looksForToken));
       } else if (turns.isEmpty() && mail.expected() == 0) {
         if (once) {
           return Optional.empty();
@@ -121,7 +128,7 @@ final class Inquiry {
         throw new IllegalStateException("the replicas' refusals disagree: more than f are faulty");
       }
       Letter<Response> letter =
-          mail.next(mayAsk() ? nextAsk : now + (once ? silence() : IDLE_NANOS));
+          mail.next(mayAsk() ? wakeBy(nextAsk, now) : now + (once ? silence() : IDLE_NANOS));
       if (letter == null) {
         if (once && !mayAsk()) {
           return Optional.empty();
@@ -130,11 +137,9 @@ final class Inquiry {
       }
       Response reply = letter.value();
       Ruling<T> ruling = reply == null ? new Ruling.Useless<>() : rule(judge, reply);
+      report(posts[letter.from()], reply, ruling);
       if (ruling instanceof Ruling.Final<T>(T value)) {
         retries.succeeded();
-        if (post) {
-          posts.took(letter.arrived() - askedAt[letter.from()]);
-        }
         return Optional.of(value);
       }
       nextAsk = System.nanoTime();
@@ -149,6 +154,31 @@ final class Inquiry {
         }
       }
     }
+  }
+
+  private long wakeBy(long nextAsk, long now) {
+    return watched == null ? nextAsk : now + Math.min(nextAsk - now, workers.lookInterval());
+  }
+
+  private void report(
+      WorkerChoice.@Nullable Post sent, @Nullable Response reply, Ruling<?> ruling) {
+    watched = null;
+    if (sent != null && (reply == null || ruling instanceof Ruling.Useless<?>)) {
+      sent.failed();
+    } else if (sent != null && reply != null && reply.status() == 200) {
+      sent.served();
+    }
+  }
+
+  private int nextTurn() {
+    // Only the first time round, so that in the end every replica is asked.
+    Integer next =
+        turns.stream()
+            .filter(r -> timesAsked[r] == 0 && workers.isQuick(r))
+            .findFirst()
+            .orElse(turns.element());
+    turns.remove(next);
+    return next;
   }
 
   private long pauseAfter(int failures, Duration hint) {
@@ -171,22 +201,28 @@ final class Inquiry {
   }
 
   private long silence() {
-    return post ? posts.silence() : Timing.NEXT_REPLICA_READ;
+    return post ? workers.silence() : Timing.NEXT_REPLICA_READ;
   }
 
   /** Returns how long to wait before asking another replica too. */
   private long ask(int replica) {
     retrying = true;
     counters.count(Event.BOARD_REQUESTS);
-    askedAt[replica] = System.nanoTime();
+
     if (mail.expected() > 0) {
       counters.count(Event.BOARD_HEDGES);
     }
     // Each new try at a replica goes to its next worker, in case hers is down.
     long place = Integer.toUnsignedLong(member) + timesAsked[replica]++;
-    Duration timeout = post ? Timing.POST_REQUEST : Timing.READ_REQUEST;
-    var reply = network.send(Endpoints.worker(definition, replica, place), request, timeout);
-    mail.expect(replica, post ? load.track(replica, reply) : reply);
+    if (post) {
+      WorkerChoice.Post sent = workers.post(replica, place, request, network);
+      posts[replica] = sent;
+      watched = sent;
+      mail.expect(replica, sent.reply());
+    } else {
+      mail.expect(
+          replica, network.send(workers.worker(replica, place), request, Timing.READ_REQUEST));
+    }
     return Timing.about(silence());
   }
 

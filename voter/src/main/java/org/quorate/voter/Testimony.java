@@ -12,7 +12,8 @@ import org.quorate.wire.Response;
 
 /**
  * Weighs the replicas' replies in one inquiry about one member. A certified entry is proof by
- * itself. A replica's own word counts only once f + 1 have given it.
+ * itself. A replica's own word counts only once f + 1 have given it. That holds for "none yet" too,
+ * which an honest replica says only after a quorum has shown it to be up to date.
  */
 final class Testimony {
 
@@ -37,17 +38,7 @@ final class Testimony {
   /** Rules on a reply to {@code POST /ballots}. */
   Ruling<Verdict> onPost(byte[] ballot, Response reply) {
     return switch (reply.status()) {
-      case 200 -> {
-        long position = certified(new Proven(ballot, reply.body()));
-        yield new Ruling.Final<>(new Verdict.Receipt(position, ballot, reply.body()));
-      }
-      case 409 -> {
-        Verdict.AlreadyVoted logged = herBallot(reply);
-        yield new Ruling.Final<>(
-            Arrays.equals(logged.ballot(), ballot)
-                ? new Verdict.Receipt(logged.position(), ballot, logged.proof())
-                : logged);
-      }
+      case 200, 409 -> new Ruling.Final<>(logged(ballot, reply));
       case 410 -> once(closed(reply));
       case 400, 413, 422 ->
           once(
@@ -75,7 +66,18 @@ final class Testimony {
     return settled.isPresent() ? new Ruling.Final<>(settled.get()) : new Ruling.Noted<>();
   }
 
-  private Verdict.AlreadyVoted herBallot(Response reply) {
+  /** What a 200 or a 409 proves of her post. Throws IllegalArgumentException if nothing. */
+  Verdict logged(byte[] ballot, Response reply) {
+    if (reply.status() == 200) {
+      return new Verdict.Receipt(certified(new Proven(ballot, reply.body())), ballot, reply.body());
+    }
+    Verdict.AlreadyVoted logged = herBallot(reply);
+    return Arrays.equals(logged.ballot(), ballot)
+        ? new Verdict.Receipt(logged.position(), ballot, logged.proof())
+        : logged;
+  }
+
+  Verdict.AlreadyVoted herBallot(Response reply) {
     Proven proven = Proven.decode(reply.body());
     if (Entry.kind(proven.entry()) != Entry.Kind.BALLOT || Entry.member(proven.entry()) != member) {
       throw new IllegalArgumentException("the entry is not this member's ballot");

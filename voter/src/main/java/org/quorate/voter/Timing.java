@@ -22,9 +22,6 @@ final class Timing {
   /** How long a request to an authority may take when she has nothing to compare it with. */
   static final long AUTHORITY_REQUEST = 4_000 * MS;
 
-  /** Silence after which she also posts to another replica; longer than a change of leader. */
-  static final long NEXT_REPLICA_POST = 800 * MS;
-
   /** Masks that take longer than this were queued somewhere: it is beyond any round trip. */
   static final long CONGESTED = 400 * MS;
 
@@ -33,9 +30,6 @@ final class Timing {
 
   /** Silence before a hedge for reads, which need no consensus and are cheap to repeat. */
   static final long NEXT_REPLICA_READ = 300 * MS;
-
-  /** A replica holds a post for 10 s before it says 503. */
-  static final Duration POST_REQUEST = Duration.ofSeconds(12);
 
   static final Duration READ_REQUEST = Duration.ofSeconds(3);
 

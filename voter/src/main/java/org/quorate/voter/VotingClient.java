@@ -63,15 +63,7 @@ public final class VotingClient implements AutoCloseable {
 
   private static Parts assemble(
       Manifest manifest, Network network, Curve curve, Counters counters, ForkWatch forks) {
-    Board board =
-        new Board(
-            manifest,
-            network,
-            forks,
-            new Pace(Timing.NEXT_REPLICA_POST),
-            new ReplicaLoad(manifest.definition().replicas().size()),
-            new RetryBudget(System::nanoTime),
-            counters);
+    Board board = new Board(manifest, network, forks, counters);
     Booth booth = new Booth(manifest.definition(), network);
     return new Parts(
         manifest,

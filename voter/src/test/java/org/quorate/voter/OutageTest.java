@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.quorate.reader.WorkerChoice;
 
 /** What a client does to nodes that are starting, and what their slowness does to its waits. */
 class OutageTest extends ClientFixture {
@@ -22,8 +23,7 @@ class OutageTest extends ClientFixture {
               election.manifest,
               cluster,
               forks,
-              new Pace(Timing.NEXT_REPLICA_POST),
-              new ReplicaLoad(replicas),
+              WorkerChoice.of(election.manifest.definition(), cluster),
               budget,
               new Counters());
       assertEquals(Optional.empty(), board.glance(0));

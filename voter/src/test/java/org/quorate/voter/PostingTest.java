@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.reader.BallotPoster;
 import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Receipt;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 
@@ -71,6 +73,26 @@ class PostingTest extends ClientFixture {
     Verdict verdict = client.post(0, ballot, 3).join();
     assertEquals(2, assertInstanceOf(Verdict.Receipt.class, verdict).position());
     assertEquals(2, cluster.board.ballots());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "CENSORS", "SAYS_INVALID", "GIVES_ANOTHER_BALLOTS_RECEIPT"})
+  void aServerThatPostsForHerGetsPastTwoSuchReplicas(Fault fault) {
+    Response others = Response.ok(cast(1).proof());
+    byte[] ballot = prepare(0);
+    AtomicInteger asked = new AtomicInteger();
+    cluster.conduct =
+        (_, honest) ->
+            asked.incrementAndGet() > 2
+                ? honest.get().now()
+                : switch (fault) {
+                  case DEAD -> FakeCluster.dead();
+                  case CENSORS -> FakeCluster.silent();
+                  case SAYS_INVALID -> Response.text(422, "no").now();
+                  default -> others.now();
+                };
+    Response reply = new BallotPoster(election.manifest, cluster).post(0, ballot).join();
+    assertEquals(2, Receipt.verify(reply.body(), ballot, election.manifest.policy()).index());
   }
 
   @Test
@@ -147,7 +169,7 @@ class PostingTest extends ClientFixture {
         };
     CompletableFuture<Verdict> post = client.post(0, ballot, 5);
     three.await();
-    Thread.sleep(Duration.ofNanos(2 * Timing.NEXT_REPLICA_POST));
+    Thread.sleep(Duration.ofMillis(1600));
     assertEquals(3, replicasPostedTo().size());
     assertTrue(replicasPostedTo().contains(5));
     assertFalse(post.isDone());
