@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
       "Exits 0 only if the record is valid. A valid record may have no result yet.",
       "",
       "Examples:",
-      "  quorate audit record/ --election ID",
+      "  quorate audit record/ --id ID",
       "  quorate audit https://vote.example.org/record/ --json",
       "  quorate audit election/ --replicas"
     })
@@ -28,6 +28,7 @@ final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    source.requireLog("audit");
     return source.use(
         (record, id) -> {
           Audit audit = new Audit(record).progress(Progress.to(System.err));
@@ -38,7 +39,7 @@ final class AuditCommand implements Callable<Integer> {
             System.err.println("quorate: " + report.problem());
           }
           if (!json && report.ok() && id.isEmpty()) {
-            System.out.println("\nCompare the id with the published one, or give --election ID.");
+            System.out.println("\nCompare the id with the published one, or give --id ID.");
           }
           return report.ok() ? 0 : 1;
         });

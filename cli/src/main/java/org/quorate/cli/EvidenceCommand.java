@@ -3,9 +3,9 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.quorate.audit.EvidenceFile;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,11 +33,7 @@ final class EvidenceCommand {
     @Parameters(paramLabel = "FILE", description = "A file from a monitor, mirror or authority.")
     private Path file;
 
-    @Option(
-        names = {"--election", "--id"},
-        paramLabel = "ID",
-        description = "The election id that the evidence must be about.")
-    private @Nullable String id;
+    @Mixin private ExpectedId id;
 
     @Option(names = "--json", description = "Print the verdict as one line of JSON.")
     private boolean json;
@@ -45,9 +41,10 @@ final class EvidenceCommand {
     @Override
     public Integer call() throws IOException {
       EvidenceFile checked = EvidenceFile.check(file);
-      if (id != null && !id.equalsIgnoreCase(checked.manifest().idHex())) {
+      String wanted = id.get().orElse(checked.manifest().idHex());
+      if (!wanted.equalsIgnoreCase(checked.manifest().idHex())) {
         throw new IllegalArgumentException(
-            file + " is about election " + checked.manifest().idHex() + ", not " + id);
+            file + " is about election " + checked.manifest().idHex() + ", not " + wanted);
       }
       System.out.println(json ? checked.json() : checked.text());
       return 0;

@@ -1,5 +1,10 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -38,6 +43,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Under LC_ALL=C the JDK would print a question mark for every letter outside ASCII.
+    System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+    System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
     configureLogging();
     System.exit(commandLine(args).execute(args));
   }

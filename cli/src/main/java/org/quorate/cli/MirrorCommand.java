@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
       "ballots: run `quorate audit` on the copy for that.",
       "",
       "Examples:",
-      "  quorate mirror https://vote.example.org/record/ --out record/ --election ID",
+      "  quorate mirror https://vote.example.org/record/ --out record/ --id ID",
       "  quorate mirror election/ --replicas --out record/ --follow"
     })
 final class MirrorCommand implements Callable<Integer> {
@@ -33,6 +33,7 @@ final class MirrorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    source.requireLog("mirror");
     return source.use(
         (record, id) -> {
           Mirror mirror = Mirror.open(record, out, id, Progress.to(System.err));

@@ -5,10 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.quorate.audit.ElectionFiles;
 import org.quorate.audit.Monitor;
 import org.quorate.protocol.Manifest;
@@ -16,6 +14,7 @@ import org.quorate.reader.PublicRecord;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,11 +39,7 @@ final class MonitorCommand implements Callable<Integer> {
       description = "Where the manifest is: the election's folder or a public record.")
   private String place;
 
-  @Option(
-      names = {"--election", "--id"},
-      paramLabel = "ID",
-      description = "The election id that the manifest must have.")
-  private @Nullable String id;
+  @Mixin private ExpectedId id;
 
   @Option(
       names = "--out",
@@ -66,7 +61,7 @@ final class MonitorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest;
     try (PublicRecord record = PublicRecord.at(place)) {
-      manifest = ElectionFiles.manifest(record, Optional.ofNullable(id));
+      manifest = ElectionFiles.manifest(record, id.get());
     }
     Consumer<String> log = System.out::println;
     try (Network network = HttpNetwork.client(1);

@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -10,7 +8,7 @@ import java.util.concurrent.Callable;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.PublicRecord;
-import org.quorate.tlog.Receipt;
+import org.quorate.voter.terminal.Pasted;
 import org.quorate.voter.terminal.ReceiptCheck;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
@@ -42,7 +40,7 @@ final class ReceiptCommand {
     @Spec CommandSpec spec;
     @Mixin PinnedElection election;
 
-    @Parameters(paramLabel = "FILE", description = "The receipt.")
+    @Parameters(paramLabel = "FILE", description = "The receipt, or a text that holds it.")
     Path file;
 
     @Option(
@@ -52,9 +50,7 @@ final class ReceiptCommand {
 
     @Override
     public Integer call() throws IOException {
-      // An editor or a mail program may have changed the line endings.
-      String text = SmallFile.readText(file, Receipt.MAX_BYTES).replace("\r\n", "\n");
-      byte[] receipt = (text.strip() + "\n").getBytes(UTF_8);
+      byte[] receipt = Pasted.receipt(SmallFile.readText(file, Pasted.MAX_BYTES));
       Manifest manifest = election.manifest();
       try (Network network = HttpNetwork.client(1);
           PublicRecord record =

@@ -1,13 +1,15 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.quorate.audit.ElectionFiles;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.PublicRecord;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,11 +24,7 @@ final class RecordOptions {
       description = "The public record: a folder, or an http(s) address that serves its files.")
   private String place;
 
-  @Option(
-      names = {"--election", "--id"},
-      paramLabel = "ID",
-      description = "The election id that the record must have, from a source that you trust.")
-  private @Nullable String id;
+  @Mixin private ExpectedId id;
 
   @Option(
       names = "--replicas",
@@ -44,12 +42,27 @@ final class RecordOptions {
     }
   }
 
+  /** Refuses an election's folder or site, which has the manifest and no log. */
+  void requireLog(String command) {
+    if (replicas || place.contains("://")) {
+      return;
+    }
+    Path dir = Path.of(place);
+    if (Files.exists(dir.resolve("manifest"))
+        && !Files.exists(dir.resolve("checkpoint"))
+        && !Files.exists(dir.resolve("tile"))) {
+      throw new IllegalArgumentException(
+          "add --replicas, as in `quorate %s %s --replicas`, or name a copy made by `quorate mirror`. That folder has the election's set-up and no ballots."
+              .formatted(command, place));
+    }
+  }
+
   private Manifest manifestOf(PublicRecord record) throws IOException {
     return ElectionFiles.manifest(record, id());
   }
 
   private Optional<String> id() {
-    return Optional.ofNullable(id);
+    return id.get();
   }
 
   private static int useReplicas(Manifest manifest, Use use) throws Exception {

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
     footer = {
       "%nWrites result.json, result.csv and result.html, and only for a valid, final result.",
       "%nExamples:",
-      "  quorate result record --election ID --out result",
+      "  quorate result record --id ID --out result",
       "  quorate result election --replicas --out result"
     })
 final class ResultCommand implements Callable<Integer> {
@@ -31,6 +31,7 @@ final class ResultCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    source.requireLog("result");
     return source.use(
         (record, id) -> {
           ElectionResult result = ElectionResult.audit(record, id, Progress.to(System.err));

@@ -38,13 +38,16 @@ final class VoteCommand implements Callable<Integer> {
   private static final int ALREADY_VOTED = 3;
   private static final int CLOSED = 4;
 
-  /** Far longer than a code, however it is spaced. */
-  static final int MAX_CODE_BYTES = 1024;
+  /** Room for a code in a link, or in the text of its mail. */
+  static final int MAX_CODE_BYTES = 16 * 1024;
 
   @Spec CommandSpec spec;
   @Mixin PinnedElection election;
 
-  @Option(names = "--code-file", paramLabel = "FILE", description = "A file that holds the code.")
+  @Option(
+      names = "--code-file",
+      paramLabel = "FILE",
+      description = "A file that holds the code or its link.")
   @Nullable Path codeFile;
 
   @Option(

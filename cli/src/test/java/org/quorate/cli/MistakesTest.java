@@ -98,6 +98,30 @@ class MistakesTest {
   }
 
   @Test
+  void auditingAnElectionFolderNamesTheFixFirst() {
+    refused("quorate: add --replicas", "audit", folder);
+    refused("with --id", "audit", dir, "--election", folder);
+  }
+
+  @Test
+  void accentsArePrintedInTheCLocale() throws Exception {
+    Path list = Files.writeString(dir.resolve("list"), "member_id\nZoë\nZoë\n");
+    ProcessBuilder java =
+        new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "roll",
+            "check",
+            list.toString());
+    java.environment().put("LC_ALL", "C");
+    String output =
+        new String(java.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
+    assertTrue(output.contains("Zoë"), output);
+  }
+
+  @Test
   void aSiteBeforeTheManifestNamesTheMissingStep() {
     refused("quorate election assemble", "site", "--election", dir, "--out", dir.resolve("s"));
   }

@@ -9,11 +9,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -106,6 +109,58 @@ class RegistrarTest {
     assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(codes)));
   }
 
+  private List<List<String>> issue() throws IOException {
+    Files.write(registrar.list().file(), rows);
+    Files.deleteIfExists(codes);
+    registrar.issueCodes(SITE, codes);
+    assertTrue(Files.readString(codes).startsWith("\uFEFFmember_id,\"name\""));
+    return CSVParser.parse(Files.readString(codes), CSVFormat.RFC4180).stream()
+        .map(CSVRecord::toList)
+        .toList();
+  }
+
+  @Test
+  void everyColumnAndEveryAddressReachesTheMailer() throws IOException {
+    registrar.publishRoll();
+    finishSetUp();
+    rows.set(0, "member_id,First name,Last name,Courriel,Street,Code,,");
+    rows.set(1, "+1,Zoë,Ng,+tag@example.org,1 Mill Lane,=A1,cy");
+    rows.set(2, "001,Al,,Al <mailto:al@example.org>");
+    rows.set(3, "002,Cy,,=cmd|x!a1@example.org");
+    List<List<String>> file = issue();
+    assertEquals(
+        List.of("First name", "Last name", "Street", "Code 2", "column 7"),
+        file.get(0).subList(5, file.get(0).size()));
+    assertEquals(List.of("Zoë Ng", "+tag@example.org"), file.get(1).subList(1, 3));
+    assertEquals(List.of("Zoë", "Ng", "1 Mill Lane", "'=A1", "cy"), file.get(1).subList(5, 10));
+    assertEquals("al@example.org", file.get(2).get(2));
+    assertEquals("<=cmd|x!a1@example.org>", file.get(3).get(2));
+  }
+
+  @Test
+  void aListSortedAnewGivesEachMemberTheSameCode() throws IOException {
+    registrar.publishRoll();
+    finishSetUp();
+    Path backup = Files.copy(registrar.secret(), dir.resolve("backup"));
+    Collections.reverse(rows.subList(1, rows.size()));
+    Set<List<String>> sorted = Set.copyOf(issue());
+
+    Files.move(backup, registrar.secret());
+    Collections.reverse(rows.subList(1, rows.size()));
+    assertEquals(Set.copyOf(issue()), sorted);
+  }
+
+  @Test
+  void aRollMadeWithADoubtfulRowStillGetsItsCodes() throws IOException {
+    rows.set(MEMBERS, "Number of members,39,");
+    Path file = Files.write(registrar.list().file(), rows);
+    MemberList kept =
+        new MemberList(file, StandardCharsets.UTF_8, "", "", "", Set.of(MEMBERS + 1L));
+    new Registrar(kept, registrar.election(), registrar.secret(), Progress.NONE).publishRoll();
+    finishSetUp();
+    assertEquals(MEMBERS + 1, issue().size());
+  }
+
   @Test
   void noCodeGoesOutBeforeTheManifestIsSigned() throws IOException {
     registrar.publishRoll();
@@ -129,7 +184,10 @@ class RegistrarTest {
     finishSetUp();
     rows.set(2, "999,Member 1,");
     Files.write(registrar.list().file(), rows);
-    assertThrows(IllegalArgumentException.class, () -> registrar.issueCodes(SITE, codes));
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> registrar.issueCodes(SITE, codes))
+            .getMessage();
+    assertTrue(message.contains("line 3: \"999\" is new\n  \"001\" is missing"), message);
     assertNothingIssued();
 
     rows.set(2, "001,Corrected,");

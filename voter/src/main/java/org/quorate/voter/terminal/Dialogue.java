@@ -63,7 +63,7 @@ public final class Dialogue {
   /** At a terminal she may try again after a slip; otherwise it is an error. */
   Credential askCode(Manifest manifest) throws IOException {
     if (console == null) {
-      return Credential.parse(manifest, ask("Your voting code: "));
+      return Credential.parse(manifest, Pasted.code(ask("Your voting code: ")));
     }
     while (true) {
       char[] typed = console.readPassword("Your voting code (it will not be shown): ");
@@ -71,7 +71,7 @@ public final class Dialogue {
         throw endOfInput();
       }
       try {
-        return Credential.parse(manifest, new String(typed));
+        return Credential.parse(manifest, Pasted.code(new String(typed)));
       } catch (IllegalArgumentException mistyped) {
         say(String.valueOf(mistyped.getMessage()));
       }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -41,7 +42,7 @@ public final class TerminalVote {
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
   private static final DateTimeFormatter WHEN =
-      DateTimeFormatter.ofPattern("d MMMM uuuu 'at' HH:mm VV", Locale.ENGLISH);
+      DateTimeFormatter.ofPattern("d MMMM uuuu 'at' HH:mm", Locale.ENGLISH);
 
   private final Manifest manifest;
   private final Definition definition;
@@ -68,7 +69,7 @@ public final class TerminalVote {
       throws IOException, InterruptedException {
     dialogue.say(SafeText.blanked(definition.title()));
     Credential credential =
-        code == null ? dialogue.askCode(manifest) : Credential.parse(manifest, code);
+        code == null ? dialogue.askCode(manifest) : Credential.parse(manifest, Pasted.code(code));
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       Verdict verdict = decide(credential, answers, folder);
@@ -146,7 +147,9 @@ public final class TerminalVote {
         switch (delay) {
           case AUTHORITIES_SAY_EARLY ->
               "voting opens on "
-                  + WHEN.format(definition.opens().atZone(definition.zone()))
+                  + WHEN.format(Zones.at(definition.opens(), definition.zone()))
+                  + " "
+                  + definition.zone()
                   + "; come back then";
           case CODE_NOT_RECOGNISED -> "the authorities do not know this code; tell the organiser";
           case AUTHORITIES_SAY_CLOSED -> "Voting time is over. Waiting for the board to prove it.";
