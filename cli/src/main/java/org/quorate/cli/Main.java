@@ -24,6 +24,7 @@ public final class Main {
           KeysCommand.class,
           ElectionCommand.class,
           RollCommand.class,
+          MailCommand.class,
           SiteCommand.class,
           AuthorityCommand.class,
           ReplicaCommand.class,

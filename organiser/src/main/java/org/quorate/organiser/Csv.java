@@ -13,7 +13,7 @@ import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 
 /** Writes CSV that a spreadsheet opens with the right letters, and in which it runs no cell. */
-final class Csv {
+public final class Csv {
   /** Every cell is quoted, since some spreadsheets also split at semicolons and tabs. */
   private static final CSVFormat FORMAT =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
@@ -21,7 +21,7 @@ final class Csv {
   private final CSVPrinter printer;
 
   /** There are at least two headings, and the first needs no quotes. */
-  Csv(OutputStream out, String... headings) throws IOException {
+  public Csv(OutputStream out, String... headings) throws IOException {
     Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
     text.write('\uFEFF');
     // A reader that does not know the mark would take a quote after it for a stray one.
@@ -30,11 +30,11 @@ final class Csv {
     row(Arrays.stream(headings).skip(1).toArray());
   }
 
-  void row(Object... cells) throws IOException {
+  public void row(Object... cells) throws IOException {
     printer.printRecord(Arrays.stream(cells).map(cell -> Text.cell(cell.toString())).toList());
   }
 
-  void flush() throws IOException {
+  public void flush() throws IOException {
     printer.flush();
   }
 }

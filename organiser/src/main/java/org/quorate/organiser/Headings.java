@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * What the headings of a member list usually mean. Each list of patterns has the surest first, and
  * applies to a heading's {@link #key}.
  */
-final class Headings {
+public final class Headings {
   static final List<Pattern> ID =
       patterns(
           "memberid",
@@ -36,7 +36,7 @@ final class Headings {
   private Headings() {}
 
   /** A heading without its case, accents, spacing and punctuation. */
-  static String key(String heading) {
+  public static String key(String heading) {
     String plain = Normalizer.normalize(heading, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
     return NOT_WORD.matcher(plain).replaceAll("");
   }

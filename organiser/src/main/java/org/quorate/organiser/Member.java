@@ -43,6 +43,11 @@ public final class Member {
     return cells.get(header.language);
   }
 
+  /** The cell under one of {@link MemberList#headings}, or empty for -1. */
+  public String cell(int column) {
+    return cells.get(column);
+  }
+
   /** The start of a message about this row. */
   public String about(String what) {
     return "line " + line() + ": " + Text.quoted(id) + " " + what;

@@ -56,7 +56,7 @@ public record MemberList(
   }
 
   /** The same once the roll is made: who counts as a member is settled, so doubts only warn. */
-  Checked checkAgain(Progress progress) throws IOException {
+  public Checked checkAgain(Progress progress) throws IOException {
     return check(new Findings(_ -> true), progress);
   }
 
@@ -107,6 +107,10 @@ public record MemberList(
     } catch (IllegalArgumentException e) {
       throw naming(e);
     }
+  }
+
+  public List<String> headings() throws IOException {
+    return header().row.texts();
   }
 
   Header header() throws IOException {

@@ -1,0 +1,93 @@
+package org.quorate.organiser.mail;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.quorate.election.SmallFile;
+import org.quorate.organiser.Headings;
+
+/**
+ * The words of a mail or a letter in one language: a "Subject:" line, and a body. {@code {{name}}}
+ * stands for a member's value, and {@code {{name|member}}} also says what to write if it is empty.
+ */
+record Template(String source, Locale language, String subject, String body) {
+  private static final int MAX_BYTES = 64 * 1024;
+  private static final Pattern PARTS =
+      Pattern.compile("(?is)\\s*+subject\\h*+:\\h*+(\\V++)\\s++(.++)");
+  private static final Pattern SLOT = Pattern.compile("\\{\\{([^{}|\\v]++)(?:\\|([^{}\\v]*+))?}}");
+
+  /** The end of a file's name, such as cy.txt or code.pt-BR.txt. */
+  private static final Pattern LANGUAGE =
+      Pattern.compile("(?:.*?[._-])??([a-z]{2}(?:[-_][A-Za-z]{2}(?:[a-z]{2})?)?)\\.\\w+");
+
+  static Template read(Path file) throws IOException {
+    Matcher named = LANGUAGE.matcher(String.valueOf(file.getFileName()));
+    Locale language =
+        named.matches() ? Locale.forLanguageTag(named.group(1).replace('_', '-')) : Locale.ENGLISH;
+    return parse(file.toString(), language, SmallFile.readText(file, MAX_BYTES));
+  }
+
+  static Template builtIn(String name) throws IOException {
+    return parse("the built-in English template", Locale.ENGLISH, resource(name + ".txt"));
+  }
+
+  static String resource(String name) throws IOException {
+    try (InputStream in = Objects.requireNonNull(Template.class.getResourceAsStream(name))) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static Template parse(String source, Locale language, String text) {
+    Matcher parts = PARTS.matcher(text.replaceAll("\\r\\n?", "\n"));
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          source
+              + " must be plain text, with a first line like \"Subject: Your code\" and then the message.");
+    }
+    String rest = SLOT.matcher(text).replaceAll("");
+    if (rest.contains("{{") || rest.contains("}}")) {
+      throw new IllegalArgumentException(source + " has a {{ or a }} without its partner.");
+    }
+    return new Template(source, language, parts.group(1).strip(), parts.group(2).strip() + "\n");
+  }
+
+  /** The keys of the values that a text asks for. */
+  static Set<String> slots(String text) {
+    Set<String> keys = new LinkedHashSet<>();
+    SLOT.matcher(text).results().forEach(slot -> keys.add(Headings.key(slot.group(1))));
+    return keys;
+  }
+
+  /** In one pass, so that braces in a member's text are never taken for a slot. */
+  static String fill(String text, UnaryOperator<String> valueOfKey) {
+    return SLOT.matcher(text)
+        .replaceAll(
+            slot -> {
+              String value = valueOfKey.apply(Headings.key(slot.group(1)));
+              return Matcher.quoteReplacement(
+                  value.isEmpty() && slot.group(2) != null ? slot.group(2) : value);
+            });
+  }
+
+  /** Whether a list's cell names this language, by its tag or in words: cy, Welsh or Cymraeg. */
+  boolean isNamedBy(String cell) {
+    String key = Headings.key(cell);
+    return key.equals(Headings.key(language.toLanguageTag()))
+        || key.equals(Headings.key(language.getDisplayName(Locale.ENGLISH)))
+        || key.equals(Headings.key(language.getDisplayName(language)));
+  }
+
+  /** The same, whatever the region: cy-GB for cy, or pt for pt-BR. */
+  boolean isCloseTo(String cell) {
+    return cell.split("[-_]", 2)[0].equalsIgnoreCase(language.getLanguage());
+  }
+}
