@@ -42,6 +42,9 @@ final class BenchCommand implements Runnable {
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
 
+  @Option(names = "--abstain", description = "Let members abstain on every question.")
+  boolean abstain;
+
   @Option(
       names = "--answers-per-lane",
       paramLabel = "N",
@@ -74,7 +77,7 @@ final class BenchCommand implements Runnable {
     if (seconds < 0) {
       throw new IllegalArgumentException("--seconds must be 0 or more");
     }
-    Bench bench = new Bench(answersPerLane, batch, spoiled, outsider);
+    Bench bench = new Bench(abstain, answersPerLane, batch, spoiled, outsider);
     Group.warmUp();
     PrintWriter err = spec.commandLine().getErr();
     err.printf("Measuring the %s back end for about %d s%n", Group.backend(), 2L * seconds);

@@ -14,6 +14,8 @@ import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.lab.Answers;
 import org.quorate.protocol.lab.Booth;
 import org.quorate.protocol.lab.Coercer;
@@ -40,7 +42,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Show that a member cannot prove how she voted.",
       "Alone, it runs each coercer's program with and without an outage, forges the transcript for"
-          + " the opposite answers, and has the coercer check both."
+          + " other answers to a question of each kind, and has the coercer check both."
     },
     subcommands = {
       CoercionCommand.RecordSession.class,
@@ -64,7 +66,7 @@ final class CoercionCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter out = spec.commandLine().getOut();
     out.printf(ROW, "program", "away", "forged", "truth", "lie", "truth, given k", "lie, given k");
-    Rehearsal election = Rehearsal.create(1);
+    Rehearsal election = Rehearsal.create(Rehearsal.standard(1, CoercionTrial.EVERY_KIND), Entropy.secure());
     boolean held = true;
     for (Set<Integer> absent : CoercionTrial.OUTAGES) {
       for (Program program : Program.values()) {
@@ -92,6 +94,10 @@ final class CoercionCommand implements Callable<Integer> {
 
   private static String verdict(boolean accepted) {
     return accepted ? "accepted" : "caught";
+  }
+
+  private static String shown(Transcript transcript) {
+    return Answers.show(transcript.setup().manifest().parameters().layout(), transcript.answers());
   }
 
   private static byte[] read(Path file) throws IOException {
@@ -148,13 +154,13 @@ final class CoercionCommand implements Callable<Integer> {
     @Option(
         names = "--answers",
         required = true,
-        paramLabel = "DIGITS",
-        description = "What the ballot holds: 1 for yes and 0 for no.")
+        paramLabel = "LIST",
+        description = "What the ballot holds, as for quorate vote.")
     String answers;
 
     @Option(
         names = "--claim",
-        paramLabel = "DIGITS",
+        paramLabel = "LIST",
         description = "Forge during the session, so that the transcript shows these answers.")
     @Nullable String claim;
 
@@ -224,16 +230,16 @@ final class CoercionCommand implements Callable<Integer> {
 
     private byte[] record(Manifest manifest, Credential credential, Booth booth)
         throws IOException {
-      int questions = manifest.parameters().questions();
-      boolean[] real = Answers.parse(answers, questions);
+      BallotLayout layout = manifest.parameters().layout();
+      boolean[] real = AnswerText.parse(layout, answers);
       Transcript.Setup setup =
           new Transcript.Setup(manifest, credential, program, Entropy.bytes(Scalar.BYTES), sealer);
       Transcript transcript =
           claim == null
               ? Recorder.record(setup, real, booth)
-              : Forger.deceive(setup, real, Answers.parse(claim, questions), booth);
+              : Forger.deceive(setup, real, AnswerText.parse(layout, claim), booth);
       writeSecret(file, transcript.encode());
-      say(spec, "Wrote " + file + ", which shows " + Answers.format(transcript.answers()) + ".");
+      say(spec, "Wrote " + file + ", which shows " + shown(transcript) + ".");
       return transcript.ballot();
     }
   }
@@ -257,8 +263,8 @@ final class CoercionCommand implements Callable<Integer> {
     @Option(
         names = "--answers",
         required = true,
-        paramLabel = "DIGITS",
-        description = "What she claims: 1 for yes and 0 for no.")
+        paramLabel = "LIST",
+        description = "What she claims, as for quorate vote.")
     String answers;
 
     @Override
@@ -269,7 +275,7 @@ final class CoercionCommand implements Callable<Integer> {
         throw new IllegalArgumentException(from + " is not a whole session: " + objection.get());
       }
       Transcript forged =
-          Forger.forge(real, Answers.parse(answers, real.answers().length))
+          Forger.forge(real, AnswerText.parse(real.setup().manifest().parameters().layout(), answers))
               .orElseThrow(
                   () ->
                       new IllegalArgumentException(
@@ -306,7 +312,7 @@ final class CoercionCommand implements Callable<Integer> {
           spec,
           objection
               .map(cause -> "Caught: " + cause + ".")
-              .orElse("Accepted: the ballot holds " + Answers.format(transcript.answers()) + "."));
+              .orElse("Accepted: the ballot holds " + shown(transcript) + "."));
       return objection.isEmpty() ? 0 : 1;
     }
   }

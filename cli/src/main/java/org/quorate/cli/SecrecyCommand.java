@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +19,8 @@ import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Sharing;
 import org.quorate.protocol.lab.Answers;
@@ -78,7 +80,7 @@ final class SecrecyCommand implements Callable<Integer> {
 
   @Option(
       names = "--claim",
-      paramLabel = "DIGITS",
+      paramLabel = "LIST",
       description = "Answers to explain; may be repeated. Default: all no, all yes, some random.")
   List<String> claims = new ArrayList<>();
 
@@ -102,7 +104,8 @@ final class SecrecyCommand implements Callable<Integer> {
     Rehearsal election = Rehearsal.create(1);
     Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
     colluders.forEach(j -> secrets.put(j, election.secrets(j)));
-    boolean[] real = Answers.random(election.manifest().parameters().questions(), Entropy.secure());
+    BallotLayout layout = election.manifest().parameters().layout();
+    boolean[] real = Answers.random(layout, Entropy.secure());
     spec.commandLine().getOut().println("A member votes " + Answers.format(real) + ".");
     return explain(election.manifest(), election, secrets, election.ballot(0, real));
   }
@@ -142,28 +145,28 @@ final class SecrecyCommand implements Callable<Integer> {
         "The colluders hold the shares of authorities %s. It takes %d to read a ballot.%n",
         coalition.sharesHeld(), manifest.parameters().threshold());
     boolean allFit = true;
-    for (boolean[] claim : claims(manifest.parameters().questions())) {
-      Optional<String> objection = coalition.objection(coalition.explain(Sharing.bits(claim)));
+    BallotLayout layout = manifest.parameters().layout();
+    for (boolean[] claim : claims(layout)) {
+      Optional<String> objection = coalition.objection(coalition.explain(Sharing.bits(layout.allBits(claim))));
       allFit &= objection.isEmpty();
       String verdict = objection.map(cause -> "ruled out: " + cause).orElse("fits all they know");
-      out.println("  " + Answers.format(claim) + "  " + verdict);
+      out.println("  " + Answers.show(layout, claim) + "  " + verdict);
     }
     Optional<boolean[]> read = coalition.read();
     read.ifPresent(
-        answers -> out.println("They read the ballot: " + Answers.format(answers) + "."));
+        answers -> out.println("They read the ballot: " + Answers.show(layout, answers) + "."));
     out.flush();
     return allFit && read.isEmpty() ? 0 : 1;
   }
 
-  private List<boolean[]> claims(int questions) {
+  private List<boolean[]> claims(BallotLayout layout) {
     if (!claims.isEmpty()) {
-      return claims.stream().map(claim -> Answers.parse(claim, questions)).toList();
+      return claims.stream().map(claim -> AnswerText.parse(layout, claim)).toList();
     }
-    boolean[] allYes = new boolean[questions];
-    Arrays.fill(allYes, true);
-    List<boolean[]> all = new ArrayList<>(List.of(new boolean[questions], allYes));
+    boolean[] allYes = layout.mark(Collections.nCopies(layout.rules().size(), List.of(0)));
+    List<boolean[]> all = new ArrayList<>(List.of(layout.unmarked(), allYes));
     for (int i = 0; i < RANDOM_CLAIMS; i++) {
-      all.add(Answers.random(questions, Entropy.secure()));
+      all.add(Answers.random(layout, Entropy.secure()));
     }
     return all;
   }

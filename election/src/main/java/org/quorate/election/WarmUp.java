@@ -47,7 +47,7 @@ public final class WarmUp {
         new Parameters(
             real.authorities(),
             real.threshold(),
-            real.questions(),
+            real.layout(),
             real.answersPerLane(),
             MEMBERS,
             real.version());
@@ -59,7 +59,7 @@ public final class WarmUp {
               .boxed()
               .collect(Collectors.toSet());
       List<boolean[]> answers =
-          Collections.nCopies(1 + round / 2 % MEMBERS, new boolean[real.questions()]);
+          Collections.nCopies(1 + round / 2 % MEMBERS, real.layout().unmarked());
       var _ = verifier.verify(rehearsal.ballots(0, answers, absent));
     }
   }

@@ -138,7 +138,7 @@ public final class BallotVerifier {
     if (fails(ballot.proof::addSharing)) {
       return "the proof fails: the shares are not a sharing of the answers";
     }
-    return "the proof fails: an answer is neither 0 nor 1";
+    return "the proof fails: an answer is neither 0 nor 1, or a question has too many";
   }
 
   private static boolean fails(Consumer<MultiScalar> equation) {

@@ -20,14 +20,15 @@ record Blinding(
     Scalar nu) {
 
   static Blinding from(Manifest manifest, Scalar seed) {
-    int questions = manifest.parameters().questions();
-    int lists = 2 * questions + Sharing.coefficients(manifest.parameters());
+    BallotLayout layout = manifest.parameters().layout();
+    int bits = layout.bits();
+    int lists = 2 * bits + Sharing.coefficients(manifest.parameters());
     byte[] hash = Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.idBytes()).scalar(seed));
     List<Scalar> drawn = Hashes.expand(hash, lists + 5);
     return new Blinding(
-        drawn.subList(0, questions),
-        drawn.subList(questions, 2 * questions),
-        drawn.subList(2 * questions, lists),
+        layout.complete(drawn.subList(0, bits), Scalar.ZERO),
+        drawn.subList(bits, 2 * bits),
+        drawn.subList(2 * bits, lists),
         drawn.get(lists),
         drawn.get(lists + 1),
         drawn.get(lists + 2),

@@ -27,7 +27,7 @@ public record Choices(
   public static Choices draw(Parameters parameters, RandomGenerator random) {
     return new Choices(
         scalars(Sharing.coefficients(parameters), random),
-        scalars(parameters.questions(), random),
+        parameters.layout().complete(scalars(parameters.layout().sent(), random), Scalar.ZERO),
         Scalar.random(random),
         Scalar.random(random),
         Scalar.random(random),

@@ -6,7 +6,9 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.tlog.Sha256;
 
@@ -95,8 +97,9 @@ public record Definition(
     grace = grace.truncatedTo(ChronoUnit.MILLIS);
     DefinitionRules.checkTerms(version, terms, members);
     int rollSize = rollSize(members, terms);
-    var _ =
-        new Parameters(authorities.size(), threshold, questions.size(), answersPerLane, rollSize);
+    BallotLayout layout = layout(questions, terms);
+    var _ = new Parameters(authorities.size(), threshold, layout, answersPerLane, rollSize, version);
+    terms.get(Term.LANGUAGES).ifPresent(languages -> languages.check(layout.rules()));
     Sizes.require(salt, Sizes.HASH, "the salt");
     DefinitionRules.checkTexts(title, questions);
     DefinitionRules.checkTimes(opens, closes, grace);
@@ -148,11 +151,21 @@ public record Definition(
 
   /** This definition with another version and other terms. */
   public Definition with(int newVersion, Terms newTerms) {
+    return with(newVersion, newTerms, answersPerLane);
+  }
+
+  /** This definition with a rule for each question, and a packing that suits them. */
+  public Definition withRules(List<QuestionRule> rules, int newAnswersPerLane) {
+    Terms newTerms = rules.equals(rules()) ? terms : terms.with(Term.QUESTION_RULES, List.copyOf(rules));
+    return with(version, newTerms, newAnswersPerLane);
+  }
+
+  private Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
     return new Definition(
         title,
         questions,
         threshold,
-        answersPerLane,
+        newAnswersPerLane,
         members,
         opens,
         closes,
@@ -171,6 +184,38 @@ public record Definition(
    */
   public int minimumTurnout() {
     return terms.get(Term.MINIMUM_TURNOUT).orElse(0);
+  }
+
+  /** How each question is answered and decided. */
+  public List<QuestionRule> rules() {
+    return layout(questions, terms).rules();
+  }
+
+  private static BallotLayout layout(List<String> questions, Terms terms) {
+    BallotLayout layout =
+        terms
+            .get(Term.QUESTION_RULES)
+            .map(BallotLayout::new)
+            .orElseGet(() -> BallotLayout.plain(questions.size()));
+    if (layout.rules().size() != questions.size()) {
+      throw new IllegalArgumentException("each question needs one rule");
+    }
+    return layout;
+  }
+
+  /** With fewer ballots than this, nothing is decided. It is 0 if there is no such rule. */
+  public int ballotsForQuorum() {
+    return terms.get(Term.QUORUM).orElse(0);
+  }
+
+  /** The title, questions and options in each language, beginning with the definition's own. */
+  public List<Wording> wordings() {
+    Optional<Languages> languages = terms.get(Term.LANGUAGES);
+    List<List<String>> options = rules().stream().map(QuestionRule::options).toList();
+    List<Wording> all = new ArrayList<>();
+    all.add(new Wording(languages.map(Languages::first).orElse(""), title, questions, options));
+    languages.ifPresent(more -> all.addAll(more.translations()));
+    return all;
   }
 
   /** How many registrars sign each amendment; 0 if the roll cannot be amended. */
@@ -198,8 +243,8 @@ public record Definition(
   }
 
   /** The most answers that fit in a lane, which is the default. */
-  public static int widestPacking(int members, int questions) {
-    return Parameters.widestPacking(members, questions);
+  public static int widestPacking(int members, int answers) {
+    return Parameters.widestPacking(members, answers);
   }
 
   public static Definition decode(byte[] bytes) {
@@ -226,7 +271,7 @@ public record Definition(
 
   public Parameters parameters() {
     return new Parameters(
-        authorities.size(), threshold, questions.size(), answersPerLane, rollSize(), version);
+        authorities.size(), threshold, layout(questions, terms), answersPerLane, rollSize(), version);
   }
 
   /** Returns authority j, counting from 1. */

@@ -42,6 +42,13 @@ final class DefinitionRules {
     }
   }
 
+  static void checkOptions(List<String> options) {
+    options.forEach(option -> text(option, MAX_TEXT_BYTES, "an option"));
+    if (Set.copyOf(options).size() != options.size()) {
+      throw new IllegalArgumentException("two options of one question are the same");
+    }
+  }
+
   static void checkTimes(Instant opens, Instant closes, Duration grace) {
     if (opens.isBefore(Instant.EPOCH) || closes.isAfter(LATEST)) {
       throw new IllegalArgumentException("the election's times must lie in the years 1970 to 9999");
@@ -67,6 +74,7 @@ final class DefinitionRules {
             .get(Term.MINIMUM_TURNOUT)
             .orElseThrow(() -> new IllegalArgumentException("the minimum turnout is missing"));
     Parameters.within(turnout, 0, members, "the minimum turnout");
+    terms.get(Term.QUORUM).ifPresent(ballots -> Parameters.within(ballots, 1, members, "the quorum"));
     int registrars =
         terms
             .get(Term.REGISTRARS)

@@ -29,8 +29,8 @@ public final class Generators {
 
   Generators(Parameters parameters) {
     g = row('G', 0, parameters.lanes());
-    k = row('K', 0, parameters.questions());
-    u = row('U', 0, parameters.questions());
+    k = row('K', 0, parameters.layout().bits());
+    u = row('U', 0, parameters.layout().bits());
     j =
         IntStream.rangeClosed(1, parameters.authorities())
             .boxed()

@@ -6,14 +6,14 @@ import java.util.List;
  * The sealer's reply in step 1.
  *
  * @param session E
- * @param blinders B_q, one per question
+ * @param blinders B_q, one per bit
  */
 public record OpenReply(byte[] session, List<byte[]> blinders) {
   public static OpenReply decode(Parameters parameters, byte[] bytes) {
     return Reader.whole(
         Format.OPEN_REPLY,
         bytes,
-        in -> new OpenReply(in.bytes32(), in.list(parameters.questions(), Reader::bytes32)));
+        in -> new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), Reader::bytes32)));
   }
 
   public byte[] encode() {

@@ -5,13 +5,13 @@ package org.quorate.protocol;
  *
  * @param authorities n
  * @param threshold t, how many authorities finish the count
- * @param questions Q
+ * @param layout the questions, as bits
  * @param answersPerLane how many answers share one polynomial
  * @param members the roll's size
  * @param version the definition's
  */
 public record Parameters(
-    int authorities, int threshold, int questions, int answersPerLane, int members, int version) {
+    int authorities, int threshold, BallotLayout layout, int answersPerLane, int members, int version) {
   /** Every ballot has a slot for each authority, so its cost grows with their number. */
   public static final int MAX_AUTHORITIES = 32;
 
@@ -24,10 +24,9 @@ public record Parameters(
   public Parameters {
     within(authorities, 2, MAX_AUTHORITIES, "the number of authorities");
     within(threshold, 2, authorities, "the threshold");
-    within(questions, 1, MAX_QUESTIONS, "the number of questions");
     within(members, 1, Integer.MAX_VALUE, "the number of members");
-    within(answersPerLane, 1, widestPacking(members, questions), "answers per lane");
-    int bytes = ballotBytes(authorities, Math.ceilDiv(questions, answersPerLane), questions);
+    within(answersPerLane, 1, widestPacking(members, layout.answers()), "answers per lane");
+    int bytes = ballotBytes(authorities, Math.ceilDiv(layout.answers(), answersPerLane), layout.sent());
     if (bytes > Entry.MAX_BYTES) {
       throw new IllegalArgumentException(
           "a ballot would take %d bytes and a log entry holds %d: raise answers per lane"
@@ -35,10 +34,10 @@ public record Parameters(
     }
   }
 
-  /** The shape of a new election. */
+  /** The shape of a new election, whose questions take yes or no. */
   public Parameters(
       int authorities, int threshold, int questions, int answersPerLane, int members) {
-    this(authorities, threshold, questions, answersPerLane, members, Definition.VERSION);
+    this(authorities, threshold, BallotLayout.plain(questions), answersPerLane, members, Definition.VERSION);
   }
 
   /**
@@ -55,8 +54,8 @@ public record Parameters(
   }
 
   /** The most answers that fit in a lane, which is the default. */
-  public static int widestPacking(int members, int questions) {
-    return Math.min(questions, LANE_BITS / digitBits(Math.max(1, members)));
+  public static int widestPacking(int members, int answers) {
+    return Math.min(answers, LANE_BITS / digitBits(Math.max(1, members)));
   }
 
   /** b: the smallest width with 2^b above the roll's size, so that no count carries. */
@@ -64,13 +63,22 @@ public record Parameters(
     return digitBits(members);
   }
 
+  public int questions() {
+    return layout.rules().size();
+  }
+
+  /** How many bits are packed and counted. A question of yes or no is one. */
+  public int answers() {
+    return layout.answers();
+  }
+
   public int lanes() {
-    return Math.ceilDiv(questions, answersPerLane);
+    return Math.ceilDiv(answers(), answersPerLane);
   }
 
   /** The size of a ballot whose slots are all fresh. Any other is smaller. */
   public int maxBallotBytes() {
-    return ballotBytes(authorities, lanes(), questions);
+    return ballotBytes(authorities, lanes(), layout.sent());
   }
 
   int checkAuthority(int authority) {
@@ -93,10 +101,10 @@ public record Parameters(
     return Integer.SIZE - Integer.numberOfLeadingZeros(members);
   }
 
-  private static int ballotBytes(int authorities, int lanes, int questions) {
+  private static int ballotBytes(int authorities, int lanes, int responses) {
     int heading = Sizes.HEADER + Integer.BYTES + 1 + Sizes.POINT;
     int slot = 1 + Sizes.SERIAL + Sizes.POINT + Sizes.SIGNATURE + lanes * Sizes.SCALAR;
-    int proof = 4 * Sizes.POINT + (questions + 3) * Sizes.SCALAR;
+    int proof = 4 * Sizes.POINT + (responses + 3) * Sizes.SCALAR;
     return heading + authorities * slot + proof + 2 * Sizes.SIGNATURE;
   }
 }

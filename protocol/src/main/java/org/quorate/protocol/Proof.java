@@ -39,13 +39,14 @@ record Proof(
     addBits(sum, manifest, challenge.e(), first.get(1), first.get(2), ballot.responses());
   }
 
-  /** sum f K + sum f (e - f) U + z1 H = e X + Y: every answer is 0 or 1. */
+  /** sum f K + sum f (e - f) U + z1 H = e X + Y: every bit is 0 or 1. */
   static void addBits(
       MultiScalar sum, Manifest manifest, Scalar e, Point x, Point y, Responses responses) {
     Generators bases = manifest.generators();
     Scalar r = Scalar.random128();
+    List<Scalar> all = responses.allF(manifest.parameters(), e);
     for (int q = 0; q < bases.k.size(); q++) {
-      Scalar f = responses.f().get(q);
+      Scalar f = all.get(q);
       Scalar rf = r.multiply(f);
       sum.add(rf, bases.k.get(q)).add(rf.multiply(e.subtract(f)), bases.u.get(q));
     }

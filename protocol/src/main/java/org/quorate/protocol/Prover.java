@@ -84,10 +84,7 @@ final class Prover {
 
   private Committing share(In<boolean[]> in) {
     VoterSession session = in.session();
-    boolean[] answers = in.value().clone();
-    if (answers.length != parameters.questions()) {
-      throw Refusal.WRONG_STEP.because("there must be " + parameters.questions() + " answers");
-    }
+    boolean[] answers = parameters.layout().allBits(in.value());
     Gathering gathering = session.peek(Gathering.class);
     List<Filled> slots = session.takeSlots();
     Choices choices = Choices.draw(parameters, session.random());
@@ -106,7 +103,7 @@ final class Prover {
     Choices choices = committing.commit.choices();
     bases.bind(sums.get(), committing.commit.shares(), choices.tau());
     Sums.Sum x = sums.get().add(choices.xi(), bases.h);
-    for (int q = 0; q < parameters.questions(); q++) {
+    for (int q = 0; q < bases.k.size(); q++) {
       int bit = committing.answers[q] ? 1 : 0;
       Scalar a = choices.a().get(q);
       Point blinder = committing.blinders.get(q);
@@ -115,7 +112,7 @@ final class Prover {
       x.add(Scalar.select(bit, a, a.negate()), bases.u.get(q));
     }
     Sums.Sum y = sums.get().add(choices.eta(), bases.h);
-    for (int q = 0; q < parameters.questions(); q++) {
+    for (int q = 0; q < bases.k.size(); q++) {
       Scalar a = choices.a().get(q);
       y.add(a, bases.k.get(q)).add(a.square().negate(), bases.u.get(q));
       y.add(a.add(a).negate(), committing.blinders.get(q));
@@ -170,7 +167,7 @@ final class Prover {
             commit.slots().stream().map(s -> Pads.at(s.pads(), commit.x()).blinding()).toList());
     Responses responses =
         new Responses(
-            Sharing.plus(commit.bits().stream().map(e::multiply).toList(), choices.a()),
+            Sharing.plus(commit.bits().stream().limit(parameters.layout().sent()).map(e::multiply).toList(), choices.a()),
             choices.xi().multiplyAdd(e, choices.eta()),
             choices.zeta().subtract(e.multiply(rho)));
     challenged.session.advance(new Responded(commit, first, points, challenge));

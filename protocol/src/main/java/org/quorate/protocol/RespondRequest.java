@@ -12,7 +12,7 @@ record RespondRequest(Responses responses, Scalar c, byte[] salt) {
   }
 
   static int bytes(Parameters parameters) {
-    return (parameters.questions() + 3) * Sizes.SCALAR + Sizes.HASH;
+    return (parameters.layout().sent() + 3) * Sizes.SCALAR + Sizes.HASH;
   }
 
   byte[] encode() {

@@ -177,8 +177,9 @@ public final class Sealer {
     Responses hers = request.responses();
     Scalar e = state.challenge().e();
     Scalar cross = Scalar.ZERO;
-    for (int q = 0; q < hers.f().size(); q++) {
-      cross = hers.f().get(q).multiplyAdd(blinding.beta().get(q), cross);
+    List<Scalar> f = hers.allF(manifest.parameters(), e);
+    for (int q = 0; q < f.size(); q++) {
+      cross = f.get(q).multiplyAdd(blinding.beta().get(q), cross);
     }
     Responses responses =
         new Responses(

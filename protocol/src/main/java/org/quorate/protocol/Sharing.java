@@ -56,11 +56,11 @@ public final class Sharing {
     return plus(left, right.stream().map(Scalar::negate).toList());
   }
 
-  /** pack(x): one scalar per question becomes one per lane, the first question lowest. */
+  /** pack(x): one scalar per answer becomes one per lane, the first lowest. Later bits are left out. */
   public List<Scalar> pack(List<Scalar> digits) {
     List<Scalar> packed = new ArrayList<>(lanes);
-    for (int from = 0; from < digits.size(); from += parameters.answersPerLane()) {
-      int q = Math.min(from + parameters.answersPerLane(), digits.size()) - 1;
+    for (int from = 0; from < parameters.answers(); from += parameters.answersPerLane()) {
+      int q = Math.min(from + parameters.answersPerLane(), parameters.answers()) - 1;
       Scalar lane = digits.get(q);
       while (--q >= from) {
         lane = lane.multiplyAdd(base, digits.get(q));
@@ -70,11 +70,11 @@ public final class Sharing {
     return packed;
   }
 
-  /** Reads each question's count out of the lanes' sums, which are public by then. */
+  /** Reads each answer's count out of the lanes' sums, which are public by then. */
   public List<Long> unpack(List<Scalar> packed) {
     int bits = parameters.digitBits();
     List<Long> counts = new ArrayList<>();
-    for (int q = 0; q < parameters.questions(); q++) {
+    for (int q = 0; q < parameters.answers(); q++) {
       BigInteger lane = packed.get(q / parameters.answersPerLane()).toBigInteger();
       long shifted = lane.shiftRight(bits * (q % parameters.answersPerLane())).longValue();
       counts.add(shifted & ((1L << bits) - 1));

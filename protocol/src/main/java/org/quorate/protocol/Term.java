@@ -23,7 +23,25 @@ public final class Term<T> {
   public static final Term<Integer> SPARES =
       new Term<>(0x03, "number of spare codes", Reader::u32, (out, count) -> out.u32(count));
 
-  static final List<Term<?>> ALL = List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES);
+  /** A rule for each question. Without this term, each is {@link QuestionRule#PLAIN}. */
+  public static final Term<List<QuestionRule>> QUESTION_RULES =
+      new Term<>(
+          0x10,
+          "rules of the questions",
+          in -> List.copyOf(in.list(in.u16(), QuestionRule::read)),
+          (out, rules) -> {
+            out.u16(rules.size());
+            rules.forEach(rule -> rule.write(out));
+          });
+
+  /** With fewer ballots than this, nothing is decided. */
+  public static final Term<Integer> QUORUM =
+      new Term<>(0x11, "quorum", Reader::u32, (out, ballots) -> out.u32(ballots));
+
+  public static final Term<Languages> LANGUAGES =
+      new Term<>(0x12, "languages", Languages::read, (out, languages) -> languages.write(out));
+
+  static final List<Term<?>> ALL = List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES, QUESTION_RULES, QUORUM, LANGUAGES);
 
   private final int tag;
   private final String noun;

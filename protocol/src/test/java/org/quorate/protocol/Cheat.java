@@ -1,8 +1,6 @@
 package org.quorate.protocol;
 
 import static org.quorate.protocol.Fixtures.ELECTION;
-import static org.quorate.protocol.Fixtures.MANIFEST;
-import static org.quorate.protocol.Fixtures.STANDARD;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +8,13 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
+import org.quorate.protocol.lab.Rehearsal;
 
 /**
  * A voter and a sealer in league, who prove whatever they like. Every signature on their ballots is
  * valid, so only the three equations stand in their way.
  */
 final class Cheat {
-  private static final Sharing SHARING = MANIFEST.sharing();
 
   private Cheat() {}
 
@@ -29,40 +27,45 @@ final class Cheat {
    */
   static Ballot prove(
       int member, List<Scalar> proven, List<Scalar> shared, UnaryOperator<List<Scalar>> bend) {
-    Attempt attempt = new Attempt(member);
+    return prove(ELECTION, member, proven, shared, bend);
+  }
+
+  static Ballot prove(Rehearsal election, int member, List<Scalar> proven, List<Scalar> shared, UnaryOperator<List<Scalar>> bend) {
+    Manifest manifest = election.manifest();
+    Attempt attempt = new Attempt(election, member);
     SessionName name = attempt.opened.session().name();
     List<Slot> slots = new ArrayList<>();
     List<Scalar> masks = new ArrayList<>();
     List<Scalar> blindings = new ArrayList<>();
-    for (int j = 1; j <= STANDARD.authorities(); j++) {
+    for (int j = 1; j <= manifest.parameters().authorities(); j++) {
       Slot slot = attempt.mask(j).slot();
-      Mask mask = Mask.fresh(MANIFEST, ELECTION.secrets(j), name, slot.serial());
+      Mask mask = Mask.fresh(manifest, election.secrets(j), name, slot.serial());
       slots.add(slot);
       masks.addAll(mask.values());
       blindings.add(mask.blinding());
     }
-    Choices choices = Choices.draw(STANDARD, new Random(member));
+    Choices choices = Choices.draw(manifest.parameters(), new Random(member));
     List<Scalar> a = choices.a();
     List<Scalar> y =
         Sharing.plus(
-            bend.apply(SHARING.share(SHARING.pack(shared), choices.coefficients())), masks);
+            bend.apply(manifest.sharing().share(manifest.sharing().pack(shared), choices.coefficients())), masks);
     List<Scalar> cross = new ArrayList<>();
     for (int q = 0; q < a.size(); q++) {
       cross.add(a.get(q).multiply(Scalar.ONE.subtract(proven.get(q).add(proven.get(q)))));
     }
-    Generators bases = MANIFEST.generators();
+    Generators bases = manifest.generators();
     Sums sums = new Sums();
     bases.bind(sums.next(), y, choices.tau());
     bases.blind(bases.digits(sums.next(), proven, cross), choices.xi());
     List<Scalar> minusSquares = a.stream().map(x -> x.square().negate()).toList();
     bases.blind(bases.digits(sums.next(), a, minusSquares), choices.eta());
-    bases.com(sums.next(), SHARING.pack(a), choices.zeta());
+    bases.com(sums.next(), manifest.sharing().pack(a), choices.zeta());
     FirstMove first = FirstMove.of(List.of(sums.evaluate()));
-    Challenge challenge = Challenge.of(MANIFEST, name, slots, first);
+    Challenge challenge = Challenge.of(manifest, name, slots, first);
     Scalar e = challenge.e();
     Responses responses =
         new Responses(
-            Sharing.plus(proven.stream().map(e::multiply).toList(), a),
+            Sharing.plus(proven.stream().limit(manifest.parameters().layout().sent()).map(e::multiply).toList(), a),
             choices.xi().multiplyAdd(e, choices.eta()),
             choices.zeta().subtract(e.multiply(challenge.weigh(blindings))));
     return new Ballot(
@@ -71,13 +74,18 @@ final class Cheat {
 
   /** Seals and signs any ballot. */
   static byte[] entry(Ballot b) {
+    return entry(ELECTION, b);
+  }
+
+  static byte[] entry(Rehearsal election, Ballot b) {
+    Manifest manifest = election.manifest();
     byte[] seal =
-        ELECTION
+        election
             .secrets(b.sealer())
             .signing()
             .sign(
                 Label.SEAL.text(),
-                Challenge.of(MANIFEST, b).sealStatement(MANIFEST, b.responses()));
+                Challenge.of(manifest, b).sealStatement(manifest, b.responses()));
     return new Ballot(
             b.member(),
             b.sealer(),
@@ -88,6 +96,6 @@ final class Cheat {
             b.tau(),
             b.responses(),
             seal)
-        .sign(MANIFEST, ELECTION.key(b.member()));
+        .sign(manifest, election.key(b.member()));
   }
 }

@@ -31,7 +31,7 @@ final class Fixtures {
   }
 
   static boolean[] answers(long seed) {
-    return answers(1, STANDARD.questions(), seed).getFirst();
+    return answers(1, STANDARD.answers(), seed).getFirst();
   }
 
   static List<Long> count(List<boolean[]> answers) {

@@ -36,7 +36,7 @@ class SecondElectionTest {
   private static final Rehearsal RERUN = ELECTION.withTable(7, new byte[32 * STANDARD.members()]);
 
   private static final Rehearsal OLD =
-      Rehearsal.create(new Parameters(7, 4, 18, 10, 40, 1), new Random(1));
+      Rehearsal.create(new Parameters(7, 4, STANDARD.layout(), 10, 40, 1), new Random(1));
   private static final Rehearsal OLD_RERUN = OLD.withTable(7, new byte[32 * STANDARD.members()]);
 
   @ParameterizedTest

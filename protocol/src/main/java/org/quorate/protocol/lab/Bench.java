@@ -2,6 +2,7 @@ package org.quorate.protocol.lab;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -49,11 +53,12 @@ public final class Bench {
   /**
    * Sets up an election of 18 questions with 7 authorities.
    *
+   * @param abstain whether each question allows abstention
    * @param batch how many ballots each step handles in one call
    * @param spoiled how many of each verified batch have a bad proof
    * @param byOutsider whether those lack the member's signature too
    */
-  public Bench(int answersPerLane, int batch, int spoiled, boolean byOutsider) {
+  public Bench(boolean abstain, int answersPerLane, int batch, int spoiled, boolean byOutsider) {
     if (batch < 1 || batch > MAX_BATCH || spoiled < 0 || spoiled > batch) {
       throw new IllegalArgumentException(
           "the batch must be from 1 to " + MAX_BATCH + ", and hold all the spoiled ballots");
@@ -64,9 +69,9 @@ public final class Bench {
             new Parameters(
                 standard.authorities(),
                 standard.threshold(),
-                standard.questions(),
+                new BallotLayout(Collections.nCopies(standard.answers(), QuestionRule.yesOrNo(abstain, Majority.MORE_THAN_HALF))),
                 answersPerLane,
-                batch),
+                batch, standard.version()),
             Entropy.secure());
     verifier = new BallotVerifier(election.manifest(), election);
     credentials = IntStream.range(0, batch).mapToObj(election::credential).toList();
@@ -95,7 +100,7 @@ public final class Bench {
     List<MemberKey> keys =
         watch.run(Party.VOTER, () -> MemberKey.derive(election.manifest(), credentials));
     List<boolean[]> answers =
-        keys.stream().map(_ -> Answers.random(parameters.questions(), Entropy.secure())).toList();
+        keys.stream().map(_ -> Answers.random(parameters.layout(), Entropy.secure())).toList();
     List<byte[]> ballots =
         spoil(election.booth().cast(keys, answers, LocalBooth.Outage.NONE, watch));
 

@@ -36,7 +36,7 @@ public final class Coalition {
    * <p>A blinding factor that the coalition does not hold appears as its multiple of H. Every point
    * is such a multiple, so the factor exists, but to compute it is to break the commitment.
    *
-   * @param digits the answers
+   * @param digits the answers, and the further bits of the proof
    * @param shares the unmasked shares, by authority and then by lane
    * @param blindings for each authority, r_j H
    * @param a the proof's nonce for each answer
@@ -121,7 +121,7 @@ public final class Coalition {
 
   /** Returns the digits of some lanes, if each is -1, 0 or 1. Noise never passes for that. */
   private Optional<List<Integer>> smallDigits(List<Scalar> lanes) {
-    List<Scalar> ones = sharing.pack(Collections.nCopies(parameters.questions(), Scalar.ONE));
+    List<Scalar> ones = sharing.pack(Collections.nCopies(parameters.answers(), Scalar.ONE));
     List<Scalar> raised = Sharing.plus(lanes, ones);
     List<Long> digits = sharing.unpack(raised);
     boolean fits = sharing.pack(digits.stream().map(Scalar::of).toList()).equals(raised);
@@ -134,7 +134,7 @@ public final class Coalition {
     return ballot.slots().get(authority - 1).kind() == Slot.Kind.STANDBY;
   }
 
-  /** Builds the best explanation for these answers. {@link #objection} says whether it fits. */
+  /** Builds the best explanation for these bits. {@link #objection} says whether it fits. */
   public Explanation explain(List<Scalar> digits) {
     Map<Integer, List<Scalar>> points = heldShares(parameters.threshold() - 1);
     for (int j = 1; points.size() < parameters.threshold() - 1; j++) {
@@ -146,7 +146,7 @@ public final class Coalition {
     for (int j = 1; j <= parameters.authorities(); j++) {
       blindings.add(verified.commitment(j).subtract(unblinded(maskUnder(shares, j))));
     }
-    List<Scalar> a = Sharing.minus(ballot.responses().f(), times(challenge.e(), digits));
+    List<Scalar> a = Sharing.minus(allF(), times(challenge.e(), digits));
     return new Explanation(digits, shares, blindings, a);
   }
 
@@ -193,9 +193,13 @@ public final class Coalition {
           z2.subtract(
               explanation.blindings.get(j).multiply(e.multiply(challenge.weights().get(j))));
     }
-    return Sharing.plus(times(e, v), a).equals(ballot.responses().f())
+    return Sharing.plus(times(e, v), a).equals(allF())
         && xi.multiply(e).add(eta).equals(sum(s -> bases.blind(s, ballot.responses().z1())))
         && z2.equals(sum(s -> bases.blind(s, ballot.responses().z2())));
+  }
+
+  private List<Scalar> allF() {
+    return ballot.responses().allF(parameters, challenge.e());
   }
 
   private Map<Integer, List<Scalar>> heldShares(int most) {

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Set;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.lab.Transcript.Setup;
 
 /**
  * One run of the argument for receipt-freeness: what a coercer makes of a true transcript and of
- * one forged for the opposite answers, alone and then with the sealer's secret k as a control.
+ * one forged for another answer to every question, alone and then with the sealer's secret k as a control.
  */
 public record CoercionTrial(
     boolean forgedBeforeCommit,
@@ -21,13 +24,20 @@ public record CoercionTrial(
   /** Of seven authorities: none away, one, and the most with which a member can still vote. */
   public static final List<Set<Integer>> OUTAGES = List.of(Set.of(), Set.of(5), Set.of(2, 3, 7));
 
+  /** A question of each kind. */
+  public static final BallotLayout EVERY_KIND =
+      new BallotLayout(
+          List.of(
+              QuestionRule.PLAIN,
+              QuestionRule.yesOrNo(true, Majority.MORE_THAN_HALF),
+              QuestionRule.among(List.of("A", "B", "C"), 1, Majority.PLURALITY),
+              QuestionRule.among(List.of("A", "B", "C", "D", "E"), 3, Majority.PLURALITY)));
+
   /** Member 0 votes at random, through authority 1. */
   public static CoercionTrial run(Rehearsal election, Program program, Set<Integer> absent) {
-    boolean[] real = Answers.random(election.manifest().parameters().questions(), Entropy.secure());
-    boolean[] claimed = new boolean[real.length];
-    for (int q = 0; q < real.length; q++) {
-      claimed[q] = !real[q];
-    }
+    BallotLayout layout = election.manifest().parameters().layout();
+    boolean[] real = Answers.random(layout, Entropy.secure());
+    boolean[] claimed = Answers.otherThan(layout, real, Entropy.secure());
     Setup setup =
         new Setup(
             election.manifest(), election.credential(0), program, Entropy.bytes(Scalar.BYTES), 1);

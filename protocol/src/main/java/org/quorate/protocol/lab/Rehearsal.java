@@ -18,6 +18,8 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
 import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -124,8 +126,13 @@ public final class Rehearsal implements PublicFiles {
 
   /** 7 authorities, a threshold of 4, and 18 questions at the widest packing. */
   public static Parameters standard(int members) {
-    return new Parameters(
-        AUTHORITIES, THRESHOLD, QUESTIONS, Parameters.widestPacking(members, QUESTIONS), members);
+    return standard(members, BallotLayout.plain(QUESTIONS));
+  }
+
+  /** The same with any questions. */
+  public static Parameters standard(int members, BallotLayout layout) {
+    int perLane = Parameters.widestPacking(members, layout.answers());
+    return new Parameters(AUTHORITIES, THRESHOLD, layout, perLane, members, Definition.VERSION);
   }
 
   /** The election that results if one authority publishes these bytes as its table. */
@@ -268,11 +275,12 @@ public final class Rehearsal implements PublicFiles {
               List.of(new Definition.Worker(nowhere, nowhere)),
               nowhere));
     }
+    List<QuestionRule> rules = parameters.layout().rules();
     return new Definition(
         "Rehearsal",
-        IntStream.rangeClosed(1, parameters.questions()).mapToObj(q -> "Question " + q).toList(),
+        IntStream.rangeClosed(1, rules.size()).mapToObj(q -> "Question " + q).toList(),
         parameters.threshold(),
-        parameters.answersPerLane(),
+        Math.min(rules.size(), parameters.answersPerLane()),
         parameters.members(),
         Instant.EPOCH,
         Instant.parse("2999-01-01T00:00:00Z"),
@@ -281,7 +289,7 @@ public final class Rehearsal implements PublicFiles {
         bytes(random),
         null,
         authorities,
-        replicas);
+        replicas).withRules(rules, parameters.answersPerLane());
   }
 
   private static byte[] bytes(RandomGenerator random) {

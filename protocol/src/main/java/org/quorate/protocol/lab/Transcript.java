@@ -63,7 +63,7 @@ public record Transcript(
     }
     return new Transcript(
         setup,
-        Answers.parse(text(fields, "answers"), manifest.parameters().questions()),
+        Answers.parse(text(fields, "answers"), manifest.parameters().answers()),
         exchanges,
         bytes(fields, "standby"),
         bytes(fields, "ballot"));

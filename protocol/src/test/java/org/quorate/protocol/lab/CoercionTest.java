@@ -25,6 +25,7 @@ import org.quorate.protocol.lab.Transcript.Setup;
 class CoercionTest {
   private static final Parameters SHAPE = new Parameters(7, 4, 18, 10, 3);
   private static final Rehearsal ELECTION = Rehearsal.create(SHAPE, new Random(1));
+  private static final Rehearsal EVERY_KIND = Rehearsal.create(Rehearsal.standard(3, CoercionTrial.EVERY_KIND), new Random(2));
   private static final boolean[] REAL = Answers.parse("101100111000101101", 18);
   private static final boolean[] CLAIMED = Answers.parse("011100001011101100", 18);
 
@@ -36,6 +37,8 @@ class CoercionTest {
   @ParameterizedTest
   @MethodSource("programsAndOutages")
   void theCoercerTakesTruthAndLieAlikeUnlessHeHasK(Program program, Set<Integer> absent) {
+    CoercionTrial kinds = CoercionTrial.run(EVERY_KIND, program, absent);
+    assertTrue(kinds.held(), kinds.toString());
     CoercionTrial trial = CoercionTrial.run(ELECTION, program, absent);
     assertTrue(trial.held(), trial.toString());
   }
@@ -45,7 +48,7 @@ class CoercionTest {
     Transcript real = record(ELECTION, Program.HASH_IN_CHOICES, Set.of(4, 6));
     Random random = new Random(2);
     for (int i = 0; i < 5; i++) {
-      boolean[] claimed = i == 0 ? REAL : Answers.random(18, random);
+      boolean[] claimed = i == 0 ? REAL : Answers.random(SHAPE.layout(), random);
       byte[] file = Forger.forge(Transcript.decode(real.encode()), claimed).orElseThrow().encode();
       Transcript forged = Transcript.decode(file);
       assertEquals(Optional.empty(), Coercer.objection(forged, null));

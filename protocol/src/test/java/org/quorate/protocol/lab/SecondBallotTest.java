@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Parameters;
 
@@ -34,7 +35,7 @@ class SecondBallotTest {
   @ParameterizedTest
   @CsvSource({"7,4,1,3", "7,4,2,3", "4,3,1,2", "4,3,2,1", "3,3,2,0", "9,2,2,1"})
   void standbyLeavesEnoughFreshSlots(int n, int t, int version, int most) {
-    Parameters shape = new Parameters(n, t, 5, 3, 3, version);
+    Parameters shape = new Parameters(n, t, BallotLayout.plain(5), 3, 3, version);
     assertEquals(most, shape.maxStandby());
     Rehearsal election = Rehearsal.create(shape, new Random(1));
     List<Integer> all = List.of(1, 2, 3, 4);
@@ -46,7 +47,7 @@ class SecondBallotTest {
   }
 
   private static Optional<List<Integer>> changes(int version) {
-    Rehearsal election = Rehearsal.create(new Parameters(7, 4, 5, 3, 3, version), new Random(1));
+    Rehearsal election = Rehearsal.create(new Parameters(7, 4, BallotLayout.plain(5), 3, 3, version), new Random(1));
     return view(election, LAPTOP).changesIn(view(election, PHONE));
   }
 

@@ -1,0 +1,83 @@
+package org.quorate.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One question's votes and what they decide, in whole numbers only.
+ *
+ * @param votes for yes and then no, or for each option
+ * @param voting the ballots that do not abstain, of which a majority is needed
+ * @param decisions the motion's, or each option's
+ */
+public record QuestionCount(
+    QuestionRule rule, List<Long> votes, long voting, long abstain, List<Decision> decisions) {
+
+  /** What became of a motion or an option. */
+  public enum Decision {
+    CARRIED,
+    LOST,
+    TIED,
+    NOT_QUORATE;
+
+    /** As in "not quorate". */
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+
+  /** Decides every question, from the tally's count of each answer. */
+  public static List<QuestionCount> all(Definition definition, long ballots, List<Long> counts) {
+    BallotLayout layout = definition.parameters().layout();
+    List<QuestionCount> all = new ArrayList<>();
+    for (QuestionRule rule : layout.rules()) {
+      int first = layout.firstAnswer(all.size());
+      List<Long> own = counts.subList(first, first + rule.answers());
+      all.add(of(rule, ballots, own, ballots >= definition.ballotsForQuorum()));
+    }
+    return all;
+  }
+
+  static QuestionCount of(QuestionRule rule, long ballots, List<Long> counts, boolean quorate) {
+    List<Long> votes =
+        rule.abstain()
+            ? List.copyOf(counts.subList(0, rule.boxes()))
+            : List.of(counts.getFirst(), ballots - counts.getFirst());
+    long voting =
+        rule.choose() > 1
+            ? ballots - counts.getLast()
+            : votes.stream().mapToLong(Long::longValue).sum();
+    List<Decision> decisions =
+        rule.hasOptions()
+            ? votes.stream().map(own -> option(rule, own, votes, voting)).toList()
+            : List.of(motion(rule.majority(), votes.getFirst(), voting));
+    return new QuestionCount(
+        rule,
+        votes,
+        voting,
+        ballots - voting,
+        decisions.stream().map(decision -> quorate ? decision : Decision.NOT_QUORATE).toList());
+  }
+
+  private static Decision motion(Majority majority, long yes, long voting) {
+    if (majority.isMet(yes, voting)) {
+      return Decision.CARRIED;
+    }
+    return majority.isEven(yes, voting) ? Decision.TIED : Decision.LOST;
+  }
+
+  /** An option needs one of the places and the majority. Those level for the last place are tied. */
+  private static Decision option(QuestionRule rule, long own, List<Long> votes, long voting) {
+    long ahead = votes.stream().filter(other -> other > own).count();
+    long aheadOrLevel = votes.stream().filter(other -> other >= own).count();
+    boolean met = rule.majority().isMet(own, voting);
+    if (aheadOrLevel <= rule.choose()) {
+      return met ? Decision.CARRIED : Decision.LOST;
+    }
+    return ahead < rule.choose() && (met || rule.majority().isEven(own, voting))
+        ? Decision.TIED
+        : Decision.LOST;
+  }
+}

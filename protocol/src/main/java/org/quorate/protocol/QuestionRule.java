@@ -1,0 +1,62 @@
+package org.quorate.protocol;
+
+import java.util.List;
+
+/**
+ * How a question is answered and decided.
+ *
+ * @param abstain whether she may abstain. Among options she always may, by choosing none
+ * @param options empty for a question of yes or no
+ * @param choose how many options she may choose, and how many are carried; 1 for yes or no
+ */
+public record QuestionRule(boolean abstain, List<String> options, int choose, Majority majority) {
+  /** Yes or no, carried by more than half. Every question of version 1 is of this kind. */
+  public static final QuestionRule PLAIN = yesOrNo(false, Majority.MORE_THAN_HALF);
+
+  /** Their count is one byte. */
+  public static final int MAX_OPTIONS = 255;
+
+  public QuestionRule {
+    options = List.copyOf(options);
+    if (!options.isEmpty()) {
+      Parameters.within(options.size(), 2, MAX_OPTIONS, "the number of options");
+      DefinitionRules.checkOptions(options);
+      if (!abstain) {
+        throw new IllegalArgumentException("a member may always choose none of the options");
+      }
+    }
+    Parameters.within(choose, 1, Math.max(1, options.size()), "the number to choose");
+  }
+
+  public static QuestionRule yesOrNo(boolean abstain, Majority majority) {
+    return new QuestionRule(abstain, List.of(), 1, majority);
+  }
+
+  public static QuestionRule among(List<String> options, int choose, Majority majority) {
+    return new QuestionRule(true, options, choose, majority);
+  }
+
+  public boolean hasOptions() {
+    return !options.isEmpty();
+  }
+
+  /** The boxes that she can mark: yes alone, yes and no, or the options. */
+  public int boxes() {
+    return hasOptions() ? options.size() : abstain ? 2 : 1;
+  }
+
+  /** Its counted bits: the boxes, and abstention where their counts do not give it. */
+  public int answers() {
+    return boxes() + (choose > 1 ? 1 : 0);
+  }
+
+  static QuestionRule read(Reader in) {
+    return new QuestionRule(in.flag(), in.list(in.u8(), Reader::text), in.u8(), Majority.read(in));
+  }
+
+  void write(Writer out) {
+    out.u8(abstain ? 1 : 0).u8(options.size());
+    options.forEach(out::text);
+    majority.write(out.u8(choose));
+  }
+}
