@@ -16,6 +16,7 @@ import {
   utf8,
 } from "./bytes.ts";
 import type { Term } from "./equations.ts";
+import type { Questions } from "./questions.ts";
 
 const label = (name: string) => join(u8(`quorate/1/${name}`.length), utf8(`quorate/1/${name}`));
 export const reduce = (h: Bytes) => Fn.create(bytesToNumberLE(h));
@@ -62,15 +63,15 @@ export class Parameters {
   constructor(
     readonly n: number,
     readonly t: number,
-    readonly Q: number,
+    readonly questions: Questions,
     readonly A: number,
     readonly members: number,
   ) {
     this.b = members.toString(2).length;
-    this.L = Math.ceil(Q / A);
+    this.L = Math.ceil(questions.N / A);
     this.G = times(this.L, (l) => generator("G", 0, l));
-    this.K = times(Q, (q) => generator("K", 0, q));
-    this.U = times(Q, (q) => generator("U", 0, q));
+    this.K = times(questions.V, (q) => generator("K", 0, q));
+    this.U = times(questions.V, (q) => generator("U", 0, q));
     this.J = times(n, (j) => times(this.L, (l) => generator("J", j + 1, l))).flat();
     const first = times(t, (k) => k + 1);
     this.basis = times(n + 1, (x) => first.map((j) => lagrange(first, j, x)));
@@ -85,12 +86,12 @@ export class Parameters {
   }
 
   pack(x: bigint[]): bigint[] {
-    const lane = (l: number) => x.slice(l * this.A, (l + 1) * this.A);
+    const lane = (l: number) => x.slice(l * this.A, Math.min((l + 1) * this.A, this.questions.N));
     return times(this.L, (l) => sum(lane(l).map((v, digit) => v << BigInt(this.b * digit))));
   }
 
   unpack(totals: bigint[]): number[] {
-    return times(this.Q, (q) => {
+    return times(this.questions.N, (q) => {
       const shifted = nth(totals, Math.floor(q / this.A)) >> BigInt(this.b * (q % this.A));
       return Number(BigInt.asUintN(this.b, shifted));
     });

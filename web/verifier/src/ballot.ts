@@ -54,7 +54,7 @@ export function readBallot(r: Reader, election: Election, roll: MemberFile, tabl
   const y = times(p.n, () => times(p.L, () => r.scalar("a share")));
   const tau = r.scalar("tau");
   const responseStart = r.at;
-  const f = times(p.Q, () => r.scalar("f"));
+  const sent = times(p.questions.F, () => r.scalar("f"));
   const [z1, z2] = [r.scalar("z1"), r.scalar("z2")];
   const response = r.since(responseStart);
   const sealerKey = nth(authorities, sealer - 1);
@@ -69,6 +69,7 @@ export function readBallot(r: Reader, election: Election, roll: MemberFile, tabl
   r.end("the ballot");
 
   const { e, w } = p.expand(digest);
+  const f = p.questions.complete(sent, e);
   const D = w.flatMap((wj, k) => scale(wj, [...p.com(nth(y, k), 0n), ...scale(-1n, nth(C, k))]));
   claim("the shares are not the committed ones", [...p.bind(y, tau), [-1n, T]]);
   claim("the proof that every answer is 0 or 1 fails", [

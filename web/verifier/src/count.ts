@@ -7,8 +7,14 @@ import { demand, Fault } from "./fault.ts";
 import type { MemberFile } from "./files.ts";
 import type { Head } from "./head.ts";
 import type { Election } from "./manifest.ts";
+import type { Questions } from "./questions.ts";
 
-export type Result = { ballots: number; yes: number[] | null; excluded_authorities: number[] };
+export type Result = {
+  ballots: number;
+  yes: number[] | null;
+  questions?: ReturnType<Questions["decide"]> | null;
+  excluded_authorities: number[];
+};
 
 /** Takes the entries after the manifest in order, and keeps the sums that the result needs. */
 export class Count {
@@ -46,9 +52,11 @@ export class Count {
     const S = used.map(([j]) => j);
     const total = (l: number) =>
       sum(used.map(([j, M]) => lagrange(S, j, 0) * (nth(nth(this.sumY, j - 1), l) - nth(M, l))));
+    const yes = S.length < p.t ? null : p.unpack(times(p.L, total));
     return {
       ballots: this.voted.size,
-      yes: S.length < p.t ? null : p.unpack(times(p.L, total)),
+      yes,
+      questions: yes && p.questions.decide(yes, this.voted.size, this.election.quorum),
       excluded_authorities: [...this.excluded].sort((a, b) => a - b),
     };
   }

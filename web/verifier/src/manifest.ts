@@ -48,7 +48,7 @@ function readDefinition(bytes: Bytes) {
   const Q = r.number(2, "the number of questions", 1, 256);
   times(Q, () => r.text("a question", 1, 4096));
   const t = r.number(1, "the threshold", 2);
-  const A = r.number(1, "the answers per lane", 1, Q);
+  const A = r.number(1, "the answers per lane", 1);
   const members = r.number(4, "the number of members", 1);
   const opens = r.u64("the opening time");
   const closes = r.u64("the closing time");
@@ -79,14 +79,16 @@ function readDefinition(bytes: Bytes) {
     times(2 * r.number(1, "the number of workers", 1) + 1, () => readAddress(r));
     return { logKey, cosignerKey };
   });
-  const terms = readTerms(r, version, members);
+  const terms = readTerms(r, version, members, Q);
   r.end("the definition");
   demand(new Set(keys.map(hex)).size === keys.length, "a key appears twice in the definition");
   demand(new Set(pins.map(hex)).size === pins.length, "two replicas have one pin");
 
-  const ballotBytes = 391 + n * (113 + 32 * Math.ceil(Q / A)) + 32 * Q;
+  const { N, F } = terms.questions;
+  demand(A <= N, "a lane holds more answers than there are");
+  const ballotBytes = 391 + n * (113 + 32 * Math.ceil(N / A)) + 32 * F;
   demand(ballotBytes <= MAX_ENTRY_BYTES, "a ballot would be too long");
-  const parameters = new Parameters(n, t, Q, A, members);
+  const parameters = new Parameters(n, t, terms.questions, A, members);
   demand(A * parameters.b <= 252, "a lane holds too many answers");
   return { version, ...terms, parameters, officer, authorities, replicas };
 }

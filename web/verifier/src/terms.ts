@@ -1,10 +1,11 @@
 // Specification, section 3: the terms at the end of a version 2 definition.
-import { type Bytes, Reader } from "./bytes.ts";
+import { type Bytes, Reader, times } from "./bytes.ts";
 import { demand } from "./fault.ts";
+import { PLAIN, Questions, readLanguages, readRule } from "./questions.ts";
 
-export const TermTag = { minimumTurnout: 0x01 };
+export const TermTag = { minimumTurnout: 0x01, rules: 0x10, quorum: 0x11, languages: 0x12 };
 
-export function readTerms(r: Reader, version: number, members: number) {
+export function readTerms(r: Reader, version: number, members: number, Q: number) {
   const unread = new Map<number, Bytes>();
   let previous = 0;
   for (let left = version === 1 ? 0 : r.number(1, "the number of terms"); left > 0; left--) {
@@ -25,6 +26,12 @@ export function readTerms(r: Reader, version: number, members: number) {
     f.number(4, "the minimum turnout", 0, members),
   );
   demand(version === 1 || turnout !== undefined, "the minimum turnout is missing");
+  const rules =
+    term(TermTag.rules, (f) =>
+      times(f.number(2, "the number of rules", Q, Q), () => readRule(f)),
+    ) ?? times(Q, () => PLAIN);
+  const quorum = term(TermTag.quorum, (f) => f.number(4, "the quorum", 1, members)) ?? 0;
+  term(TermTag.languages, (f) => readLanguages(f, rules));
   demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
-  return { minimumTurnout: turnout ?? 0 };
+  return { questions: new Questions(rules), quorum, minimumTurnout: turnout ?? 0 };
 }

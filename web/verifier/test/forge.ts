@@ -24,12 +24,14 @@ import {
 import { evaluate, type Term } from "../src/equations.ts";
 import { leafHash, rootOf, tilePath } from "../src/files.ts";
 import { Policy } from "../src/head.ts";
+import { PLAIN, Questions } from "../src/questions.ts";
 import { TermTag } from "../src/terms.ts";
 
 export const term = (tag: number, bytes: Bytes) =>
   join(u8(tag), numberToBytesBE(bytes.length, 4), bytes);
 
 export type BallotPlan = {
+  /** The answers, and then any slack bits. */
   answers: number[];
   /** The kind of each slot; fresh if left out. */
   slots?: number[];
@@ -40,6 +42,8 @@ export type OpeningPlan = { by: number; size?: bigint; root?: Bytes; addToSum?: 
 
 const USUAL = {
   version: 2,
+  /** These must match the terms. */
+  rules: [PLAIN, PLAIN, PLAIN],
   /** The encoded terms of a version 2 definition. */
   terms: [term(TermTag.minimumTurnout, numberToBytesBE(1, 4))],
   zone: "Europe/London",
@@ -55,8 +59,8 @@ const USUAL = {
 };
 export type Plan = typeof USUAL;
 
-// Three authorities of which two finish, three questions in two lanes, and four members.
-const p = new Parameters(3, 2, 3, 2, 4);
+/** Three authorities of which two finish, two answers in a lane, and four members. */
+const shape = (plan: Plan) => new Parameters(3, 2, new Questions(plan.rules), 2, 4);
 
 const secret = (name: string) => Fn.create(bytesToNumberLE(sha512(utf8(name))));
 const secrets = (count: number, name: string) => times(count, (k) => secret(`${name} ${k}`));
@@ -67,7 +71,7 @@ const scalars = (...xs: bigint[]) => join(...xs.map((x) => Fn.toBytes(Fn.create(
 const u32 = (n: number) => numberToBytesBE(n, 4);
 const u64 = (n: number | bigint) => numberToBytesBE(n, 8);
 const sized = (bytes: Bytes) => join(u16(bytes.length), bytes);
-const text = (s: string) => sized(utf8(s));
+export const text = (s: string) => sized(utf8(s));
 const header = (tag: number) => Uint8Array.of(VERSION, tag);
 const treeRoot = (entries: Bytes[]) => rootOf(entries.map(leafHash));
 
@@ -78,20 +82,20 @@ function sign(signer: string, name: string, ...data: Bytes[]): Bytes {
 }
 
 /** A slot's pads, each rho and then the lanes, and their commitments. */
-function slot(member: number, j: number, kind = Slot.fresh) {
+function slot(p: Parameters, member: number, j: number, kind = Slot.fresh) {
   const count = kind === Slot.padded ? 3 : kind === Slot.clear ? 0 : 1;
   const pads = times(count, (d) => secrets(p.L + 1, `mask ${member} ${j} ${kind} ${d}`));
   return { kind, pads, C: join(...pads.map((pad) => point(p.com(pad.slice(1), nth(pad, 0))))) };
 }
 
-function tableEntry(version: number, member: number, j: number): Bytes {
-  if (version === 1) return slot(member, j, Slot.standby).C;
-  return hash("standby-entry", slot(member, j, Slot.padded).C).slice(0, 32);
+function tableEntry(p: Parameters, version: number, member: number, j: number): Bytes {
+  if (version === 1) return slot(p, member, j, Slot.standby).C;
+  return hash("standby-entry", slot(p, member, j, Slot.padded).C).slice(0, 32);
 }
 
-function ballot(id: Bytes, member: number, { answers, slots, add }: BallotPlan) {
-  const v = answers.map(BigInt);
-  const drawn = times(p.n, (k) => slot(member, k + 1, slots?.[k]));
+function ballot(p: Parameters, id: Bytes, member: number, { answers, slots, add }: BallotPlan) {
+  const v = p.questions.complete(answers.map(BigInt), 1n);
+  const drawn = times(p.n, (k) => slot(p, member, k + 1, slots?.[k]));
   const session = join(u32(member), u8(1), publicKey("session"));
   const serial = new Uint8Array(16);
   const bare = drawn.map(({ kind, C }) =>
@@ -115,7 +119,7 @@ function ballot(id: Bytes, member: number, { answers, slots, add }: BallotPlan) 
     const error = k === p.n - 1 ? (add?.share ?? 0n) : 0n;
     return p.pack(v).map((s, l) => s + draw(`slope ${l}`) * BigInt(k + 1) + nth(m, l) + error);
   });
-  const a = secrets(p.Q, `a ${member}`);
+  const a = p.questions.complete(secrets(p.questions.F, `a ${member}`), 0n);
   const commit = (onK: bigint[], onU: bigint[], onH: bigint) =>
     point([
       ...onK.map((x, q): Term => [x, nth(p.K, q)]),
@@ -139,7 +143,7 @@ function ballot(id: Bytes, member: number, { answers, slots, add }: BallotPlan) 
   const digest = hash("challenge", id, session, ...bare, move);
   const { e, w } = p.expand(digest);
   const response = scalars(
-    ...v.map((vq, q) => vq * e + nth(a, q)),
+    ...v.slice(0, p.questions.F).map((vq, q) => vq * e + nth(a, q)),
     draw("xi") * e + draw("eta") + (add?.z1 ?? 0n),
     draw("zeta") - e * sum(masks.map(({ rho }, k) => rho * nth(w, k))) + (add?.z2 ?? 0n),
   );
@@ -150,6 +154,7 @@ function ballot(id: Bytes, member: number, { answers, slots, add }: BallotPlan) 
 }
 
 function definition(plan: Plan, replicas: { logKey: Bytes; cosignerKey: Bytes }[]): Bytes {
+  const p = shape(plan);
   let port = 7000;
   const addresses = (count: number) => times(count, () => text(plan.address(port++)));
   const authority = (j: number) => [
@@ -162,8 +167,8 @@ function definition(plan: Plan, replicas: { logKey: Bytes; cosignerKey: Bytes }[
       u8(plan.version),
       u8(Tag.definition),
       text("Forged"),
-      u16(p.Q),
-      ...times(p.Q, () => text("Agreed?")),
+      u16(plan.rules.length),
+      ...times(plan.rules.length, () => text("Agreed?")),
     ),
     join(
       u8(p.t),
@@ -202,13 +207,14 @@ function checkpoint(policy: Policy, entries: Bytes[], cosigners: number): Bytes 
 
 export function forge(folder: string, changes: Partial<Plan>): void {
   const plan = { ...USUAL, ...changes };
+  const p = shape(plan);
   const replicas = times(plan.replicas, (k) => ({
     logKey: ed25519.getPublicKey(seed(`log ${k}`)),
     cosignerKey: ed25519.getPublicKey(seed(`cosigner ${k}`)),
   }));
   const roll = times(p.members, (i) => publicKey(`member ${i}`));
   const tables = times(p.n, (k) =>
-    times(p.members, (i) => plan.tableEntry(tableEntry(plan.version, i, k + 1), k + 1)),
+    times(p.members, (i) => plan.tableEntry(tableEntry(p, plan.version, i, k + 1), k + 1)),
   );
   const defined = definition(plan, replicas);
   const body = join(u32(defined.length), defined, treeRoot(roll), ...tables.map(treeRoot));
@@ -218,7 +224,7 @@ export function forge(folder: string, changes: Partial<Plan>): void {
   const manifest = join(header(Tag.manifest), body, ...signatures);
   const id = sha256(manifest);
 
-  const ballots = plan.ballots.map((each, member) => ballot(id, member, each));
+  const ballots = plan.ballots.map((each, member) => ballot(p, id, member, each));
   const close = join(header(Tag.close), id, u8(1), sign(plan.officer ?? "nobody", "close", id));
   const closed = [manifest, ...ballots.map(({ entry }) => entry), close];
   const openings = plan.openings.map(({ by, size, root, addToSum = 0n }) => {

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionCount;
 import org.quorate.reader.Outcome;
 import org.quorate.tlog.SignedHead;
 import org.quorate.wire.Json;
@@ -50,6 +51,14 @@ public record AuditReport(
     return outcome.yes();
   }
 
+  /** Each question's votes and what they decide; none until there is a result. */
+  public List<QuestionCount> questions() {
+    List<Long> counts = yes();
+    return counts == null || manifest == null
+        ? List.of()
+        : QuestionCount.all(manifest.definition(), ballots(), counts);
+  }
+
   public List<Integer> excludedAuthorities() {
     return outcome.excluded().stream().map(Outcome.Exclusion::authority).toList();
   }
@@ -64,6 +73,9 @@ public record AuditReport(
     if (problem != null) {
       fields.put("error", problem);
     } else {
+      fields.put(
+          "questions",
+          yes() == null ? null : questions().stream().map(AuditReport::fields).toList());
       fields.put("state", outcome.state());
       fields.put("used_authorities", outcome.used());
       fields.put("waiting_for", outcome.waitingFor());
@@ -100,16 +112,17 @@ public record AuditReport(
     } else {
       lines.add("Opened by authorities " + outcome.used());
       lines.add("");
-      lines.add(line("%11s %11s  %s", "yes", "no", "question"));
-      List<String> questions = manifest.definition().questions();
-      for (int q = 0; q < yes.size(); q++) {
-        lines.add(
-            line(
-                "%,11d %,11d  %s",
-                yes.get(q), ballots() - yes.get(q), SafeText.blanked(questions.get(q))));
-      }
+      lines.addAll(CountTable.lines(manifest.definition().questions(), questions()));
     }
     return String.join("\n", lines);
+  }
+
+  private static Map<String, Object> fields(QuestionCount count) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("votes", count.votes());
+    fields.put("abstain", count.abstain());
+    fields.put("decisions", count.decisions().stream().map(Object::toString).toList());
+    return fields;
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

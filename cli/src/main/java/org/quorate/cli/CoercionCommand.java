@@ -12,10 +12,10 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.SmallFile;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
 import org.quorate.protocol.lab.Answers;
 import org.quorate.protocol.lab.Booth;
 import org.quorate.protocol.lab.Coercer;
@@ -66,7 +66,8 @@ final class CoercionCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter out = spec.commandLine().getOut();
     out.printf(ROW, "program", "away", "forged", "truth", "lie", "truth, given k", "lie, given k");
-    Rehearsal election = Rehearsal.create(Rehearsal.standard(1, CoercionTrial.EVERY_KIND), Entropy.secure());
+    Rehearsal election =
+        Rehearsal.create(Rehearsal.standard(1, CoercionTrial.EVERY_KIND), Entropy.secure());
     boolean held = true;
     for (Set<Integer> absent : CoercionTrial.OUTAGES) {
       for (Program program : Program.values()) {
@@ -275,7 +276,8 @@ final class CoercionCommand implements Callable<Integer> {
         throw new IllegalArgumentException(from + " is not a whole session: " + objection.get());
       }
       Transcript forged =
-          Forger.forge(real, AnswerText.parse(real.setup().manifest().parameters().layout(), answers))
+          Forger.forge(
+                  real, AnswerText.parse(real.setup().manifest().parameters().layout(), answers))
               .orElseThrow(
                   () ->
                       new IllegalArgumentException(

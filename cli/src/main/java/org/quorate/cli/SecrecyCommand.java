@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.Entropy;
+import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
-import org.quorate.protocol.AnswerText;
-import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Sharing;
 import org.quorate.protocol.lab.Answers;
@@ -147,7 +147,8 @@ final class SecrecyCommand implements Callable<Integer> {
     boolean allFit = true;
     BallotLayout layout = manifest.parameters().layout();
     for (boolean[] claim : claims(layout)) {
-      Optional<String> objection = coalition.objection(coalition.explain(Sharing.bits(layout.allBits(claim))));
+      Optional<String> objection =
+          coalition.objection(coalition.explain(Sharing.bits(layout.allBits(claim))));
       allFit &= objection.isEmpty();
       String verdict = objection.map(cause -> "ruled out: " + cause).orElse("fits all they know");
       out.println("  " + Answers.show(layout, claim) + "  " + verdict);

@@ -105,7 +105,9 @@ public final class BallotLayout {
     return check(marked);
   }
 
-  /** The answers of a member who marks no box: she abstains where she may, and says no elsewhere. */
+  /**
+   * The answers of a member who marks no box: she abstains where she may, and says no elsewhere.
+   */
   public boolean[] unmarked() {
     return mark(Collections.nCopies(rules.size(), List.of()));
   }

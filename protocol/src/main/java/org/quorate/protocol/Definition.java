@@ -98,7 +98,8 @@ public record Definition(
     DefinitionRules.checkTerms(version, terms, members);
     int rollSize = rollSize(members, terms);
     BallotLayout layout = layout(questions, terms);
-    var _ = new Parameters(authorities.size(), threshold, layout, answersPerLane, rollSize, version);
+    var _ =
+        new Parameters(authorities.size(), threshold, layout, answersPerLane, rollSize, version);
     terms.get(Term.LANGUAGES).ifPresent(languages -> languages.check(layout.rules()));
     Sizes.require(salt, Sizes.HASH, "the salt");
     DefinitionRules.checkTexts(title, questions);
@@ -156,7 +157,8 @@ public record Definition(
 
   /** This definition with a rule for each question, and a packing that suits them. */
   public Definition withRules(List<QuestionRule> rules, int newAnswersPerLane) {
-    Terms newTerms = rules.equals(rules()) ? terms : terms.with(Term.QUESTION_RULES, List.copyOf(rules));
+    Terms newTerms =
+        rules.equals(rules()) ? terms : terms.with(Term.QUESTION_RULES, List.copyOf(rules));
     return with(version, newTerms, newAnswersPerLane);
   }
 
@@ -271,7 +273,12 @@ public record Definition(
 
   public Parameters parameters() {
     return new Parameters(
-        authorities.size(), threshold, layout(questions, terms), answersPerLane, rollSize(), version);
+        authorities.size(),
+        threshold,
+        layout(questions, terms),
+        answersPerLane,
+        rollSize(),
+        version);
   }
 
   /** Returns authority j, counting from 1. */

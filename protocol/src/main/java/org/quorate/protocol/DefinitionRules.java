@@ -74,7 +74,9 @@ final class DefinitionRules {
             .get(Term.MINIMUM_TURNOUT)
             .orElseThrow(() -> new IllegalArgumentException("the minimum turnout is missing"));
     Parameters.within(turnout, 0, members, "the minimum turnout");
-    terms.get(Term.QUORUM).ifPresent(ballots -> Parameters.within(ballots, 1, members, "the quorum"));
+    terms
+        .get(Term.QUORUM)
+        .ifPresent(ballots -> Parameters.within(ballots, 1, members, "the quorum"));
     int registrars =
         terms
             .get(Term.REGISTRARS)

@@ -11,7 +11,12 @@ package org.quorate.protocol;
  * @param version the definition's
  */
 public record Parameters(
-    int authorities, int threshold, BallotLayout layout, int answersPerLane, int members, int version) {
+    int authorities,
+    int threshold,
+    BallotLayout layout,
+    int answersPerLane,
+    int members,
+    int version) {
   /** Every ballot has a slot for each authority, so its cost grows with their number. */
   public static final int MAX_AUTHORITIES = 32;
 
@@ -26,7 +31,8 @@ public record Parameters(
     within(threshold, 2, authorities, "the threshold");
     within(members, 1, Integer.MAX_VALUE, "the number of members");
     within(answersPerLane, 1, widestPacking(members, layout.answers()), "answers per lane");
-    int bytes = ballotBytes(authorities, Math.ceilDiv(layout.answers(), answersPerLane), layout.sent());
+    int bytes =
+        ballotBytes(authorities, Math.ceilDiv(layout.answers(), answersPerLane), layout.sent());
     if (bytes > Entry.MAX_BYTES) {
       throw new IllegalArgumentException(
           "a ballot would take %d bytes and a log entry holds %d: raise answers per lane"
@@ -37,7 +43,13 @@ public record Parameters(
   /** The shape of a new election, whose questions take yes or no. */
   public Parameters(
       int authorities, int threshold, int questions, int answersPerLane, int members) {
-    this(authorities, threshold, BallotLayout.plain(questions), answersPerLane, members, Definition.VERSION);
+    this(
+        authorities,
+        threshold,
+        BallotLayout.plain(questions),
+        answersPerLane,
+        members,
+        Definition.VERSION);
   }
 
   /**

@@ -167,7 +167,9 @@ final class Prover {
             commit.slots().stream().map(s -> Pads.at(s.pads(), commit.x()).blinding()).toList());
     Responses responses =
         new Responses(
-            Sharing.plus(commit.bits().stream().limit(parameters.layout().sent()).map(e::multiply).toList(), choices.a()),
+            Sharing.plus(
+                commit.bits().stream().limit(parameters.layout().sent()).map(e::multiply).toList(),
+                choices.a()),
             choices.xi().multiplyAdd(e, choices.eta()),
             choices.zeta().subtract(e.multiply(rho)));
     challenged.session.advance(new Responded(commit, first, points, challenge));

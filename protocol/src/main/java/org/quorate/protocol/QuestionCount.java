@@ -68,7 +68,9 @@ public record QuestionCount(
     return majority.isEven(yes, voting) ? Decision.TIED : Decision.LOST;
   }
 
-  /** An option needs one of the places and the majority. Those level for the last place are tied. */
+  /**
+   * An option needs one of the places and the majority. Those level for the last place are tied.
+   */
   private static Decision option(QuestionRule rule, long own, List<Long> votes, long voting) {
     long ahead = votes.stream().filter(other -> other > own).count();
     long aheadOrLevel = votes.stream().filter(other -> other >= own).count();

@@ -50,6 +50,19 @@ public record QuestionRule(boolean abstain, List<String> options, int choose, Ma
     return boxes() + (choose > 1 ? 1 : 0);
   }
 
+  /** How it is decided, in words. */
+  public String summary() {
+    String needs = majority + (abstain ? " of those who do not abstain" : " of the votes");
+    if (!hasOptions()) {
+      return "needs " + needs;
+    }
+    String places = choose == 1 ? "choose 1" : "choose up to " + choose;
+    return places
+        + (majority.equals(Majority.PLURALITY)
+            ? "; the most votes win"
+            : "; a winner needs " + needs);
+  }
+
   static QuestionRule read(Reader in) {
     return new QuestionRule(in.flag(), in.list(in.u8(), Reader::text), in.u8(), Majority.read(in));
   }

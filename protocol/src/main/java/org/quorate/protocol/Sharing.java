@@ -56,7 +56,9 @@ public final class Sharing {
     return plus(left, right.stream().map(Scalar::negate).toList());
   }
 
-  /** pack(x): one scalar per answer becomes one per lane, the first lowest. Later bits are left out. */
+  /**
+   * pack(x): one scalar per answer becomes one per lane, the first lowest. Later bits are left out.
+   */
   public List<Scalar> pack(List<Scalar> digits) {
     List<Scalar> packed = new ArrayList<>(lanes);
     for (int from = 0; from < parameters.answers(); from += parameters.answersPerLane()) {

@@ -41,7 +41,8 @@ public final class Term<T> {
   public static final Term<Languages> LANGUAGES =
       new Term<>(0x12, "languages", Languages::read, (out, languages) -> languages.write(out));
 
-  static final List<Term<?>> ALL = List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES, QUESTION_RULES, QUORUM, LANGUAGES);
+  static final List<Term<?>> ALL =
+      List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES, QUESTION_RULES, QUORUM, LANGUAGES);
 
   private final int tag;
   private final String noun;

@@ -30,7 +30,12 @@ final class Cheat {
     return prove(ELECTION, member, proven, shared, bend);
   }
 
-  static Ballot prove(Rehearsal election, int member, List<Scalar> proven, List<Scalar> shared, UnaryOperator<List<Scalar>> bend) {
+  static Ballot prove(
+      Rehearsal election,
+      int member,
+      List<Scalar> proven,
+      List<Scalar> shared,
+      UnaryOperator<List<Scalar>> bend) {
     Manifest manifest = election.manifest();
     Attempt attempt = new Attempt(election, member);
     SessionName name = attempt.opened.session().name();
@@ -48,7 +53,9 @@ final class Cheat {
     List<Scalar> a = choices.a();
     List<Scalar> y =
         Sharing.plus(
-            bend.apply(manifest.sharing().share(manifest.sharing().pack(shared), choices.coefficients())), masks);
+            bend.apply(
+                manifest.sharing().share(manifest.sharing().pack(shared), choices.coefficients())),
+            masks);
     List<Scalar> cross = new ArrayList<>();
     for (int q = 0; q < a.size(); q++) {
       cross.add(a.get(q).multiply(Scalar.ONE.subtract(proven.get(q).add(proven.get(q)))));
@@ -65,7 +72,12 @@ final class Cheat {
     Scalar e = challenge.e();
     Responses responses =
         new Responses(
-            Sharing.plus(proven.stream().limit(manifest.parameters().layout().sent()).map(e::multiply).toList(), a),
+            Sharing.plus(
+                proven.stream()
+                    .limit(manifest.parameters().layout().sent())
+                    .map(e::multiply)
+                    .toList(),
+                a),
             choices.xi().multiplyAdd(e, choices.eta()),
             choices.zeta().subtract(e.multiply(challenge.weigh(blindings))));
     return new Ballot(

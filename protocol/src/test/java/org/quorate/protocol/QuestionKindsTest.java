@@ -34,7 +34,8 @@ class QuestionKindsTest {
   @Test
   void everyKindIsCountedExactlyWithAndWithoutStandbySlots() {
     Random random = new Random(2);
-    List<boolean[]> answers = IntStream.range(0, 30).mapToObj(_ -> Answers.random(LAYOUT, random)).toList();
+    List<boolean[]> answers =
+        IntStream.range(0, 30).mapToObj(_ -> Answers.random(LAYOUT, random)).toList();
     List<byte[]> ballots = new ArrayList<>(ELECTION.ballots(0, answers.subList(0, 15)));
     ballots.addAll(ELECTION.ballots(15, answers.subList(15, 30), Set.of(1, 4, 6)));
     Parameters parameters = ELECTION.manifest().parameters();
@@ -63,7 +64,8 @@ class QuestionKindsTest {
     BallotLayout layout = new BallotLayout(List.of(among(options, choose, Majority.PLURALITY)));
     Set<Integer> provable = new HashSet<>();
     for (int bits = 0; bits < 1 << layout.sent(); bits++) {
-      Scalar implied = layout.complete(Sharing.bits(unpack(bits, layout.sent())), Scalar.ONE).getLast();
+      Scalar implied =
+          layout.complete(Sharing.bits(unpack(bits, layout.sent())), Scalar.ONE).getLast();
       if (implied.isZero() || implied.equals(Scalar.ONE)) {
         provable.add(bits % (1 << layout.answers()));
       }
@@ -97,7 +99,8 @@ class QuestionKindsTest {
   void anIllegalBallotIsRefusedThoughTheSealerHelps(String digits, boolean legal) {
     List<Scalar> sent = Sharing.bits(Answers.parse(digits.replace(" ", ""), LAYOUT.sent()));
     List<Scalar> bits = LAYOUT.complete(sent, Scalar.ONE);
-    byte[] entry = Cheat.entry(ELECTION, Cheat.prove(ELECTION, 1, bits, bits, UnaryOperator.identity()));
+    byte[] entry =
+        Cheat.entry(ELECTION, Cheat.prove(ELECTION, 1, bits, bits, UnaryOperator.identity()));
     Result<VerifiedBallot> verdict =
         new BallotVerifier(ELECTION.manifest(), ELECTION).verify(List.of(entry)).getFirst();
     assertEquals(legal, verdict.ok());
@@ -130,7 +133,13 @@ class QuestionKindsTest {
     "1,1,true, 9,0,1, CARRIED"
   })
   void aMotionNeedsItsMajorityOfThoseWhoDoNotAbstain(
-      int numerator, int denominator, boolean atLeast, long yes, long no, long abstain, QuestionCount.Decision decision) {
+      int numerator,
+      int denominator,
+      boolean atLeast,
+      long yes,
+      long no,
+      long abstain,
+      QuestionCount.Decision decision) {
     QuestionRule rule = QuestionRule.yesOrNo(true, new Majority(numerator, denominator, atLeast));
     QuestionCount count = QuestionCount.of(rule, yes + no + abstain, List.of(yes, no), true);
     assertEquals(List.of(decision), count.decisions());
@@ -150,18 +159,23 @@ class QuestionKindsTest {
     "2,false, 10, 7 4 3 2, [carried; lost; lost]",
     "2,false, 10, 7 4 3 3, [carried; carried; lost]"
   })
-  void anOptionNeedsAPlaceAndItsMajority(int choose, boolean plurality, long ballots, String votes, String decisions) {
+  void anOptionNeedsAPlaceAndItsMajority(
+      int choose, boolean plurality, long ballots, String votes, String decisions) {
     QuestionRule rule = among(3, choose, plurality ? Majority.PLURALITY : Majority.MORE_THAN_HALF);
     List<Long> counts = Arrays.stream(votes.split(" ")).map(Long::valueOf).toList();
-    assertEquals(decisions.replace(';', ','), QuestionCount.of(rule, ballots, counts, true).decisions().toString());
+    assertEquals(
+        decisions.replace(';', ','),
+        QuestionCount.of(rule, ballots, counts, true).decisions().toString());
   }
 
   @Test
   void abstentionsCountTowardsTheQuorum() {
     Definition definition = ELECTION.manifest().definition().with(Term.QUORUM, 10);
     List<Long> oneVoter = Fixtures.count(List.of(AnswerText.parse(LAYOUT, "yes,yes,1,1")));
-    assertEquals("[carried]", QuestionCount.all(definition, 10, oneVoter).get(1).decisions().toString());
-    assertEquals("[not quorate]", QuestionCount.all(definition, 9, oneVoter).get(1).decisions().toString());
+    assertEquals(
+        "[carried]", QuestionCount.all(definition, 10, oneVoter).get(1).decisions().toString());
+    assertEquals(
+        "[not quorate]", QuestionCount.all(definition, 9, oneVoter).get(1).decisions().toString());
   }
 
   @ParameterizedTest
@@ -205,7 +219,8 @@ class QuestionKindsTest {
   }
 
   private static QuestionRule among(int options, int choose, Majority majority) {
-    return QuestionRule.among(IntStream.range(0, options).mapToObj(o -> "Option " + o).toList(), choose, majority);
+    return QuestionRule.among(
+        IntStream.range(0, options).mapToObj(o -> "Option " + o).toList(), choose, majority);
   }
 
   private static boolean[] unpack(int bits, int count) {

@@ -35,7 +35,9 @@ public final class Answers {
 
   /** Digits where each question is one, and otherwise words. {@link AnswerText} reads both. */
   public static String show(BallotLayout layout, boolean[] answers) {
-    return answers.length == layout.rules().size() ? format(answers) : AnswerText.format(layout, answers);
+    return answers.length == layout.rules().size()
+        ? format(answers)
+        : AnswerText.format(layout, answers);
   }
 
   /** Valid answers, in which each number of marks that a question allows is as likely. */
@@ -44,7 +46,8 @@ public final class Answers {
   }
 
   /** Valid answers that differ from these in every question. */
-  public static boolean[] otherThan(BallotLayout layout, boolean[] answers, RandomGenerator random) {
+  public static boolean[] otherThan(
+      BallotLayout layout, boolean[] answers, RandomGenerator random) {
     List<List<Integer>> all = new ArrayList<>();
     while (all.size() < layout.rules().size()) {
       List<Integer> boxes = boxes(layout.rules().get(all.size()), random);

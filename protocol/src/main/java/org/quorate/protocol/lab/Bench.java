@@ -13,13 +13,13 @@ import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.BallotLayout;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Majority;
 import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.Parameters;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.lab.LocalBooth.Party;
 
@@ -69,9 +69,13 @@ public final class Bench {
             new Parameters(
                 standard.authorities(),
                 standard.threshold(),
-                new BallotLayout(Collections.nCopies(standard.answers(), QuestionRule.yesOrNo(abstain, Majority.MORE_THAN_HALF))),
+                new BallotLayout(
+                    Collections.nCopies(
+                        standard.answers(),
+                        QuestionRule.yesOrNo(abstain, Majority.MORE_THAN_HALF))),
                 answersPerLane,
-                batch, standard.version()),
+                batch,
+                standard.version()),
             Entropy.secure());
     verifier = new BallotVerifier(election.manifest(), election);
     credentials = IntStream.range(0, batch).mapToObj(election::credential).toList();

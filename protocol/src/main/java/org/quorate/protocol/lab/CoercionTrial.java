@@ -12,7 +12,8 @@ import org.quorate.protocol.lab.Transcript.Setup;
 
 /**
  * One run of the argument for receipt-freeness: what a coercer makes of a true transcript and of
- * one forged for another answer to every question, alone and then with the sealer's secret k as a control.
+ * one forged for another answer to every question, alone and then with the sealer's secret k as a
+ * control.
  */
 public record CoercionTrial(
     boolean forgedBeforeCommit,

@@ -19,7 +19,6 @@ import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotLayout;
-import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -29,6 +28,7 @@ import org.quorate.protocol.Parameters;
 import org.quorate.protocol.PrivateSums;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.RollProof;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.StandbyTable;
@@ -277,19 +277,20 @@ public final class Rehearsal implements PublicFiles {
     }
     List<QuestionRule> rules = parameters.layout().rules();
     return new Definition(
-        "Rehearsal",
-        IntStream.rangeClosed(1, rules.size()).mapToObj(q -> "Question " + q).toList(),
-        parameters.threshold(),
-        Math.min(rules.size(), parameters.answersPerLane()),
-        parameters.members(),
-        Instant.EPOCH,
-        Instant.parse("2999-01-01T00:00:00Z"),
-        ZoneOffset.UTC,
-        Duration.ZERO,
-        bytes(random),
-        null,
-        authorities,
-        replicas).withRules(rules, parameters.answersPerLane());
+            "Rehearsal",
+            IntStream.rangeClosed(1, rules.size()).mapToObj(q -> "Question " + q).toList(),
+            parameters.threshold(),
+            Math.min(rules.size(), parameters.answersPerLane()),
+            parameters.members(),
+            Instant.EPOCH,
+            Instant.parse("2999-01-01T00:00:00Z"),
+            ZoneOffset.UTC,
+            Duration.ZERO,
+            bytes(random),
+            null,
+            authorities,
+            replicas)
+        .withRules(rules, parameters.answersPerLane());
   }
 
   private static byte[] bytes(RandomGenerator random) {

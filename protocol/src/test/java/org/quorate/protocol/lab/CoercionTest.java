@@ -25,7 +25,8 @@ import org.quorate.protocol.lab.Transcript.Setup;
 class CoercionTest {
   private static final Parameters SHAPE = new Parameters(7, 4, 18, 10, 3);
   private static final Rehearsal ELECTION = Rehearsal.create(SHAPE, new Random(1));
-  private static final Rehearsal EVERY_KIND = Rehearsal.create(Rehearsal.standard(3, CoercionTrial.EVERY_KIND), new Random(2));
+  private static final Rehearsal EVERY_KIND =
+      Rehearsal.create(Rehearsal.standard(3, CoercionTrial.EVERY_KIND), new Random(2));
   private static final boolean[] REAL = Answers.parse("101100111000101101", 18);
   private static final boolean[] CLAIMED = Answers.parse("011100001011101100", 18);
 

@@ -47,7 +47,8 @@ class SecondBallotTest {
   }
 
   private static Optional<List<Integer>> changes(int version) {
-    Rehearsal election = Rehearsal.create(new Parameters(7, 4, BallotLayout.plain(5), 3, 3, version), new Random(1));
+    Rehearsal election =
+        Rehearsal.create(new Parameters(7, 4, BallotLayout.plain(5), 3, 3, version), new Random(1));
     return view(election, LAPTOP).changesIn(view(election, PHONE));
   }
 

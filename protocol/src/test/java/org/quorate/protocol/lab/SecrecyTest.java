@@ -37,7 +37,10 @@ class SecrecyTest {
         int[] three = IntStream.rangeClosed(1, 7).filter(j -> (set >> (j - 1) & 1) == 1).toArray();
         for (byte[] ballot : List.of(BALLOT, outage)) {
           Coalition coalition = coalition(ELECTION, ballot, three);
-          assertEquals(Optional.empty(), objection(coalition, Answers.random(ELECTION.manifest().parameters().layout(), random)));
+          assertEquals(
+              Optional.empty(),
+              objection(
+                  coalition, Answers.random(ELECTION.manifest().parameters().layout(), random)));
           assertTrue(coalition.read().isEmpty());
         }
         sets++;

@@ -1,0 +1,88 @@
+import assert from "node:assert/strict";
+import { before, describe, it } from "node:test";
+import { type Bytes, join, times, u8, u16 } from "../src/bytes.ts";
+import { PLAIN, type Rule } from "../src/questions.ts";
+import { TermTag } from "../src/terms.ts";
+import { forge, type Plan, term, text } from "./forge.ts";
+import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
+
+const folder = scratch();
+const MOTION: Rule = { ...PLAIN, abstain: true, p: 2, d: 3, atLeast: true };
+const SEATS: Rule = { ...PLAIN, abstain: true, m: 4, k: 3 };
+
+const options = (m: number) => join(u8(m), ...times(m, (o) => text(`Option ${o}`)));
+const encode = ({ abstain, m, k, p, d, atLeast }: Rule) =>
+  join(u8(Number(abstain)), options(m), u8(k), u16(p), u16(d), u8(Number(atLeast)));
+const quorum = (ballots: number) => term(TermTag.quorum, Uint8Array.of(0, 0, 0, ballots));
+const french = (tag: string, m: number) =>
+  term(
+    TermTag.languages,
+    join(
+      text("en"),
+      u8(1),
+      text(tag),
+      text("Titre"),
+      u16(2),
+      text("Un"),
+      text("Deux"),
+      options(0),
+      options(m),
+    ),
+  );
+
+/** Each ballot is yes and no; four options and an abstention; and a slack bit. */
+function plan(ballots: string[], more: Bytes[] = [], rules = [MOTION, SEATS]): Partial<Plan> {
+  return {
+    rules,
+    terms: [
+      term(TermTag.minimumTurnout, new Uint8Array(4)),
+      term(TermTag.rules, join(u16(rules.length), ...rules.map(encode))),
+      ...more,
+    ],
+    ballots: ballots.map((digits) => ({ answers: [...digits.replaceAll(" ", "")].map(Number) })),
+  };
+}
+
+const VOTES = ["10 11100 0", "10 11000 0", "01 10000 1", "00 00001 0"];
+
+const INVALID: [name: string, Partial<Plan>, entry: number, cause: RegExp][] = [
+  ["yes and no together", plan(["11 11100 0"]), 1, /0 or 1/],
+  ["one option too many", plan(["10 11110 0"]), 1, /0 or 1/],
+  ["an option beside an abstention", plan(["10 10001 0"]), 1, /0 or 1/],
+  ["no option and no abstention", plan(["10 00000 1"]), 1, /0 or 1/],
+  ["more places than options", plan([], [], [MOTION, { ...SEATS, k: 5 }]), 0, /choose/],
+  ["a majority above the whole", plan([], [], [{ ...MOTION, p: 4 }, SEATS]), 0, /majority/],
+  ["a quorum above the roll", plan([], [quorum(5)]), 0, /quorum/],
+  ["a translation that lacks an option", plan([], [french("fr", 3)]), 0, /other options/],
+  ["one language twice", plan([], [french("en", 4)]), 0, /twice/],
+];
+
+describe("both verifiers, on abstentions and options", AT_ONCE, () => {
+  before(() => succeed(`${HOME}quorate`, "--version"));
+
+  it("count and decide alike", async () => {
+    forge(`${folder}/counted`, plan(VOTES, [quorum(4), french("fr-CA", 4)]));
+    assert.deepEqual((await agreedReport(`${folder}/counted`)).questions, [
+      { votes: [2, 1], abstain: 1, decisions: ["carried"] },
+      { votes: [3, 2, 1, 0], abstain: 1, decisions: ["carried", "carried", "lost", "lost"] },
+    ]);
+  });
+
+  it("decide nothing without a quorum", async () => {
+    forge(`${folder}/few`, plan(VOTES.slice(0, 3), [quorum(4)]));
+    const { questions } = await agreedReport(`${folder}/few`);
+    assert.deepEqual(
+      questions?.flatMap((q) => q.decisions),
+      times(5, () => "not quorate"),
+    );
+  });
+
+  for (const [name, changes, entry, cause] of INVALID) {
+    it(`refuse ${name}`, async () => {
+      forge(`${folder}/${name}`, changes);
+      const { error } = await agreedReport(`${folder}/${name}`);
+      assert.equal(error?.entry, entry);
+      assert.match(error.cause, cause);
+    });
+  }
+});
