@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -116,24 +117,34 @@ final class Archive {
 
   /** Removes the secret sums, and any half-written copy. */
   void deleteCheckpoint() throws IOException {
-    Files.deleteIfExists(checkpointFile());
-    Files.deleteIfExists(Path.of(checkpointFile() + ".next"));
-    folder.sync();
+    String name = checkpointFile().getFileName().toString();
+    folder.delete(name);
+    folder.delete(name + ".next"); // What a write by release 0.2.0 may have left.
   }
 
   /** Records the signed opening, which names its head, before anyone else sees it. */
   void saveOpening(byte[] entry) {
     write(openingFile(), entry);
+    write(openingCopy(), entry);
   }
 
-  /** The signed opening, if it is whole. */
+  /** The log cannot show an opening that never reached it, so this one fact is kept twice. */
+  private Path openingCopy() {
+    return Path.of(openingFile() + ".copy");
+  }
+
+  /** The signed opening, if either copy is whole. */
   Optional<byte[]> loadOpening() {
-    return read(
-        openingFile(),
+    Function<byte[], byte[]> check =
         entry -> {
           Opening.decode(self.manifest(), entry);
           return entry;
-        });
+        };
+    Optional<byte[]> opening = read(openingFile(), check).or(() -> read(openingCopy(), check));
+    for (Path file : List.of(openingFile(), openingCopy())) {
+      opening.ifPresent(entry -> folder.guard(file.getFileName().toString(), entry));
+    }
+    return opening;
   }
 
   void saveEvidence(byte[] evidence) {
@@ -151,7 +162,10 @@ final class Archive {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw new IllegalArgumentException("it is too large");
       }
-      return Optional.of(decode.apply(Files.readAllBytes(file)));
+      byte[] bytes = Files.readAllBytes(file);
+      T decoded = decode.apply(bytes);
+      folder.guard(file.getFileName().toString(), bytes);
+      return Optional.of(decoded);
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException | IllegalArgumentException e) {

@@ -13,12 +13,14 @@ import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Chore;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.reader.BoardWatch;
+import org.quorate.reader.ElectionRepair;
 import org.quorate.reader.Endpoints;
 import org.quorate.reader.HeadTracker;
 import org.quorate.reader.PublicRecord;
@@ -175,13 +177,15 @@ public final class AuthorityNode implements AutoCloseable {
     DataFolder data = own(DataFolder.open(config.data()));
     data.claim("authority", self.manifest().idHex(), self.number());
     Archive archive = new Archive(self, data, onFatal);
+    own(Chore.scrubWhole("scrub-data", data::scrub, onFatal));
+    ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
     BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
     WarmUp.run(self.parameters());
     for (String address : addresses) {
       if (config.part() instanceof Part.Shard) {
         serveShard(address);
       } else {
-        serve(address, archive, board);
+        serve(address, archive, board, files);
       }
     }
     LOG.info("authority {} is serving at {} ({})", self.number(), addresses, Group.backend());
@@ -208,12 +212,13 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   /** Runs what the definition puts at one address: a server, the counter, or both. */
-  private void serve(String address, Archive archive, BoardWatch board) {
+  private void serve(String address, Archive archive, BoardWatch board, ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
     int server = self.listing().servers().indexOf(address);
     Booth booth = server < 0 ? null : startBooth(server, routes, metrics);
-    Supplier<Health> around = Surroundings.of(address, config.certificate(), board, metrics);
+    Supplier<Health> outside = Surroundings.of(address, config.certificate(), board, metrics);
+    Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
     if (address.equals(self.listing().counter())) {
       Counter counter = own(newCounter(archive, backlog -> allowance(booth, backlog)));

@@ -250,7 +250,7 @@ class CounterTest {
   @Test
   void aFailedWriteStopsTheNodeBeforeTheOpeningLeaves() throws IOException {
     board.append(ballots.subList(0, 5)).append(fixture.officersClose());
-    Files.createDirectories(Path.of(file(1, "opening") + ".next"));
+    Files.createDirectories(file(1, "opening").resolve("in the way"));
     start(1);
     awaitHalt(1);
     assertEquals(1, fatal.size());

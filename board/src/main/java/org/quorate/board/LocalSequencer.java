@@ -18,6 +18,7 @@ import org.quorate.tlog.Merkle;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
 import org.quorate.wire.Handler;
+import org.quorate.wire.Health;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 import org.quorate.wire.Routes;
@@ -26,6 +27,9 @@ import org.quorate.wire.Routes;
 final class LocalSequencer implements Ordering, AutoCloseable {
   /** Consensus repeats what matters, so an older message is not worth holding. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Time for the smallest answer on the slowest link. The asker sizes them to take a second. */
+  private static final Duration STRETCH_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Response DONE = Response.ok(new byte[0]);
 
@@ -53,7 +57,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 keys.cosigner(),
                 replica.clock()),
             Timing.DEFAULT.withPace(replica.pace()));
-    sequencer = Sequencer.start(config, folder, this::send, replica.onFatal());
+    sequencer = Sequencer.start(config, folder, this::send, this::sendStretches, replica.onFatal());
+
     replica
         .metrics()
         .gauge("quorate.sequencer.round", "The consensus round", () -> sequencer.status().round());
@@ -65,7 +70,18 @@ final class LocalSequencer implements Ordering, AutoCloseable {
         (_, _) -> {});
   }
 
+  private void sendStretches(int to, byte[] message) {
+    Request request = Request.post(PeerProtocol.STRETCHES, message);
+    Futures.then(peers.send(others.get(to - 1), request, STRETCH_TIMEOUT), (_, _) -> {});
+  }
+
   void route(Routes routes) {
+    routes.post(
+        PeerProtocol.STRETCHES,
+        request -> {
+          sequencer.receiveStretches(peers.sender(request), request.body());
+          return DONE.now();
+        });
     routes.post(
         PeerProtocol.CONSENSUS,
         request -> {
@@ -96,8 +112,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             : Response.text(403, "only this replica's own workers may ask that").now();
   }
 
-  boolean ready() {
-    return sequencer.status().ready();
+  boolean isDamaged() {
+    return sequencer.isDamaged();
+  }
+
+  Health health() {
+    if (sequencer.isDamaged()) {
+      return Health.damaged("its disk has lost history that no peer has sent yet");
+    }
+    return sequencer.status().ready() ? Health.READY : Health.starting("it is catching up");
   }
 
   @Override

@@ -16,6 +16,9 @@ public final class PeerProtocol {
   /** Sequencer to sequencer: an envelope of consensus messages. */
   public static final String CONSENSUS = "/peer/1/consensus";
 
+  /** Sequencer to sequencer: a question or an answer about settled history. */
+  static final String STRETCHES = "/peer/1/stretches";
+
   /** Worker to its own sequencer: a certificate to order. */
   static final String SUBMIT = "/own/1/submit";
 

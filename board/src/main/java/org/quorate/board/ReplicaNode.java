@@ -1,7 +1,6 @@
 package org.quorate.board;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -11,8 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Chore;
+import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.election.WarmUp;
@@ -20,6 +22,7 @@ import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.Definition;
 import org.quorate.reader.BoardWatch;
+import org.quorate.reader.ElectionRepair;
 import org.quorate.reader.Surroundings;
 import org.quorate.sequencer.Committee;
 import org.quorate.sequencer.Sequencer;
@@ -103,6 +106,9 @@ public final class ReplicaNode implements AutoCloseable {
     DataFolder data = own(DataFolder.open(config.data()));
     String election = replica.manifest().idHex();
     data.claim("replica", election, replica.peers().self());
+    own(Chore.scrubWhole("scrub-data", data::scrub, config.onFatal()));
+    ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
+    Supplier<Health> storage = files::health;
     BoardWatch board = own(BoardWatch.ofSequencers(replica.manifest(), network));
     if (workers.isEmpty()) {
       Group.warmUpInBackground();
@@ -124,13 +130,8 @@ public final class ReplicaNode implements AutoCloseable {
                       .observed(
                           replica.metrics(),
                           election,
-                          () ->
-                              board
-                                  .health()
-                                  .and(
-                                      sequencer.ready()
-                                          ? Health.READY
-                                          : Health.starting("it is catching up")))));
+                          () -> board.health().and(sequencer.health()))));
+      storage = () -> files.health().and(sequencer.isDamaged() ? sequencer.health() : Health.READY);
       ordering = sequencer;
     }
     for (int index : workers) {
@@ -144,8 +145,10 @@ public final class ReplicaNode implements AutoCloseable {
               new ListenOptions(
                   addresses.address(), config.keys().tls(), maxBody, null, config.certificate()),
               worker.publicRoutes(
-                  Surroundings.of(
-                      addresses.address(), config.certificate(), board, replica.metrics()))));
+                  both(
+                      storage,
+                      Surroundings.of(
+                          addresses.address(), config.certificate(), board, replica.metrics())))));
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
@@ -210,10 +213,12 @@ public final class ReplicaNode implements AutoCloseable {
     };
   }
 
+  private static Supplier<Health> both(Supplier<Health> one, Supplier<Health> other) {
+    return () -> one.get().and(other.get());
+  }
+
   private static Path folder(DataFolder data, String name) throws IOException {
-    Path folder = Files.createDirectories(data.resolve(name));
-    data.sync();
-    return folder;
+    return PendingFile.createFolder(data.resolve(name));
   }
 
   private <T extends AutoCloseable> T own(T part) {

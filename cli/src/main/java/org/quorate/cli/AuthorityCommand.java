@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.audit.NodeElection;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.Erasure;
 import org.quorate.authority.Part;
@@ -87,7 +88,7 @@ final class AuthorityCommand {
       AuthorityKeyring keys = AuthorityKeyring.read(node.keys);
       var config =
           new AuthorityNode.Config(
-              ElectionFolder.open(node.election),
+              NodeElection.open(node.election),
               keys,
               node.data,
               Clock.systemUTC(),

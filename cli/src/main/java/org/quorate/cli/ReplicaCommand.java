@@ -3,9 +3,9 @@ package org.quorate.cli;
 import java.time.Clock;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.audit.NodeElection;
 import org.quorate.board.Part;
 import org.quorate.board.ReplicaNode;
-import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.wire.Fatal;
 import picocli.CommandLine.ArgGroup;
@@ -58,7 +58,7 @@ final class ReplicaCommand {
       ReplicaKeyring keys = ReplicaKeyring.read(node.keys);
       ReplicaNode.Config config =
           new ReplicaNode.Config(
-              ElectionFolder.open(node.election),
+              NodeElection.open(node.election),
               keys,
               node.data,
               only == null ? Part.WHOLE : only.part(),

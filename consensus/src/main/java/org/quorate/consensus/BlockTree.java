@@ -33,11 +33,14 @@ final class BlockTree {
   private final Membership members;
   private final TreeMap<Long, Round> rounds = new TreeMap<>();
   private final TreeMap<Long, QuorumCertificate> finalizations = new TreeMap<>();
+  private BlockId committed = BlockId.GENESIS;
   private @Nullable QuorumCertificate lastCommit;
 
   BlockTree(Membership members, @Nullable QuorumCertificate lastCommit) {
     this.members = members;
-    this.lastCommit = lastCommit;
+    if (lastCommit != null) {
+      markCommitted(lastCommit);
+    }
   }
 
   /** Takes in a journal, and returns the last round that it shows to have ended. */
@@ -80,7 +83,7 @@ final class BlockTree {
   }
 
   BlockId committed() {
-    return lastCommit == null ? BlockId.GENESIS : lastCommit.subject();
+    return committed;
   }
 
   @Nullable QuorumCertificate lastCommit() {
@@ -127,9 +130,15 @@ final class BlockTree {
   }
 
   void markCommitted(QuorumCertificate finalization) {
+    markCommitted(finalization.subject(), finalization);
+  }
+
+  /** The finalization is the latest known, which may be of an earlier block. */
+  void markCommitted(BlockId block, @Nullable QuorumCertificate finalization) {
+    committed = block;
     lastCommit = finalization;
-    rounds.headMap(finalization.round(), true).clear();
-    finalizations.headMap(finalization.round(), true).clear();
+    rounds.headMap(block.round(), true).clear();
+    finalizations.headMap(block.round(), true).clear();
   }
 
   /**

@@ -97,6 +97,19 @@ public final class Simplex {
     return tree.snapshot(self);
   }
 
+  /**
+   * Moves to a block that the application has committed by itself, from its disk or from its peers'
+   * settled history. A committed block was notarized, so a quorum has entered its round.
+   *
+   * @param lastCommit the latest finalization of a block up to that one, if there is any
+   */
+  public void skipTo(BlockId committed, @Nullable QuorumCertificate lastCommit) {
+    if (committed.round() > tree.committed().round()) {
+      tree.markCommitted(committed, lastCommit);
+      current = Math.max(current, committed.round() + 1);
+    }
+  }
+
   /** Takes a message from another replica, whose identity the link has proved. */
   public void receive(int from, Message message, long now) {
     Decoder.require(from != self && members.contains(from), "the sender is not a peer");

@@ -3,49 +3,70 @@ package org.quorate.election;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The roll or a standby table, with its Merkle tree. Thread-safe.
  *
  * <p>Memory holds the tree above blocks of 64 members, about a byte a member. A block is hashed
- * again before its first use and for every path, so an entry is returned only if {@link #root}
- * covers it, wherever the blocks' hashes came from.
+ * before its first use, and compared with a checksum from that moment at every later one. So an
+ * entry is returned only if {@link #root} covers it, whenever the disk was damaged.
  */
 public final class Column {
+  private static final Logger LOG = LoggerFactory.getLogger(Column.class);
   private static final int BLOCK_MEMBERS = 64;
   private static final int BLOCKS_PER_CHUNK = 256;
+
+  /** Where a damaged block lies in the file. */
+  public record Damage(int block, long offset, int length) {}
 
   private final ColumnFile file;
   private final Levels upper;
 
-  /** Read and set without a lock: a stale false costs one more check. */
-  private final boolean[] checked;
+  /** Odd for a block that has been hashed. Used without a lock: a stale 0 costs one more hash. */
+  private final int[] checksums;
+
+  private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
+
+  /** Good copies of the blocks that could not be written back. */
+  private final Map<Integer, byte[]> patches = new ConcurrentHashMap<>();
 
   Column(ColumnFile file, byte[] blockHashes) {
+    this(file, blockHashes, new int[blocks(file)]);
+  }
+
+  private Column(ColumnFile file, byte[] blockHashes, int[] checksums) {
     this.file = file;
     this.upper = new Levels(blockHashes);
-    this.checked = new boolean[blocks(file)];
+    this.checksums = checksums;
   }
 
   /** Hashes the whole file, on all cores. */
   static Column hash(ColumnFile file, Progress.Task task) throws IOException {
     byte[] hashes = new byte[blockHashBytes(file)];
+    int[] checksums = new int[blocks(file)];
     Parallel.forEachChunk(
         blocks(file),
         BLOCKS_PER_CHUNK,
         (from, to) -> {
           for (int block = from; block < to; block++) {
-            tree(file, block).root().write(hashes, block * Hash.SIZE);
+            byte[] bytes = read(file, block);
+            tree(bytes).root().write(hashes, block * Hash.SIZE);
+            checksums[block] = checksum(bytes);
           }
           task.advance(firstMember(file, to) - firstMember(file, from));
         });
-    Column column = new Column(file, hashes);
-    Arrays.fill(column.checked, true);
-    return column;
+    return new Column(file, hashes, checksums);
   }
 
   public int size() {
@@ -56,28 +77,67 @@ public final class Column {
     return upper.root().bytes();
   }
 
-  /** A member's 32 bytes. Throws IllegalStateException if the disk has damaged them. */
+  /**
+   * A member's 32 bytes.
+   *
+   * @throws IllegalStateException if the disk has damaged them, until they are {@link #repair}ed
+   */
   public byte[] entry(int member) {
-    int block = Objects.checkIndex(member, size()) / BLOCK_MEMBERS;
-    if (!checked[block]) {
-      checkedTree(block);
-    }
-    return file.entry(member);
+    int at = member % BLOCK_MEMBERS * ColumnFile.ENTRY_BYTES;
+    return Arrays.copyOfRange(blockOf(member), at, at + ColumnFile.ENTRY_BYTES);
   }
 
   /** The RFC 6962 inclusion path of a member's entry. */
   public List<byte[]> path(int member) {
-    int block = Objects.checkIndex(member, size()) / BLOCK_MEMBERS;
-    List<Hash> withinBlock = checkedTree(block).path(member % BLOCK_MEMBERS);
-    return Stream.concat(withinBlock.stream(), upper.path(block).stream())
+    List<Hash> withinBlock = tree(blockOf(member)).path(member % BLOCK_MEMBERS);
+    return Stream.concat(withinBlock.stream(), upper.path(member / BLOCK_MEMBERS).stream())
         .map(Hash::bytes)
         .toList();
   }
 
   /** Checks every block now, so that no later lookup waits for the disk or for that check. */
   public void checkAll() {
-    for (int member = 0; member < size(); member += BLOCK_MEMBERS) {
-      var _ = entry(member);
+    check(0, size());
+  }
+
+  /** Reads the entries of these members again, and notes any {@link #damage}. */
+  public void check(int from, int to) {
+    for (int block = from / BLOCK_MEMBERS; block < Math.ceilDiv(to, BLOCK_MEMBERS); block++) {
+      var _ = checked(block);
+    }
+  }
+
+  /** The blocks that were found damaged and have not been repaired. */
+  public List<Damage> damage() {
+    return damaged.stream()
+        .map(
+            block -> {
+              long offset = ColumnFile.offset(firstMember(file, block));
+              long end = ColumnFile.offset(firstMember(file, block + 1));
+              return new Damage(block, offset, (int) (end - offset));
+            })
+        .toList();
+  }
+
+  /**
+   * Takes a copy of a damaged block, and writes it back if the file can be written.
+   *
+   * @throws IllegalArgumentException unless the root covers these very bytes
+   */
+  public void repair(Damage damage, byte[] copy) {
+    if (copy.length != damage.length() || !tree(copy).root().equals(upper.leaf(damage.block()))) {
+      throw new IllegalArgumentException("that copy of " + file.path() + " is damaged too");
+    }
+    patches.put(damage.block(), copy);
+    damaged.remove(damage.block());
+    try {
+      file.overwrite(damage.offset(), copy);
+      if (Arrays.equals(read(file, damage.block()), copy)) {
+        patches.remove(damage.block());
+      }
+      LOG.info("repaired {} at byte {}", file.path(), damage.offset());
+    } catch (IOException | InternalError e) {
+      LOG.warn("repaired {} in memory only, so copy it again: {}", file.path(), e.toString());
     }
   }
 
@@ -93,24 +153,54 @@ public final class Column {
     return blocks(file) * Hash.SIZE;
   }
 
-  private Levels checkedTree(int block) {
-    Levels tree = tree(file, block);
-    boolean intact = tree.root().equals(upper.leaf(block));
-    checked[block] = intact;
-    if (!intact) {
+  private byte[] blockOf(int member) {
+    byte[] bytes = checked(Objects.checkIndex(member, size()) / BLOCK_MEMBERS);
+    if (bytes == null) {
       throw new IllegalStateException(
-          "%s is damaged near member %d. Copy it again, and restart."
-              .formatted(file.path(), firstMember(file, block)));
+          "%s is damaged near member %d. A node repairs it from the replicas; or copy it again."
+              .formatted(file.path(), member));
     }
-    return tree;
+    return bytes;
   }
 
-  private static Levels tree(ColumnFile file, int block) {
-    int first = firstMember(file, block);
-    int count = firstMember(file, block + 1) - first;
+  /** A private copy is checked, so that nothing can change between the check and the use. */
+  private byte @Nullable [] checked(int block) {
+    byte[] patch = patches.isEmpty() ? null : patches.get(block);
+    if (patch != null) {
+      return patch;
+    }
+    try {
+      byte[] bytes = read(file, block);
+      int checksum = checksum(bytes);
+      if (checksums[block] == checksum || tree(bytes).root().equals(upper.leaf(block))) {
+        checksums[block] = checksum;
+        return bytes;
+      }
+    } catch (InternalError unreadable) {
+      // How the JVM reports a bad sector, or a shortened file, under a mapping.
+    }
+    if (damaged.add(block)) {
+      LOG.warn("{} is damaged near member {}", file.path(), firstMember(file, block));
+    }
+    return null;
+  }
+
+  private static byte[] read(ColumnFile file, int block) {
+    return file.entries(firstMember(file, block), firstMember(file, block + 1));
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue() | 1;
+  }
+
+  private static Levels tree(byte[] block) {
+    int count = block.length / ColumnFile.ENTRY_BYTES;
     byte[] leaves = new byte[count * Hash.SIZE];
     for (int i = 0; i < count; i++) {
-      Merkle.leaf(file.entry(first + i)).write(leaves, i * Hash.SIZE);
+      Merkle.leaf(block, i * ColumnFile.ENTRY_BYTES, ColumnFile.ENTRY_BYTES)
+          .write(leaves, i * Hash.SIZE);
     }
     return new Levels(leaves);
   }

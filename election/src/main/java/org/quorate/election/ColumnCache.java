@@ -16,12 +16,20 @@ import org.quorate.base.PendingFile;
  * when the column's file is modified, so that a bad copy is refused at start and not at first use.
  */
 final class ColumnCache {
+  private static final int MAX_HEADER_BYTES = 128;
+
   private ColumnCache() {}
 
   static Optional<Column> load(Path cache, ColumnFile file, byte[] root) {
+    return load(cache, file, root, false);
+  }
+
+  /** With {@code evenIfModified}, the column may have damaged blocks, and knows what they held. */
+  static Optional<Column> load(Path cache, ColumnFile file, byte[] root, boolean evenIfModified) {
     try (InputStream in = Files.newInputStream(cache)) {
-      byte[] header = header(file);
-      if (!Arrays.equals(in.readNBytes(header.length), header)) {
+      long headerBytes = Files.size(cache) - Column.blockHashBytes(file);
+      byte[] header = in.readNBytes(Math.clamp(headerBytes, 0, MAX_HEADER_BYTES));
+      if (!evenIfModified && !Arrays.equals(header, header(file))) {
         return Optional.empty();
       }
       byte[] hashes = new byte[Column.blockHashBytes(file)];

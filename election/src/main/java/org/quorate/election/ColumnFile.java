@@ -4,9 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
@@ -84,6 +87,22 @@ final class ColumnFile {
             task.advance(to - from);
           });
       file.commit();
+    }
+  }
+
+  /** Writes in place, which the mapping sees. */
+  void overwrite(long offset, byte[] bytes) throws IOException {
+    try (RandomAccessFile out = new RandomAccessFile(path.toFile(), "rws")) {
+      out.seek(offset);
+      out.write(bytes);
+    }
+  }
+
+  void repairHeader(Kind kind) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      if (!Arrays.equals(in.readNBytes(HEADER_BYTES), kind.header())) {
+        overwrite(0, kind.header());
+      }
     }
   }
 

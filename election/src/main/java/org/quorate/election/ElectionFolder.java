@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.quorate.base.PendingFile;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
@@ -40,9 +41,23 @@ public final class ElectionFolder implements PublicFiles {
     this.columns = List.copyOf(columns);
   }
 
-  /** For nodes. The first time on a machine it hashes every byte; later it uses a cache. */
+  private enum Check {
+    EVERY_BYTE,
+    UNLESS_CACHED,
+    ALLOW_DAMAGE
+  }
+
+  /** The first time on a machine it hashes every byte; later it uses a cache. */
   public static ElectionFolder open(Path dir) throws IOException {
-    return open(dir, true, Progress.NONE);
+    return open(dir, Check.UNLESS_CACHED, Progress.NONE);
+  }
+
+  /**
+   * For nodes. As {@link #open}, but a file that was once whole here may have {@link
+   * Column#damage}.
+   */
+  public static ElectionFolder openToRepair(Path dir) throws IOException {
+    return open(dir, Check.ALLOW_DAMAGE, Progress.NONE);
   }
 
   /** For audits. It hashes every byte now, and neither reads nor writes a cache. */
@@ -51,7 +66,7 @@ public final class ElectionFolder implements PublicFiles {
   }
 
   public static ElectionFolder openAndCheck(Path dir, Progress progress) throws IOException {
-    return open(dir, false, progress);
+    return open(dir, Check.EVERY_BYTE, progress);
   }
 
   /** Refuses a place for secrets inside an election's folder, which is copied to other parties. */
@@ -70,8 +85,7 @@ public final class ElectionFolder implements PublicFiles {
         Manifest::decode);
   }
 
-  private static ElectionFolder open(Path dir, boolean cached, Progress progress)
-      throws IOException {
+  private static ElectionFolder open(Path dir, Check check, Progress progress) throws IOException {
     Manifest manifest = readManifest(dir);
     byte[] policy = readSmall(dir.resolve(POLICY), "Copy the whole folder.", bytes -> bytes);
     if (!Arrays.equals(policy, policyBytes(manifest))) {
@@ -79,24 +93,33 @@ public final class ElectionFolder implements PublicFiles {
     }
     Definition definition = manifest.definition();
     Column[] columns = new Column[definition.authorities().size() + 1];
-    long total = (long) columns.length * definition.members();
+    long total = (long) columns.length * definition.rollSize();
     try (Progress.Task task = progress.start("Hashing the roll and tables", total)) {
       Parallel.forEachChunk(
-          columns.length, 1, (j, _) -> columns[j] = openColumn(dir, manifest, j, cached, task));
+          columns.length, 1, (j, _) -> columns[j] = openColumn(dir, manifest, j, check, task));
     }
     return new ElectionFolder(dir, manifest, List.of(columns));
   }
 
   private static Column openColumn(
-      Path dir, Manifest manifest, int j, boolean cached, Progress.Task task) throws IOException {
+      Path dir, Manifest manifest, int j, Check check, Progress.Task task) throws IOException {
     ColumnFile file = mapColumn(dir, manifest.definition(), j);
     byte[] root = root(manifest, j);
+    boolean cached = check != Check.EVERY_BYTE;
     Optional<Column> known =
         cached ? ColumnCache.load(cache(dir, j), file, root) : Optional.empty();
     if (known.isPresent()) {
       return known.get();
     }
-    Column column = hashAndCheck(file, root, task);
+    Column column = Column.hash(file, task);
+    if (!Arrays.equals(column.root(), root)) {
+      Column damaged =
+          ColumnCache.load(cache(dir, j), file, root, true)
+              .filter(_ -> check == Check.ALLOW_DAMAGE)
+              .orElseThrow(() -> mismatch(file.path()));
+      damaged.checkAll();
+      return damaged;
+    }
     if (cached) {
       ColumnCache.save(cache(dir, j), column);
     }
@@ -106,22 +129,15 @@ public final class ElectionFolder implements PublicFiles {
   /** Checks a copy of column j, wherever it lies, against the manifest. */
   public static void checkColumn(Path file, Manifest manifest, int j) throws IOException {
     ColumnFile mapped =
-        ColumnFile.map(file, ColumnFile.Kind.of(j), manifest.definition().members());
-    hashAndCheck(mapped, root(manifest, j), _ -> {});
+        ColumnFile.map(file, ColumnFile.Kind.of(j), manifest.definition().rollSize());
+    if (!Arrays.equals(Column.hash(mapped, _ -> {}).root(), root(manifest, j))) {
+      throw mismatch(file);
+    }
   }
 
   /** The length of the roll's file, and of each table's. */
   public static long columnBytes(Definition definition) {
-    return ColumnFile.offset(definition.members());
-  }
-
-  private static Column hashAndCheck(ColumnFile file, byte[] root, Progress.Task task)
-      throws IOException {
-    Column column = Column.hash(file, task);
-    if (!Arrays.equals(column.root(), root)) {
-      throw mismatch(file.path());
-    }
-    return column;
+    return ColumnFile.offset(definition.rollSize());
   }
 
   private static byte[] root(Manifest manifest, int j) {
@@ -145,6 +161,40 @@ public final class ElectionFolder implements PublicFiles {
 
   public Definition definition() {
     return manifest.definition();
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** The roll, then the tables of authorities 1 to n. */
+  public List<Column> columns() {
+    return columns;
+  }
+
+  /** Writes again from memory what has changed of the manifest, the policy and the headers. */
+  public void repairSmallParts() throws IOException {
+    repair(MANIFEST, manifestBytes());
+    repair(POLICY, policyBytes(manifest));
+    for (int j = 0; j < columns.size(); j++) {
+      columns.get(j).file().repairHeader(ColumnFile.Kind.of(j));
+    }
+  }
+
+  private void repair(String name, byte[] right) throws IOException {
+    Path file = dir.resolve(name);
+    if (!Arrays.equals(SmallFile.read(file, right.length), right) && !holdsAnotherElection()) {
+      PendingFile.replace(file, right);
+    }
+  }
+
+  /** An operator may have put one there, and a signed manifest is not damage. */
+  private boolean holdsAnotherElection() throws IOException {
+    try {
+      return !readManifest(dir).idHex().equals(manifest.idHex());
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
   }
 
   public Column roll() {
@@ -223,7 +273,7 @@ public final class ElectionFolder implements PublicFiles {
   }
 
   static ColumnFile mapColumn(Path dir, Definition definition, int j) throws IOException {
-    return ColumnFile.map(dir.resolve(columnName(j)), ColumnFile.Kind.of(j), definition.members());
+    return ColumnFile.map(dir.resolve(columnName(j)), ColumnFile.Kind.of(j), definition.rollSize());
   }
 
   static Path cache(Path dir, int j) {

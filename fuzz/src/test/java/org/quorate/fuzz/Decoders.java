@@ -65,6 +65,7 @@ import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.HeadVote;
 import org.quorate.sequencer.Item;
 import org.quorate.sequencer.Payload;
+import org.quorate.sequencer.StretchMessage;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Frontier;
@@ -319,10 +320,14 @@ final class Decoders {
             .encode(),
         Envelope::decode);
     add(
+        "stretch-message",
+        new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),
+        StretchMessage::decode);
+    add(
         "feed",
         new Feed(
                 1,
-                List.of(new Feed.Batch(batch.digest(), 1, 2, List.of(1, 3), List.of(entry))),
+                List.of(new Feed.Batch(batch.digest(), 1, 2, List.of(entry))),
                 2,
                 2,
                 noise(9),

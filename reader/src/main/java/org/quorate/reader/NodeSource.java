@@ -32,6 +32,16 @@ public record NodeSource(String name, Endpoint endpoint, Network network) implem
     return new Ranges(path, offset);
   }
 
+  @Override
+  public byte[] readRange(String path, long offset, int length) throws IOException {
+    return RecordSource.bounded(path, body(path, sendRange(path, offset, length), 206), length);
+  }
+
+  private Response sendRange(String path, long offset, int length) throws IOException {
+    String wanted = "bytes=" + offset + "-" + (offset + length - 1);
+    return send(Request.get("/" + path).withHeader("range", wanted));
+  }
+
   private Response send(Request request) throws IOException {
     try {
       return network.send(endpoint, request, TIMEOUT).get();
@@ -89,8 +99,7 @@ public record NodeSource(String name, Endpoint endpoint, Network network) implem
 
     private boolean fill() throws IOException {
       if (used == range.length && !last) {
-        String wanted = "bytes=" + offset + "-" + (offset + RANGE_BYTES - 1);
-        Response reply = send(Request.get("/" + path).withHeader("range", wanted));
+        Response reply = sendRange(path, offset, RANGE_BYTES);
         last = reply.status() == 416 || (reply.status() == 200 && offset == 0);
         range = reply.status() == 416 ? new byte[0] : body(path, reply, last ? 200 : 206);
         last |= range.length < RANGE_BYTES;

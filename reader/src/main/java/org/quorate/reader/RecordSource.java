@@ -29,6 +29,13 @@ public interface RecordSource {
     }
   }
 
+  /** Up to {@code length} bytes from the middle of a file. */
+  default byte[] readRange(String path, long offset, int length) throws IOException {
+    try (InputStream in = open(path, offset)) {
+      return in.readNBytes(length);
+    }
+  }
+
   /** The bytes, unless they are over the limit. */
   static byte[] bounded(String path, byte[] bytes, int maxBytes) throws BadRecordException {
     if (bytes.length > maxBytes) {

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.quorate.base.Disk;
 import org.quorate.consensus.Application;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
@@ -13,6 +16,7 @@ import org.quorate.consensus.Digest;
 import org.quorate.consensus.Effects;
 import org.quorate.consensus.History;
 import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
 import org.quorate.protocol.LogRule;
@@ -27,7 +31,7 @@ final class Core implements AutoCloseable {
    * Who this replica is, and its cryptography.
    *
    * @param checker tells whether certificates are all valid
-   * @param journalBytes how far the journal grows before it is compacted
+   * @param journalBytes how far the journal or the chain grows before it is compacted
    */
   record Setup(
       Simplex.Config consensus,
@@ -41,16 +45,21 @@ final class Core implements AutoCloseable {
   /** What readers may be told between turns: all of it is durable. */
   record View(long round, long size, long headSize, byte[] head, boolean ready, boolean started) {}
 
+  /** A replica that keeps up is fewer rounds than this past its last committed block. */
+  private static final int ROUNDS_BEHIND = 3;
+
   private final int self;
   private final Ledger ledger;
   private final StartPermit permit;
   private final Joining joining;
   private final ChainStore chain;
   private final Journal journal;
+  private final HighWaterMark mark;
   private final Pool pool;
   private final Gossip gossip;
   private final HeadCertifier heads;
   private final Simplex simplex;
+  private final long onceCommitted;
   private boolean poolIsStale;
   private long now;
 
@@ -62,7 +71,8 @@ final class Core implements AutoCloseable {
     ledger = new Ledger(setup.manifestLeaf(), setup.limits());
     permit = setup.permit();
     joining = new Joining(disk, permit);
-    chain = new ChainStore(disk, owner, ledger);
+    mark = new HighWaterMark(disk, owner);
+    chain = new ChainStore(disk, owner, setup.journalBytes(), ledger);
     List<Message> journalled = new ArrayList<>();
     try {
       journal = new Journal(disk, owner, setup.journalBytes(), journalled::add);
@@ -74,8 +84,14 @@ final class Core implements AutoCloseable {
     gossip = new Gossip(setup, ledger, pool);
     heads = new HeadCertifier(self, config.members(), setup.heads(), config.timing());
     heads.committed(ledger.head());
+    // Consensus is not ready while it holds a finalization whose block it has not committed.
+    List<QuorumCertificate> onceReached =
+        Stream.of(mark.mark(), chain.highestStored()).filter(Objects::nonNull).toList();
+    journalled.addAll(onceReached);
     simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
-    joining.update(simplex.hasCommitted(), false);
+    simplex.skipTo(chain.committed(), chain.lastCommit());
+    onceCommitted = onceReached.stream().mapToLong(QuorumCertificate::round).max().orElse(0);
+    joining.update(simplex.hasCommitted() || onceCommitted > 0, false);
   }
 
   void submit(Certificate certificate, long time) {
@@ -96,6 +112,11 @@ final class Core implements AutoCloseable {
    */
   long turn(long time, Outbox outbox) {
     now = time;
+    long sizeBefore = ledger.size();
+    if (chain.advance()) {
+      simplex.skipTo(chain.committed(), chain.lastCommit());
+      grewFrom(sizeBefore);
+    }
     gossip.checkIfDue(now);
     Effects effects = simplex.step(now);
 
@@ -104,7 +125,7 @@ final class Core implements AutoCloseable {
       journal.sync();
     }
     chain.sync();
-    joining.update(simplex.hasCommitted(), simplex.isReady());
+    joining.update(simplex.hasCommitted() || onceCommitted > 0, simplex.isReady());
 
     Mailbag mail = new Mailbag();
     effects.sends().forEach(send -> mail.add(send.to(), send.message()));
@@ -114,6 +135,7 @@ final class Core implements AutoCloseable {
     mail.sendAll(outbox);
 
     journal.compactIfLarge(simplex::snapshot);
+    chain.compactIfDue();
     return Math.min(effects.wakeAt(), Math.min(headsAt, gossipAt));
   }
 
@@ -132,10 +154,48 @@ final class Core implements AutoCloseable {
     return chain.batches(from, to);
   }
 
+  StretchFile stretches() {
+    return chain.stretches();
+  }
+
+  /** Tells whether peers may hold settled history that this replica lacks. Any thread may ask. */
+  boolean isBehind(View view) {
+    return !view.ready() || view.round() - chain.committed().round() >= ROUNDS_BEHIND;
+  }
+
+  /** Tells whether the disk shows that it has lost history. Any thread may call this. */
+  boolean isDamaged() {
+    return chain.committed().round() < onceCommitted || chain.stretches().hasLost();
+  }
+
+  /** Notes on disk how far the chain has come. Any thread may call this. */
+  void raiseMark() {
+    mark.raise(chain.lastCommit());
+  }
+
+  /** Reads one piece of the files again, from any thread, and tells whether there was one. */
+  boolean scrub(int piece) {
+    if (piece > 0) {
+      return chain.stretches().read(piece - 1) != null
+          || chain.stretches().digest(piece - 1) != null;
+    }
+    chain.scrub();
+    journal.scrub();
+    mark.scrub();
+    return true;
+  }
+
   @Override
   public void close() {
     try (chain) {
       journal.close();
+    }
+  }
+
+  private void grewFrom(long size) {
+    if (ledger.size() > size) {
+      heads.committed(ledger.head());
+      poolIsStale = true;
     }
   }
 
@@ -188,10 +248,7 @@ final class Core implements AutoCloseable {
     public void commit(History history) {
       long before = ledger.size();
       chain.append(history);
-      if (ledger.size() > before) {
-        heads.committed(ledger.head());
-        poolIsStale = true;
-      }
+      grewFrom(before);
     }
 
     @Override

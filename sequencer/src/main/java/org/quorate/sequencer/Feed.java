@@ -4,7 +4,6 @@ import java.util.List;
 import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Encoder;
-import org.quorate.consensus.Membership;
 
 /**
  * A stretch of the log, committed and durable, as a sequencer tells it to its workers.
@@ -20,30 +19,25 @@ public record Feed(
   private static final int VERSION = 1;
   private static final int MAX_NOTE_BYTES = 64 << 10;
 
-  /** Entries that one certificate added: at least one. Its signers hold their bytes. */
-  public record Batch(
-      Digest digest, int origin, int lane, List<Integer> signers, List<Entry> entries) {
-    private void write(Encoder out) {
-      out.digest(digest).u8(origin).u16(lane);
-      out.list(signers, (signer, to) -> to.u8(signer)).list(entries, Entry::write);
+  /** Entries that one batch added: at least one. */
+  public record Batch(Digest digest, int origin, int lane, List<Entry> entries) {
+    Batch slice(int from, int to) {
+      return to - from == entries.size()
+          ? this
+          : new Batch(digest, origin, lane, entries.subList(from, to));
     }
 
-    private static Batch read(Decoder in) {
-      return new Batch(
-          in.digest(),
-          in.u8(),
-          in.u16(),
-          in.list(Membership.MAX_SIZE, Decoder::u8),
-          in.list(BatchHeader.MAX_ITEMS, Entry::read));
+    void write(Encoder out) {
+      out.digest(digest).u8(origin).u16(lane).list(entries, Entry::write);
+    }
+
+    static Batch read(Decoder in) {
+      return new Batch(in.digest(), in.u8(), in.u16(), in.list(BatchHeader.MAX_ITEMS, Entry::read));
     }
   }
 
   /** One log entry, and its index among the items of its batch header. */
   public record Entry(Item item, int index) {
-    static Entry of(Item item, int index) {
-      return new Entry(item, index);
-    }
-
     public int key() {
       return item.key();
     }
@@ -58,7 +52,7 @@ public record Feed(
     }
 
     private static Entry read(Decoder in) {
-      return of(Item.read(in), in.u16());
+      return new Entry(Item.read(in), in.u16());
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Answers workers' long polls from the disk, on a thread of its own so that no vote waits. */
+/** Answers workers' long polls, on a thread of its own so that no vote waits. */
 final class FeedServer {
   /** The most entries in one feed: under 2 MB, even at one entry a batch. */
   static final int MAX_ENTRIES = 16_384;
@@ -110,6 +110,10 @@ final class FeedServer {
               : read.computeIfAbsent(
                   poll.from(),
                   from -> core.batches(from, Math.min(now.size(), from + MAX_ENTRIES)));
+      if (batches.isEmpty() && poll.from() < now.size()) {
+        poll.feed().completeExceptionally(new IllegalStateException("these entries await repair"));
+        continue;
+      }
       byte[] head = now.headSize() > poll.knownHeadSize() ? now.head() : new byte[0];
       poll.feed()
           .complete(new Feed(poll.from(), batches, now.size(), now.headSize(), head, now.ready()));

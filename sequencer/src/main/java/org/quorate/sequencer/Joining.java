@@ -2,6 +2,8 @@ package org.quorate.sequencer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import org.quorate.base.Disk;
+
 /**
  * Whether this replica began with neither a log nor a {@link StartPermit}, and has not been ready
  * since. All that it holds may then be an old prefix that one liar replayed, so it must not count

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.quorate.base.Chore;
+import org.quorate.base.Disk;
+import org.quorate.base.FolderDisk;
 import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Simplex;
@@ -30,8 +34,10 @@ public final class Sequencer implements AutoCloseable {
   /** The log takes no more openings than this from one authority. */
   public static final int MAX_OPENINGS_PER_AUTHORITY = LogRule.MAX_OPENINGS_PER_AUTHORITY;
 
-  /** The journal is compacted after it grows by this many bytes, so a restart reads little. */
+  /** The journal and the chain are compacted after this many bytes, so a restart reads little. */
   private static final long JOURNAL_BYTES = 16 << 20;
+
+  private static final Duration MARK_EVERY = Duration.ofSeconds(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
@@ -64,34 +70,49 @@ public final class Sequencer implements AutoCloseable {
   private final Outbox outbox;
   private final Consumer<Throwable> onFatal;
   private final Inbox inbox;
+  private final Inbox stretchInbox;
   private final FeedServer feeds;
   private final List<Thread> threads;
+  private final List<Chore> chores;
   private final long startedAt = System.nanoTime();
 
-  private Sequencer(Config config, Core core, Outbox outbox, Consumer<Throwable> onFatal) {
+  private Sequencer(
+      Config config, Core core, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal) {
     this.self = config.self();
     this.members = config.committee().members();
     this.core = core;
     this.outbox = outbox;
     this.onFatal = onFatal;
     inbox = new Inbox(members.size());
+    stretchInbox = new Inbox(members.size());
     feeds = new FeedServer(core);
-    threads = List.of(thread("sequencer-", this::order), thread("sequencer-feed-", feeds::serve));
+    chores =
+        List.of(
+            new Chore("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail),
+            Chore.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
+    threads =
+        List.of(
+            thread("sequencer-", this::order),
+            thread("sequencer-feed-", feeds::serve),
+            thread("sequencer-stretches-", () -> exchangeStretches(stretchOutbox)));
   }
 
   /**
    * Replays the data folder, which may be old, torn or empty, and starts.
    *
+   * @param stretchOutbox for settled history, whose large messages should not hold up votes
    * @param onFatal told if a write, sync or read fails. The sequencer has then stopped, and has
    *     confirmed nothing that was not durable
    * @throws IOException if the folder cannot be used, or is another election's or replica's
    */
   public static Sequencer start(
-      Config config, Path dataDir, Outbox outbox, Consumer<Throwable> onFatal) throws IOException {
-    return start(config, new FolderDisk(dataDir), outbox, onFatal);
+      Config config, Path dataDir, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
+      throws IOException {
+    return start(config, new FolderDisk(dataDir), outbox, stretchOutbox, onFatal);
   }
 
-  static Sequencer start(Config config, Disk disk, Outbox outbox, Consumer<Throwable> onFatal)
+  static Sequencer start(
+      Config config, Disk disk, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
       throws IOException {
     Committee committee = config.committee();
     Simplex.Config consensus =
@@ -113,7 +134,7 @@ public final class Sequencer implements AutoCloseable {
             JOURNAL_BYTES);
     try {
       Core core = new Core(setup, disk);
-      Sequencer sequencer = new Sequencer(config, core, outbox, onFatal);
+      Sequencer sequencer = new Sequencer(config, core, outbox, stretchOutbox, onFatal);
       sequencer.threads.forEach(Thread::start);
       return sequencer;
     } catch (UncheckedIOException e) {
@@ -154,10 +175,23 @@ public final class Sequencer implements AutoCloseable {
     return feeds.view().started();
   }
 
+  /** As {@link #receive}, for what another replica sent through its {@code stretchOutbox}. */
+  public void receiveStretches(int fromReplica, byte[] message) {
+    if (members.contains(fromReplica) && fromReplica != self) {
+      stretchInbox.offer(fromReplica, message.length, new Inbox.FromPeer(fromReplica, message));
+    }
+  }
+
+  /** Tells whether the disk has lost history that has not yet come back from the peers. */
+  public boolean isDamaged() {
+    return core.isDamaged();
+  }
+
   /** Stops after the current turn. Feeds that wait then fail. */
   @Override
   public void close() {
     inbox.close();
+    stretchInbox.close();
     feeds.close();
     try {
       for (Thread thread : threads) {
@@ -168,7 +202,12 @@ public final class Sequencer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    core.close();
+    chores.forEach(Chore::close);
+    try (core) {
+      core.raiseMark();
+    } catch (UncheckedIOException e) {
+      LOG.debug("stopped without a last mark: {}", e.toString());
+    }
   }
 
   private void order() throws InterruptedException {
@@ -191,6 +230,23 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
+  private void exchangeStretches(Outbox to) throws InterruptedException {
+    StretchExchange exchange = new StretchExchange(self, members, core.stretches());
+    long wakeAt = 0;
+    while (!stretchInbox.isClosed()) {
+      for (Inbox.Letter letter : stretchInbox.takeAll(wakeAt - now())) {
+        if (letter instanceof Inbox.FromPeer(int replica, byte[] message)) {
+          try {
+            exchange.receive(replica, StretchMessage.decode(message), now());
+          } catch (IllegalArgumentException e) {
+            LOG.debug("Dropped a malformed message from replica {}: {}", replica, e.getMessage());
+          }
+        }
+      }
+      wakeAt = exchange.step(now(), core.isBehind(feeds.view()), to);
+    }
+  }
+
   private void open(int replica, byte[] message, long now) {
     Envelope envelope;
     try {
@@ -200,6 +256,13 @@ public final class Sequencer implements AutoCloseable {
       return;
     }
     core.receive(replica, envelope, now);
+  }
+
+  private void fail(Throwable cause) {
+    inbox.close();
+    stretchInbox.close();
+    feeds.close();
+    onFatal.accept(cause);
   }
 
   private long now() {
@@ -212,9 +275,7 @@ public final class Sequencer implements AutoCloseable {
           try {
             loop.run();
           } catch (InterruptedException | RuntimeException | Error e) {
-            inbox.close();
-            feeds.close();
-            onFatal.accept(e);
+            fail(e);
           }
         };
     return Thread.ofPlatform().name(name + self).daemon().unstarted(guarded);

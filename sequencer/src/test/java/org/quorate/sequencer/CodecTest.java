@@ -71,8 +71,8 @@ class CodecTest {
     assertStrict(HEADER.encode(), bytes -> BatchHeader.decode(bytes).encode());
     assertStrict(CERTIFICATE.encode(), bytes -> Certificate.decode(bytes).encode());
     assertEquals(CERTIFICATE.encode().length, CERTIFICATE.encodedBytes());
-    List<Feed.Entry> entries = List.of(Feed.Entry.of(LocalBoard.ballot(1), 511));
-    Feed.Batch batch = new Feed.Batch(HEADER.digest(), 2, 300, List.of(1, 2, 4), entries);
+    List<Feed.Entry> entries = List.of(new Feed.Entry(LocalBoard.ballot(1), 511));
+    Feed.Batch batch = new Feed.Batch(HEADER.digest(), 2, 300, entries);
     Feed feed = new Feed(5, List.of(batch), 9, 8, new byte[3], true);
     assertStrict(feed.encode(), bytes -> Feed.decode(bytes).encode());
   }

@@ -11,6 +11,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -107,7 +108,12 @@ final class LocalBoard implements AutoCloseable {
               peer.receive(replica, message);
             }
           };
-      running.put(replica, Sequencer.start(config(replica), data(replica), outbox, fatal::add));
+      Outbox stretches =
+          (to, message) ->
+              Optional.ofNullable(running.get(to))
+                  .ifPresent(peer -> peer.receiveStretches(replica, message));
+      running.put(
+          replica, Sequencer.start(config(replica), data(replica), outbox, stretches, fatal::add));
     }
   }
 

@@ -46,7 +46,7 @@ enum PlantedBug {
   COUNTS_FORGED_HEADS("sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
   ACCEPTS_FORGED_CERTIFICATES("sequencer", "Gossip", "if (!check(unknown, now))", "if (false)"),
   LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
-  IGNORES_CHECKSUMS("sequencer", "RecordLog", "frame.getInt() != checksum(record)", "false");
+  IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != checksum(record)", "false");
 
   private final Path source;
   private final String right;

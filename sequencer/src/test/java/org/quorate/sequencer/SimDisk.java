@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.quorate.base.Disk;
 
 /** A disk in memory that can fail around any write, and that loses what was not synced. */
 final class SimDisk implements Disk {

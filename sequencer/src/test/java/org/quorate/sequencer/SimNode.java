@@ -40,14 +40,17 @@ final class SimNode {
   long messagesSent;
 
   private final Simulation world;
+
   private final List<Letter> letters = new ArrayList<>();
   private final List<Certificate> submitted = new ArrayList<>();
   private final List<Letter> earliestLetters = new ArrayList<>();
   private Core core;
+  private StretchExchange stretches;
   private Core.View view;
   private double clock;
   private long clockReadAt;
   private long nextTurnAt;
+  private long nextExchangeAt;
   private long certifiedAtStart;
   private long lastRoundVoted;
   private long lastRoundVotedBeforeStart;
@@ -95,6 +98,7 @@ final class SimNode {
             JOURNAL_BYTES);
     try {
       core = new Core(setup, disk);
+      stretches = new StretchExchange(replica, world.members, core.stretches());
     } catch (SimDisk.Failure e) {
       failed();
       return;
@@ -110,6 +114,8 @@ final class SimNode {
     observe();
     nextTurnAt = Long.MAX_VALUE;
     turnAt(world.now);
+    nextExchangeAt = Long.MAX_VALUE;
+    exchange(stretches, () -> {});
   }
 
   /** Stops at once. If the power goes too, unsynced writes are lost or torn. */
@@ -141,6 +147,49 @@ final class SimNode {
       }
       turnAt(world.now + world.random.nextInt(slownessMs + 1));
     }
+  }
+
+  void deliver(int from, StretchMessage message) {
+    exchange(stretches, () -> stretches.receive(from, message, world.now));
+  }
+
+  /** The exchange has a thread of its own, so it runs apart from the turns. */
+  private void exchange(StretchExchange ofThisRun, Runnable first) {
+    if (!isUp() || ofThisRun != stretches) {
+      return;
+    }
+    long wakeAt = pausedUntil;
+    try {
+      if (world.now >= pausedUntil) {
+        first.run();
+        wakeAt = stretches.step(world.now, core.isBehind(view), this::sendStretches);
+      }
+    } catch (SimDisk.Failure e) {
+      failed();
+      return;
+    }
+    if (wakeAt < nextExchangeAt || nextExchangeAt <= world.now) {
+      long time = wakeAt;
+      nextExchangeAt = time;
+      world.at(
+          time,
+          () -> {
+            if (nextExchangeAt == time) {
+              exchange(ofThisRun, () -> {});
+            }
+          });
+    }
+  }
+
+  /** Half of a forger's answers have a wrong leaf hash, or a wrong digest. */
+  private void sendStretches(int to, byte[] bytes) {
+    check(bytes.length <= Sequencer.MAX_MESSAGE_BYTES, "a message is too large");
+    StretchMessage message = StretchMessage.decode(bytes);
+    if (lie == SimLiar.FORGE && !message.parts().isEmpty() && world.now % 2 == 0) {
+      byte[] part = message.parts().getFirst();
+      part[part.length - 3] ^= 1;
+    }
+    world.transmit(this, to, message);
   }
 
   /** Delivers again the first messages that this node ever got. */

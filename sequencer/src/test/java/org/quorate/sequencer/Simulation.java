@@ -170,6 +170,20 @@ final class Simulation {
     }
   }
 
+  /** A question that cannot be answered is left out, so that short logs draw no randomness. */
+  void transmit(SimNode from, int to, StretchMessage message) {
+    if (checker.size() <= Stretch.ENTRIES && checker.highestRound < Stretch.BLOCKS) {
+      return;
+    }
+    for (SimNode node : nodes) {
+      if (node.replica == to && node.side == from.side && random.nextDouble() >= loss) {
+        after(
+            (long) delayMs + random.nextInt(jitterMs + 1),
+            () -> node.deliver(from.replica, message));
+      }
+    }
+  }
+
   private Envelope filtered(int from, int to, Envelope envelope) {
     if (filter == null) {
       return envelope;

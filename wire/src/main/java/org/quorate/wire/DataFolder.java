@@ -2,30 +2,36 @@ package org.quorate.wire;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.quorate.base.PendingFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's private data folder, which one process at a time may hold. */
 public final class DataFolder implements AutoCloseable {
   /** Closing any descriptor of a file drops the process's lock, so a second open is never tried. */
   private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final String OWNER = "owner";
 
   private final Path path;
   private final FileChannel lock;
+  private final Map<String, byte[]> known = new HashMap<>();
 
   private DataFolder(Path path, FileChannel lock) {
     this.path = path;
@@ -41,6 +47,7 @@ public final class DataFolder implements AutoCloseable {
       try {
         FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
         if (lock.tryLock() != null) {
+          PendingFile.sweep(path);
           opened = new DataFolder(path, lock);
           return opened;
         }
@@ -72,6 +79,7 @@ public final class DataFolder implements AutoCloseable {
     Path file = resolve(OWNER);
     String found = Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
     if (found.equals(sealed(mark))) {
+      guard(OWNER, found.getBytes(US_ASCII));
       return;
     }
     String other = found.substring(0, Math.max(0, found.lastIndexOf(' ')));
@@ -113,25 +121,44 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** Replaces a private file durably. After a crash it holds the old bytes or the new, whole. */
-  public void write(String name, byte[] bytes) throws IOException {
-    Path next = resolve(name + ".next");
-    try (FileChannel out =
-        FileChannel.open(
-            next, Set.of(CREATE, WRITE, TRUNCATE_EXISTING), permissions("rw-------"))) {
-      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-        out.write(rest);
-      }
-      out.force(true);
-    }
-    Files.move(next, resolve(name), StandardCopyOption.ATOMIC_MOVE);
-    sync();
+  public synchronized void write(String name, byte[] bytes) throws IOException {
+    PendingFile.replaceSecret(resolve(name), bytes);
+    known.put(name, bytes);
   }
 
-  /** Makes the folder's list of files durable. */
-  public void sync() throws IOException {
-    try (FileChannel folder = FileChannel.open(path, READ)) {
-      folder.force(true);
+  /** Notes what a file that was read and checked holds, for {@link #scrub}. */
+  public synchronized void guard(String name, byte[] bytes) {
+    known.put(name, bytes);
+  }
+
+  /** Writes again, from memory, each written or guarded file that has changed. */
+  public synchronized void scrub() {
+    known.forEach(
+        (name, bytes) -> {
+          try {
+            if (!holds(name, bytes)) {
+              LOG.warn("{} is damaged, and is written again", resolve(name));
+              PendingFile.replaceSecret(resolve(name), bytes);
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private boolean holds(String name, byte[] bytes) {
+    try (InputStream in = Files.newInputStream(resolve(name))) {
+      return Arrays.equals(in.readNBytes(bytes.length + 1), bytes);
+    } catch (IOException unreadable) {
+      return false;
     }
+  }
+
+  /** Deletes a file durably. */
+  public synchronized void delete(String name) throws IOException {
+    known.remove(name);
+    Files.deleteIfExists(resolve(name));
+    PendingFile.syncFolder(path);
   }
 
   @Override

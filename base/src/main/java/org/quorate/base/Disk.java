@@ -1,10 +1,10 @@
-package org.quorate.sequencer;
+package org.quorate.base;
 
 /**
- * The sequencer's folder. Every failure is an {@link java.io.UncheckedIOException}, after which
- * nothing may be assumed of what was written.
+ * A node's folder, real or simulated. Every failure is an {@link java.io.UncheckedIOException},
+ * after which nothing may be assumed of what was written.
  */
-interface Disk {
+public interface Disk {
   /** An append-only file. One thread writes; any may read what has been appended. */
   interface File extends AutoCloseable {
     long size();

@@ -1,4 +1,4 @@
-package org.quorate.sequencer;
+package org.quorate.base;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -9,20 +9,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** A real folder. The caller holds the lock that keeps other processes out of it. */
-final class FolderDisk implements Disk {
+public final class FolderDisk implements Disk {
   private final Path folder;
 
-  FolderDisk(Path folder) throws IOException {
-    this.folder = Files.createDirectories(folder).toAbsolutePath();
-    Path parent = this.folder.getParent();
-    if (parent != null) {
-      syncFolder(parent);
-    }
+  public FolderDisk(Path folder) throws IOException {
+    this.folder = PendingFile.createFolder(folder.toAbsolutePath());
+    PendingFile.sweep(this.folder);
   }
 
   @Override
@@ -30,7 +25,7 @@ final class FolderDisk implements Disk {
     Path path = folder.resolve(name);
     try {
       FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
-      syncFolder(folder);
+      PendingFile.syncFolder(folder);
       return new ChannelFile(path, channel, channel.size());
     } catch (IOException e) {
       throw failure("open", path, e);
@@ -39,23 +34,10 @@ final class FolderDisk implements Disk {
 
   @Override
   public void replace(String name, byte[] contents) {
-    String draft = name + ".new";
-    try (File file = open(draft)) {
-      file.truncate(0);
-      file.append(contents);
-      file.sync();
-    }
     try {
-      Files.move(folder.resolve(draft), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-      syncFolder(folder);
+      PendingFile.replace(folder.resolve(name), contents);
     } catch (IOException e) {
       throw failure("replace", folder.resolve(name), e);
-    }
-  }
-
-  private static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
     }
   }
 
@@ -66,7 +48,7 @@ final class FolderDisk implements Disk {
   private static final class ChannelFile implements File {
     private final Path path;
     private final FileChannel channel;
-    private long size;
+    private volatile long size;
 
     ChannelFile(Path path, FileChannel channel, long size) {
       this.path = path;
@@ -97,9 +79,12 @@ final class FolderDisk implements Disk {
     @Override
     public void append(byte[] bytes) {
       try {
+        long end = size;
         for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-          size += channel.write(buffer, size);
+          end += channel.write(buffer, end);
         }
+        // Only now, so that a reader never meets half of an append.
+        size = end;
       } catch (IOException e) {
         throw failure("write", path, e);
       }

@@ -1,0 +1,247 @@
+package org.quorate.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file of checksummed records. The first is a title that names the format's version and the
+ * owner. Damage costs only the records that it touches: reading steps over it, and opening cuts off
+ * nothing but a tail in which no record is whole. One thread writes; any may read.
+ */
+public final class RecordLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordLog.class);
+
+  /** The length, the length's checksum and the body's checksum. */
+  private static final int FRAME_BYTES = 12;
+
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  private final Disk.File file;
+  private volatile boolean damaged;
+
+  private RecordLog(Disk.File file) {
+    this.file = file;
+  }
+
+  /** Opens or creates the file, hands each whole record and its offset to the reader, and syncs. */
+  public static RecordLog open(
+      Disk disk, String name, String title, ObjLongConsumer<byte[]> reader) {
+    RecordLog log = new RecordLog(disk.open(name));
+    try {
+      log.replay(name, title.getBytes(UTF_8), reader);
+      return log;
+    } catch (RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /** Replaces a file by one with these records, and opens it. A crash leaves the old or the new. */
+  public static RecordLog rewrite(Disk disk, String name, String title, List<byte[]> records) {
+    List<byte[]> all = new ArrayList<>(List.of(title.getBytes(UTF_8)));
+    all.addAll(records);
+    disk.replace(name, frames(all));
+    return new RecordLog(disk.open(name));
+  }
+
+  private void replay(String name, byte[] title, ObjLongConsumer<byte[]> reader) {
+    Cursor cursor = cursor(0);
+    long wholeThrough = 0;
+    for (byte[] record; (record = cursor.next()) != null; wholeThrough = cursor.offset) {
+      damaged = cursor.passedDamage;
+      if (cursor.start > 0) {
+        reader.accept(record, cursor.start);
+      } else if (!Arrays.equals(record, title)) {
+        throw new UncheckedIOException(
+            new IOException(
+                "the file '%s' belongs to another election, replica or version;".formatted(name)
+                    + " start with the right data folder or an empty one"));
+      }
+    }
+    if (damaged) {
+      LOG.warn("'{}' is damaged. Every whole record in it is kept.", name);
+    }
+    if (wholeThrough < file.size()) {
+      LOG.warn("Cut a torn tail of {} bytes from '{}'", file.size() - wholeThrough, name);
+      file.truncate(wholeThrough);
+    }
+    if (wholeThrough == 0) {
+      append(title);
+    }
+    // What a killed process wrote may be readable and not yet durable.
+    file.sync();
+  }
+
+  public long size() {
+    return file.size();
+  }
+
+  /** Returns the record's offset. It is durable after {@link #sync}. */
+  public long append(byte[] record) {
+    return append(List.of(record))[0];
+  }
+
+  /** Appends records with one write, and returns their offsets. */
+  public long[] append(List<byte[]> records) {
+    long[] offsets = new long[records.size()];
+    long offset = file.size();
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = offset;
+      offset += FRAME_BYTES + (long) records.get(i).length;
+    }
+    file.append(frames(records));
+    return offsets;
+  }
+
+  public void sync() {
+    file.sync();
+  }
+
+  /** Returns the record at an offset, or null if it is no longer whole or cannot be read. */
+  public byte @Nullable [] read(long offset) {
+    return new Cursor(offset, 0).tryRecord();
+  }
+
+  /** Reads the records from an offset to the file's present end. */
+  public Cursor cursor(long from) {
+    return new Cursor(from, READ_AHEAD_BYTES);
+  }
+
+  /** Reads the whole file again, and notes any damage. */
+  public void scrub() {
+    Cursor cursor = cursor(0);
+    while (!damaged && cursor.offset < cursor.end) {
+      if (cursor.tryRecord() == null) {
+        damaged = true;
+      }
+    }
+  }
+
+  /** Tells whether opening or {@link #scrub} has met bytes that are in no whole record. */
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private static byte[] frames(List<byte[]> records) {
+    int bytes = 0;
+    for (byte[] record : records) {
+      bytes = Math.addExact(bytes, FRAME_BYTES + record.length);
+    }
+    ByteBuffer out = ByteBuffer.allocate(bytes);
+    for (byte[] record : records) {
+      out.putInt(record.length).putInt(checksum(record.length)).putInt(checksum(record));
+      out.put(record);
+    }
+    return out.array();
+  }
+
+  private static int checksum(int length) {
+    return checksum(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  /** A buffered reader of records, for one thread. */
+  public final class Cursor {
+    private final long end = file.size();
+    private final int readAhead;
+    private long start;
+    private boolean passedDamage;
+    private long offset;
+    private long bufferedFrom;
+    private byte[] buffered = new byte[0];
+
+    private Cursor(long from, int readAhead) {
+      this.readAhead = readAhead;
+      offset = from;
+      bufferedFrom = from;
+    }
+
+    /** Returns the next whole record, past any damage, or null at the end. */
+    public byte @Nullable [] next() {
+      while (end - offset >= FRAME_BYTES) {
+        byte[] record = record();
+        if (record != null) {
+          return record;
+        }
+        // A sound length steps over a bad body, in which anything may look like a record.
+        int length = length();
+        passedDamage = true;
+        offset += length < 0 ? 1 : FRAME_BYTES + (long) length;
+      }
+      return null;
+    }
+
+    /** The offset of the record that {@link #next} returned last. */
+    public long start() {
+      return start;
+    }
+
+    /** Tells whether {@link #next} has stepped over anything. */
+    public boolean passedDamage() {
+      return passedDamage;
+    }
+
+    private byte @Nullable [] tryRecord() {
+      try {
+        return end - offset >= FRAME_BYTES ? record() : null;
+      } catch (UncheckedIOException unreadable) {
+        return null;
+      }
+    }
+
+    /** Takes the record that starts right here, if it is whole. */
+    private byte @Nullable [] record() {
+      int length = length();
+      if (length < 0 || length > end - offset - FRAME_BYTES) {
+        return null;
+      }
+      ByteBuffer frame = ByteBuffer.wrap(read(offset + 2L * Integer.BYTES, Integer.BYTES));
+      byte[] record = read(offset + FRAME_BYTES, length);
+      if (frame.getInt() != checksum(record)) {
+        return null;
+      }
+      start = offset;
+      offset += FRAME_BYTES + (long) length;
+      return record;
+    }
+
+    private int length() {
+      ByteBuffer frame = ByteBuffer.wrap(read(offset, FRAME_BYTES));
+      int length = frame.getInt();
+      return frame.getInt() == checksum(length) ? length : -1;
+    }
+
+    private byte[] read(long at, int length) {
+      if (at < bufferedFrom || at + length > bufferedFrom + buffered.length) {
+        if (length > Math.max(readAhead, FRAME_BYTES)) {
+          return file.read(at, length);
+        }
+        bufferedFrom = at;
+        buffered = file.read(at, (int) Math.min(end - at, Math.max(length, readAhead)));
+      }
+      int from = (int) (at - bufferedFrom);
+      return Arrays.copyOfRange(buffered, from, from + length);
+    }
+  }
+}
