@@ -81,11 +81,9 @@ public final class Main {
     logSetting("showThreadName", "false");
     logSetting("showShortLogName", "true");
     // At debug level these libraries log the bytes of requests, which hold masks.
-    for (String library : List.of("io.netty", "io.vertx", "io.micrometer")) {
+    for (String library : List.of("io.netty", "io.micrometer")) {
       logSetting("log." + library, "warn");
     }
-    // It warns of each connection that still has a hedged request when a client closes.
-    logSetting("log.io.vertx.core.http.impl.HttpClientConnection", "error");
   }
 
   private static void logSetting(String name, String value) {

@@ -13,9 +13,6 @@ import picocli.CommandLine.Option;
 
 /** The options and the life cycle that an authority's and a replica's processes share. */
 final class NodeOptions {
-  /** Cores for each network thread: a request costs several times more in curve arithmetic. */
-  private static final int CORES_PER_EVENT_LOOP = 4;
-
   @Option(
       names = "--election",
       required = true,
@@ -73,7 +70,7 @@ final class NodeOptions {
     }
     CountDownLatch stop = new CountDownLatch(1);
     CountDownLatch stopped = new CountDownLatch(1);
-    try (Network network = HttpNetwork.node(identity, Math.ceilDiv(threads, CORES_PER_EVENT_LOOP));
+    try (Network network = HttpNetwork.node(identity, threads);
         AutoCloseable node = starter.start(network)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(stop, stopped)));
       stop.await();

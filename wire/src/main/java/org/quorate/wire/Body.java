@@ -1,19 +1,27 @@
 package org.quorate.wire;
 
-import io.vertx.core.buffer.Buffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Collects the chunks of a message and copies them once. */
+/** Collects the chunks of a message. One that comes in a single chunk is copied once. */
 final class Body {
-  private final List<Buffer> chunks = new ArrayList<>(2);
+  private static final byte[] EMPTY = new byte[0];
+
+  private final List<byte[]> chunks = new ArrayList<>(1);
   private int length;
 
-  void add(Buffer chunk) {
-    if (chunk.length() > 0) {
-      chunks.add(chunk);
-      length += chunk.length();
+  void add(ByteBuf chunk) {
+    if (chunk.isReadable()) {
+      chunks.add(ByteBufUtil.getBytes(chunk));
+      length += chunk.readableBytes();
     }
+  }
+
+  int chunks() {
+    return chunks.size();
   }
 
   int length() {
@@ -21,12 +29,11 @@ final class Body {
   }
 
   byte[] bytes() {
-    byte[] all = new byte[length];
-    int at = 0;
-    for (Buffer chunk : chunks) {
-      chunk.getBytes(all, at);
-      at += chunk.length();
+    if (chunks.size() <= 1) {
+      return chunks.isEmpty() ? EMPTY : chunks.getFirst();
     }
-    return all;
+    ByteBuffer all = ByteBuffer.allocate(length);
+    chunks.forEach(all::put);
+    return all.array();
   }
 }

@@ -1,21 +1,13 @@
 package org.quorate.wire;
 
-import io.vertx.core.http.HttpConnection;
-import java.time.Duration;
+import io.netty.channel.Channel;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import org.jspecify.annotations.Nullable;
 
-/** Bounds a listener's connections in number, in idle time and in the memory that they hold. */
+/** Bounds the memory that a port's connections hold between them. */
 final class Connections {
-  /** About 50 KB of buffers each. Past this, the least recently used tenth is closed. */
-  static final int MAX_CONNECTIONS = 10_000;
-
   /**
    * For all that waits on clients: unfinished requests and answers not yet taken. Past this, a
    * tenth is freed by cutting the connections that have kept the server waiting longest. A client
@@ -23,38 +15,18 @@ final class Connections {
    */
   static final long MAX_HELD_BYTES = 192 << 20;
 
-  /** A connection must send its first request this soon, however many bytes it trickles. */
-  static final Duration FIRST_REQUEST = Duration.ofSeconds(10);
-
-  /** And each later one this soon: long enough to stream the roll over a slow line. */
-  static final Duration IDLE = Duration.ofMinutes(10);
-
-  private static final AtomicLong IDS = new AtomicLong();
-
-  private final Map<HttpConnection, Account> open = new ConcurrentHashMap<>();
+  private final Set<Account> open = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldByAll = new AtomicLong();
 
-  /** One connection's part of the bounds. */
+  /** One connection's part of the bound. Any thread may use it. */
   final class Account {
-    private final HttpConnection connection;
-    private volatile long deadline = System.nanoTime() + FIRST_REQUEST.toNanos();
+    private final Channel channel;
     private volatile long held;
     private volatile long heldSince;
     private volatile boolean closed;
-    private @Nullable Caller caller;
 
-    private Account(HttpConnection connection) {
-      this.connection = connection;
-    }
-
-    /** Notes a request, on the connection's own loop, and says who sent it. */
-    Caller used(boolean mutual) throws SSLPeerUnverifiedException {
-      deadline = System.nanoTime() + IDLE.toNanos();
-      if (caller == null) {
-        Pin pin = mutual ? Pin.of(connection.peerCertificates().getFirst().getPublicKey()) : null;
-        caller = new Caller(IDS.incrementAndGet(), pin);
-      }
-      return caller;
+    private Account(Channel channel) {
+      this.channel = channel;
     }
 
     /** Counts memory that only the client can free. This may cut any connection, this one too. */
@@ -77,7 +49,7 @@ final class Connections {
     }
 
     private synchronized long add(long bytes) {
-      if (closed) {
+      if (closed || bytes == 0) {
         return 0;
       }
       if (held == 0) {
@@ -87,60 +59,31 @@ final class Connections {
       return heldByAll.addAndGet(bytes);
     }
 
-    private synchronized void forget() {
+    synchronized void forget() {
       add(-held);
       closed = true;
-      open.remove(connection);
+      open.remove(this);
     }
 
-    private void close() {
-      boolean stalled = held > 0;
+    private void cut() {
       forget();
-      if (stalled) {
-        Outflow.cut(connection);
-      } else {
-        connection.close();
-      }
+      EventLoops.run(channel.eventLoop(), () -> EventLoops.cut(channel));
     }
   }
 
-  void accept(HttpConnection connection) {
-    if (open.size() >= MAX_CONNECTIONS) {
-      closeOldest(
-          open.values().stream(),
-          account -> account.deadline,
-          () -> open.size() > MAX_CONNECTIONS * 9 / 10);
-    }
-    Account account = new Account(connection);
-    open.put(connection, account);
-    connection.closeHandler(_ -> account.forget());
-    Outflow.install(connection, () -> {});
-  }
-
-  /** Null once the connection is being closed. */
-  @Nullable Account of(HttpConnection connection) {
-    return open.get(connection);
-  }
-
-  void closeIdle() {
-    long now = System.nanoTime();
-    open.values().stream().filter(account -> now - account.deadline > 0).forEach(Account::close);
-  }
-
-  private void cutStalled() {
-    closeOldest(
-        open.values().stream().filter(account -> account.held > 0),
-        account -> account.heldSince,
-        () -> heldByAll.get() > MAX_HELD_BYTES * 9 / 10);
+  Account open(Channel channel) {
+    Account account = new Account(channel);
+    open.add(account);
+    return account;
   }
 
   /** Each time is read once, since other loops change them during the sort. */
-  private synchronized void closeOldest(
-      Stream<Account> accounts, ToLongFunction<Account> time, BooleanSupplier tooMuch) {
-    accounts
-        .map(account -> Map.entry(account, time.applyAsLong(account)))
+  private synchronized void cutStalled() {
+    open.stream()
+        .filter(account -> account.held > 0)
+        .map(account -> Map.entry(account, account.heldSince))
         .sorted(Map.Entry.comparingByValue())
-        .takeWhile(_ -> tooMuch.getAsBoolean())
-        .forEach(entry -> entry.getKey().close());
+        .takeWhile(_ -> heldByAll.get() > MAX_HELD_BYTES * 9 / 10)
+        .forEach(entry -> entry.getKey().cut());
   }
 }

@@ -1,123 +1,146 @@
 package org.quorate.wire;
 
-import io.netty.util.NetUtil;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.ClientAuth;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.HostAndPort;
-import io.vertx.core.net.SocketAddress;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A bound port, served by every event loop of a network. */
+/** A bound port. It deals its connections out to all its event loops in turn. */
 final class HttpListener implements Listener {
-  /** A booth keeps one stream per waiting voter on each connection. */
-  private static final int MAX_STREAMS = 16_384;
+  private static final int BACKLOG = 8192;
+  private static final int ACCEPTS_PER_TURN = 128;
+  private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
+  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
-  /** Vert.x gives all servers that name the same key the same free port. */
-  private static final AtomicInteger FREE_PORT_KEYS = new AtomicInteger();
+  private final ServerChannel socket = EventLoops.newServerSocket();
+  private final ConnectionLimit limit;
+  private final ServerKeys keys;
+  private final List<PortLoop> loops;
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private int port;
 
-  private final List<HttpServer> servers = new ArrayList<>();
-  private final Connections connections = new Connections();
-  private volatile Cancel sweep = () -> {};
+  private HttpListener(
+      List<EventLoop> threads, ListenOptions options, Handler handler, ConnectionLimit limit) {
+    this.limit = limit;
+    keys = new ServerKeys(options);
+    Exchanges exchanges = new Exchanges(options, handler);
+    loops = threads.stream().map(loop -> new PortLoop(loop, exchanges, keys, limit)).toList();
+  }
 
-  private HttpListener() {}
-
-  static Listener bind(Vertx vertx, List<Context> loops, ListenOptions options, Handler handler) {
-    HttpListener listener = new HttpListener();
-    HttpServerOptions settings = settings(vertx, options);
-    SocketAddress local = local(Addresses.parse(options.address()));
-    Exchanges exchanges = new Exchanges(options, handler, listener.connections);
-    for (Context loop : loops) {
-      CompletableFuture<HttpServer> bound = new CompletableFuture<>();
-      loop.runOnContext(
-          _ ->
-              vertx
-                  .createHttpServer(settings)
-                  .connectionHandler(listener.connections::accept)
-                  .exceptionHandler(_ -> {})
-                  .requestHandler(request -> exchanges.serve(loop, request))
-                  .listen(local)
-                  .onComplete(bound::complete, bound::completeExceptionally));
-      try {
-        listener.servers.add(bound.join());
-      } catch (CompletionException e) {
-        listener.close();
-        throw new IllegalStateException(
-            "cannot listen on " + options.address() + ": " + Futures.cause(e).getMessage(), e);
-      }
+  static HttpListener bind(
+      List<EventLoop> threads, ListenOptions options, Handler handler, ConnectionLimit limit) {
+    InetSocketAddress local = local(options);
+    HttpListener listener = new HttpListener(threads, options, handler, limit);
+    ServerChannel socket = listener.socket;
+    socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+    socket.pipeline().addLast(listener.new Acceptor());
+    threads.getFirst().register(socket).syncUninterruptibly();
+    Throwable failure = socket.bind(local).awaitUninterruptibly().cause();
+    if (failure != null) {
+      listener.close();
+      throw new IllegalStateException(
+          "cannot listen on %s: %s"
+              .formatted(
+                  Objects.requireNonNullElse(options.local(), options.address()),
+                  failure.getMessage()),
+          failure);
     }
-    listener.sweep(loops.getFirst());
+    listener.port = ((InetSocketAddress) socket.localAddress()).getPort();
+    if (options.publicCertificate() != null) {
+      listener.watchCertificate();
+    }
     return listener;
   }
 
-  private static HttpServerOptions settings(Vertx vertx, ListenOptions options) {
-    HttpServerOptions settings =
-        new HttpServerOptions()
-            .setAcceptBacklog(4096)
-            .setSsl(true)
-            .setUseAlpn(true)
-            .setSni(options.publicCertificate() != null)
-            .setKeyCertOptions(Tls.serverKeys(vertx, options))
-            .setSslEngineOptions(Tls.engine())
-            .setEnabledSecureTransportProtocols(Tls.PROTOCOLS)
-            .setInitialSettings(
-                new Http2Settings()
-                    .setMaxConcurrentStreams(MAX_STREAMS)
-                    .setInitialWindowSize(Tls.WINDOW_BYTES))
-            .setHttp2ConnectionWindowSize(2 * Tls.WINDOW_BYTES)
-            // A booth cancels all its voters' streams when this server has been paused.
-            .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAMS)
-            .setHttp2RstFloodWindowDuration(1)
-            .setHttp2RstFloodWindowDurationTimeUnit(TimeUnit.SECONDS);
-    if (options.peers() != null) {
-      settings.setClientAuth(ClientAuth.REQUIRED).setTrustOptions(Tls.trusting(options.peers()));
+  private static InetSocketAddress local(ListenOptions options) {
+    var address = Addresses.parse(Objects.requireNonNullElse(options.local(), options.address()));
+    InetAddress literal = address.literal();
+    boolean loopback =
+        literal == null ? address.host().equals("localhost") : literal.isLoopbackAddress();
+    return loopback || options.local() != null
+        ? new InetSocketAddress(address.host(), address.port())
+        : new InetSocketAddress(address.port());
+  }
+
+  private void watchCertificate() {
+    if (!closed.get()) {
+      EventLoops.BLOCKING.execute(keys::refresh);
+      EventLoops.after(socket.eventLoop(), RENEWAL_CHECK, this::watchCertificate);
     }
-    return settings;
   }
 
-  private static SocketAddress local(HostAndPort address) {
-    String host = isLoopback(address.host()) ? address.host() : "0.0.0.0";
-    return address.port() == 0
-        ? SocketAddress.sharedRandomPort(FREE_PORT_KEYS.incrementAndGet(), host)
-        : SocketAddress.inetSocketAddress(address.port(), host);
-  }
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private int next;
+    private boolean warned;
 
-  private static boolean isLoopback(String host) {
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-    return literal == null ? host.equals("localhost") : literal.isLoopbackAddress();
-  }
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      Channel channel = (Channel) accepted;
+      if (!limit.tryOpen()) {
+        HandshakeQueue.SHED.increment();
+        context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
+        return;
+      }
+      next = (next + 1) % loops.size();
+      PortLoop taker = loops.get(next);
+      if (!EventLoops.run(taker.loop, () -> taker.adopt(channel))) {
+        limit.closed();
+        context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
+      }
+    }
 
-  private void sweep(Context loop) {
-    connections.closeIdle();
-    sweep = Timers.after(loop, Duration.ofSeconds(1), () -> sweep(loop));
+    /** Most likely the process is out of files. The kernel keeps the callers meanwhile. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!warned) {
+        warned = true;
+        LOG.warn("cannot accept a connection on port {}: {}", port, cause.getMessage());
+      }
+      socket.config().setAutoRead(false);
+      EventLoops.after(socket.eventLoop(), ACCEPT_PAUSE, () -> socket.config().setAutoRead(true));
+    }
   }
 
   @Override
   public int port() {
-    return servers.getFirst().actualPort();
+    return port;
   }
 
   @Override
   public void close() {
-    sweep.cancel();
-    var closed = Future.join(servers.stream().map(HttpServer::close).toList()).otherwiseEmpty();
-    if (!Context.isOnEventLoopThread()) {
-      closed
-          .toCompletionStage()
-          .toCompletableFuture()
-          .completeOnTimeout(null, 5, TimeUnit.SECONDS)
-          .join();
+    if (closed.getAndSet(true) || socket.eventLoop().isShuttingDown()) {
+      return;
+    }
+    EventLoops.await(socket.close());
+    AtomicInteger left = new AtomicInteger(loops.size());
+    for (PortLoop each : loops) {
+      Runnable close =
+          () -> {
+            each.close();
+            if (left.decrementAndGet() == 0) {
+              keys.release();
+            }
+          };
+      EventLoops.await(each.loop.submit(close));
     }
   }
 }

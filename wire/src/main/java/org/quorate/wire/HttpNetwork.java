@@ -1,88 +1,71 @@
 package org.quorate.wire;
 
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.internal.VertxInternal;
-import java.nio.channels.AsynchronousCloseException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** The real network: HTTP/2 over pinned TLS, with one connection per event loop and server. */
 public final class HttpNetwork implements Network {
-  private final Vertx vertx;
-  private final List<Context> loops;
-  private final List<Context> publicLoops;
-  private final @Nullable TlsIdentity identity;
-  private final Map<Pin, HttpClientAgent> clients = new ConcurrentHashMap<>();
-  private final AtomicInteger views = new AtomicInteger();
-  private final Links shared;
+  /** Cores for each thread that talks to peers: their messages are few and large. */
+  private static final int CORES_PER_PEER_LOOP = 4;
 
-  private HttpNetwork(@Nullable TlsIdentity identity, int threads) {
-    this.identity = identity;
-    int apart = identity == null ? 0 : threads;
-    this.vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(threads + apart)
-                .setWorkerPoolSize(2)
-                .setInternalBlockingPoolSize(2)
-                .setMaxEventLoopExecuteTime(Duration.ofMinutes(1).toNanos())
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
-    vertx.exceptionHandler(HttpNetwork::logUnhandled);
-    List<Context> all =
-        Stream.<Context>generate(((VertxInternal) vertx)::createEventLoopContext)
-            .limit((long) threads + apart)
-            .toList();
-    this.loops = all.subList(0, threads);
-    this.publicLoops = all.subList(apart, all.size());
-    this.shared = new Links(loops);
-  }
+  private final EventLoops loops;
+  private final @Nullable EventLoops publicLoops;
+  private final Dialer dialer;
+  private final ClientScope shared;
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger scopes = new AtomicInteger();
+  private volatile boolean closed;
 
-  /** A reader who leaves in the middle of a file closes it under a read, and that is no fault. */
-  private static void logUnhandled(Throwable failure) {
-    if (!(failure instanceof AsynchronousCloseException)) {
-      LoggerFactory.getLogger(HttpNetwork.class).error("a network task failed", failure);
-    }
+  HttpNetwork(Dialer dialer, int threads, int publicThreads) {
+    this.dialer = dialer;
+    loops = new EventLoops("net", threads);
+    publicLoops = publicThreads == 0 ? null : new EventLoops("net-public", publicThreads);
+    shared = new ClientScope(this, dialer, loops.all(), false);
   }
 
   /** For a client, which presents no key. */
   public static HttpNetwork client(int threads) {
-    return new HttpNetwork(null, threads);
+    return new HttpNetwork(new Dialer(null, InetAddress::getAllByName), threads, 0);
   }
 
   /**
-   * For a node, which presents its key to the peers that ask for one. Its public ports get this
-   * many threads again, so that a crowd there cannot hold up its peers.
+   * For a node, which proves its key to every server. Its public ports get a thread for each core.
+   * Its peer ports and its own requests have other threads, so that a crowd cannot hold them up.
    */
-  public static HttpNetwork node(TlsIdentity identity, int threads) {
-    return new HttpNetwork(identity, threads);
+  public static HttpNetwork node(TlsIdentity identity, int cores) {
+    Dialer dialer = new Dialer(identity, InetAddress::getAllByName);
+    return new HttpNetwork(dialer, Math.ceilDiv(cores, CORES_PER_PEER_LOOP), cores);
   }
 
-  /** A view that shares threads but no connection. Closing it closes only its own connections. */
-  public Network withOwnConnections() {
-    return new Links(List.of(loops.get(Math.floorMod(views.getAndIncrement(), loops.size()))));
+  /** A client that shares one of these threads, and no connection. */
+  public ClientScope withOwnConnections() {
+    int turn = Math.floorMod(scopes.getAndIncrement(), loops.all().size());
+    return new ClientScope(this, dialer, List.of(loops.all().get(turn)), true);
+  }
+
+  /** How many connections were not made because this machine ran out of files or ports. */
+  public long shortages() {
+    return dialer.shortages.get();
   }
 
   @Override
   public Listener listen(ListenOptions options, Handler handler) {
-    return HttpListener.bind(
-        vertx, options.peers() == null ? publicLoops : loops, options, handler);
+    return listen(
+        options,
+        handler,
+        options.peers() == null ? ConnectionLimit.PUBLIC : ConnectionLimit.forPeers());
+  }
+
+  Listener listen(ListenOptions options, Handler handler, ConnectionLimit limit) {
+    EventLoops serving = options.peers() == null && publicLoops != null ? publicLoops : loops;
+    Listener listener = HttpListener.bind(serving.all(), options, handler, limit);
+    listeners.add(listener);
+    return listener;
   }
 
   @Override
@@ -91,70 +74,27 @@ public final class HttpNetwork implements Network {
   }
 
   @Override
+  public void tell(Endpoint to, Request request) {
+    shared.tell(to, request);
+  }
+
+  @Override
   public Cancel after(Duration delay, Runnable task) {
     return shared.after(delay, task);
   }
 
-  @Override
-  public void close() {
-    Future<Void> closed = vertx.close();
-    if (!Context.isOnEventLoopThread()) {
-      closed
-          .toCompletionStage()
-          .toCompletableFuture()
-          .completeOnTimeout(null, 5, TimeUnit.SECONDS)
-          .join();
-    }
+  boolean isClosed() {
+    return closed;
   }
 
-  private record Lane(Context loop, Map<Endpoint, Link> links) {}
-
-  private final class Links implements Network {
-    private final List<Lane> lanes;
-
-    Links(List<Context> contexts) {
-      lanes = contexts.stream().map(loop -> new Lane(loop, new ConcurrentHashMap<>())).toList();
+  @Override
+  public void close() {
+    closed = true;
+    listeners.forEach(Listener::close);
+    shared.close();
+    if (publicLoops != null) {
+      EventLoops.await(publicLoops.shutDown());
     }
-
-    /** The caller's own loop if it is on one, which saves a hand-over; else one by server. */
-    private Lane lane(int spread) {
-      Context current = Vertx.currentContext();
-      for (Lane lane : lanes) {
-        if (lane.loop().equals(current)) {
-          return lane;
-        }
-      }
-      return lanes.get(Math.floorMod(spread + Thread.currentThread().threadId(), lanes.size()));
-    }
-
-    @Override
-    public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-      try {
-        Lane lane = lane(to.address().hashCode());
-        Link link = lane.links().computeIfAbsent(to, _ -> new Link(lane.loop(), client(to), to));
-        return link.send(request, timeout);
-      } catch (RejectedExecutionException | IllegalStateException e) {
-        return CompletableFuture.failedFuture(new Unreachable("the network is closed", false));
-      }
-    }
-
-    private HttpClientAgent client(Endpoint to) {
-      return clients.computeIfAbsent(to.pin(), pin -> Link.client(vertx, pin, identity));
-    }
-
-    @Override
-    public Cancel after(Duration delay, Runnable task) {
-      return Timers.after(lane(0).loop(), delay, task);
-    }
-
-    @Override
-    public Listener listen(ListenOptions options, Handler handler) {
-      return HttpNetwork.this.listen(options, handler);
-    }
-
-    @Override
-    public void close() {
-      lanes.forEach(lane -> lane.links().values().forEach(Link::close));
-    }
+    EventLoops.await(loops.shutDown().addListener(_ -> dialer.release()));
   }
 }

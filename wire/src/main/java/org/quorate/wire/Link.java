@@ -1,35 +1,21 @@
 package org.quorate.wire;
 
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.HostAndPort;
-import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.SocketAddress;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's connection to one server, made again when lost. Confined to that loop. */
+/** One event loop's connection to one server, made again when lost. Its state is that loop's. */
 final class Link {
-  /** Above the largest entry bundle, so that a lying server cannot fill the heap. */
-  static final int MAX_RESPONSE_BYTES = 32 << 20;
-
   /** After a failed attempt to connect, requests fail at once for this long. */
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
@@ -41,43 +27,36 @@ final class Link {
    */
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Half of a server's limit on streams, so that no request queues inside the HTTP client. */
-  static final int MAX_UNANSWERED = 8192;
+  /** Half of a server's limit on streams, so that it refuses none. */
+  static final int MAX_UNANSWERED = Http2Codec.MAX_STREAMS / 2;
 
-  private static final int CONNECT_TIMEOUT_MS = 1500;
+  /** One-way messages are dropped while this much of them waits for a stalled peer. */
+  static final int MAX_UNTOLD_BYTES = 16 << 20;
 
-  private final Context loop;
-  private final HttpClientAgent client;
-  private final Endpoint to;
-  private @Nullable Future<HttpClientConnection> connection;
+  private static final int MESSAGE_BYTES = 256;
+
+  final EventLoop loop;
+  final Endpoint to;
+  private final ClientScope scope;
   private final AtomicInteger unanswered = new AtomicInteger();
-  private long failedAt;
-  private long heardAt;
+  private final AtomicLong untoldBytes = new AtomicLong();
+  private final Set<Call> unsent = new LinkedHashSet<>();
+  private final List<Request> untold = new ArrayList<>();
+  private final Set<Call> patient = new HashSet<>();
+
+  /** Those that are open: the current one, and any that the server is closing. */
+  private final List<Http2Client> connections = new ArrayList<>(1);
+
+  private @Nullable Http2Client current;
+  private @Nullable Unreachable refusal;
+  private long refusedAt;
+  private boolean connecting;
   private boolean pinging;
 
-  Link(Context loop, HttpClientAgent client, Endpoint to) {
+  Link(ClientScope scope, EventLoop loop, Endpoint to) {
+    this.scope = scope;
     this.loop = loop;
-    this.client = client;
     this.to = to;
-  }
-
-  static HttpClientAgent client(Vertx vertx, Pin pin, @Nullable TlsIdentity identity) {
-    HttpClientOptions options =
-        new HttpClientOptions()
-            .setProtocolVersion(HttpVersion.HTTP_2)
-            .setSsl(true)
-            .setUseAlpn(true)
-            .setForceSni(true)
-            .setVerifyHost(false)
-            .setTrustOptions(Tls.trusting(Set.of(pin)))
-            .setSslEngineOptions(Tls.engine())
-            .setEnabledSecureTransportProtocols(Tls.PROTOCOLS)
-            .setConnectTimeout(CONNECT_TIMEOUT_MS)
-            .setInitialSettings(new Http2Settings().setInitialWindowSize(Tls.WINDOW_BYTES));
-    if (identity != null) {
-      options.setKeyCertOptions(KeyCertOptions.wrap(identity.keyManagers()));
-    }
-    return vertx.createHttpClient(options);
   }
 
   CompletableFuture<Response> send(Request request, Duration timeout) {
@@ -86,181 +65,167 @@ final class Link {
           new Unreachable(to + ": too many requests are unanswered", true));
     }
     unanswered.incrementAndGet();
-    Exchange exchange = new Exchange(request, timeout);
-    loop.runOnContext(_ -> exchange.start());
-    return exchange.result;
+    Call call = new Call(this, request, timeout);
+    return EventLoops.run(loop, () -> start(call))
+        ? call.result
+        : CompletableFuture.failedFuture(closed());
   }
 
-  void close() {
-    loop.runOnContext(
-        _ -> {
-          if (connection != null) {
-            connection.onSuccess(HttpClientConnection::close);
-          }
-        });
+  private static Unreachable closed() {
+    return new Unreachable("the network is closed", false);
   }
 
-  private Future<HttpClientConnection> connected() {
-    long now = System.nanoTime();
-    if (connection == null || (connection.failed() && now - failedAt > RECONNECT_PAUSE.toNanos())) {
-      connection = connect();
-    } else if (connection.succeeded() && !pinging && now - heardAt > QUIET.toNanos()) {
-      ping(connection);
+  private void start(Call call) {
+    if (call.request.patient()) {
+      patient.add(call);
     }
-    return connection;
-  }
-
-  private Future<HttpClientConnection> connect() {
-    HostAndPort address = Addresses.parse(to.address());
-    Future<HttpClientConnection> attempt =
-        client.connect(
-            new HttpConnectOptions()
-                .setServer(SocketAddress.inetSocketAddress(address.port(), address.host()))
-                .setHost(Tls.PINNED_NAME)
-                .setPort(address.port()));
-    attempt.onComplete(
-        made -> {
-          heardAt = System.nanoTime();
-          // The client's option for this applies to pooled connections only.
-          made.setWindowSize(2 * Tls.WINDOW_BYTES);
-          Outflow.install(made, () -> forget(attempt));
-          made.closeHandler(_ -> forget(attempt));
-          made.goAwayHandler(_ -> forget(attempt));
-        },
-        _ -> failedAt = System.nanoTime());
-    return attempt;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void forget(Future<HttpClientConnection> lost) {
-    if (connection == lost) {
-      connection = null;
+    call.watchTime();
+    if (call.result.isDone()) {
+      call.fail("it was cancelled", false);
+    } else {
+      dispatch(call);
     }
   }
 
-  private void ping(Future<HttpClientConnection> pinged) {
+  void dispatch(Call call) {
+    Http2Client open = usable();
+    if (open != null) {
+      open.send(call);
+    } else {
+      unsent.add(call);
+      connect();
+    }
+  }
+
+  void tell(Request request) {
+    if (untoldBytes.get() < MAX_UNTOLD_BYTES) {
+      untoldBytes.addAndGet(weight(request));
+      EventLoops.run(loop, () -> write(request));
+    }
+  }
+
+  private static long weight(Request request) {
+    return (long) MESSAGE_BYTES + request.body().length;
+  }
+
+  private void write(Request request) {
+    Http2Client open = usable();
+    if (open != null) {
+      long weight = weight(request);
+      open.tell(request).addListener(_ -> untoldBytes.addAndGet(-weight));
+    } else {
+      untold.add(request);
+      connect();
+    }
+  }
+
+  void ended(Call call) {
+    unanswered.decrementAndGet();
+    if (!unsent.isEmpty()) {
+      unsent.remove(call);
+    }
+    if (call.request.patient()) {
+      patient.remove(call);
+    }
+  }
+
+  void progressed(Http2Client connection, int stream, int bytes) {
+    if (!patient.isEmpty()) {
+      for (Call call : patient) {
+        if (connection.equals(call.connection) && call.stream >= stream) {
+          call.progressed(bytes);
+        }
+      }
+    }
+  }
+
+  private @Nullable Http2Client usable() {
+    Http2Client open = current;
+    if (open != null && !pinging && System.nanoTime() - open.heardAt() > QUIET.toNanos()) {
+      ping(open);
+    }
+    return open;
+  }
+
+  private void ping(Http2Client pinged) {
     pinging = true;
     long sentAt = System.nanoTime();
-    pinged.result().ping(Buffer.buffer(new byte[8])).onSuccess(_ -> heardAt = System.nanoTime());
-    Timers.after(
+    pinged.ping();
+    EventLoops.after(
         loop,
         PING_TIMEOUT,
         () -> {
           pinging = false;
-          if (heardAt - sentAt < 0) {
-            forget(pinged);
-            pinged.result().close();
+          if (pinged.heardAt() - sentAt < 0) {
+            EventLoops.cut(pinged.channel);
           }
         });
   }
 
-  private final class Exchange {
-    final CompletableFuture<Response> result = new CompletableFuture<>();
-    private final Request request;
-    private final Duration timeout;
-    private final long sentAt = System.nanoTime();
-    private boolean ended;
-    private Cancel timer = () -> {};
-    private @Nullable HttpClientRequest stream;
-
-    Exchange(Request request, Duration timeout) {
-      this.request = request;
-      this.timeout = timeout;
+  /** Starts a connection, unless there is one or one is on its way. */
+  void connect() {
+    if (scope.isClosed()) {
+      failUnsent(closed());
+    } else if (refusal != null && System.nanoTime() - refusedAt < RECONNECT_PAUSE.toNanos()) {
+      failUnsent(refusal);
+    } else if (current == null && !connecting) {
+      connecting = true;
+      scope.dial(loop, to, this::connected, this::refused);
     }
+  }
 
-    void start() {
-      Duration left = timeout.minusNanos(System.nanoTime() - sentAt);
-      if (result.isDone() || !left.isPositive()) {
-        timeOut();
-        return;
-      }
-      timer = Timers.after(loop, left, this::timeOut);
-      try {
-        connected().onComplete(this::open, this::fail);
-      } catch (RuntimeException e) {
-        fail(e);
-      }
+  private void connected(Channel channel) {
+    connecting = false;
+    if (scope.isClosed()) {
+      EventLoops.cut(channel);
+      return;
     }
+    Http2Client made = new Http2Client(this, channel);
+    current = made;
+    connections.add(made);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              forget(made);
+              connections.remove(made);
+            });
+    drain(untold).forEach(this::write);
+    drain(unsent).forEach(this::dispatch);
+    // At once, so that the first requests share a packet with the end of the handshake.
+    made.flush();
+  }
 
-    private void timeOut() {
-      fail("no answer in " + timeout.toMillis() + " ms", true);
+  private void refused(Unreachable failure) {
+    connecting = false;
+    refusal = failure;
+    refusedAt = System.nanoTime();
+    failUnsent(failure);
+  }
+
+  private void failUnsent(Unreachable failure) {
+    drain(untold).forEach(request -> untoldBytes.addAndGet(-weight(request)));
+    drain(unsent).forEach(call -> call.fail(failure));
+  }
+
+  private static <T> List<T> drain(Collection<T> waiting) {
+    List<T> all = List.copyOf(waiting);
+    waiting.clear();
+    return all;
+  }
+
+  void forget(Http2Client lost) {
+    if (lost.equals(current)) {
+      current = null;
     }
+  }
 
-    /** True the first time only. */
-    private boolean end() {
-      if (ended) {
-        return false;
-      }
-      ended = true;
-      timer.cancel();
-      unanswered.decrementAndGet();
-      return true;
-    }
-
-    private void open(HttpClientConnection open) {
-      if (!result.isDone()) {
-        RequestOptions options =
-            new RequestOptions()
-                .setMethod(HttpMethod.valueOf(request.method()))
-                .setURI(request.path());
-        open.request(options).onComplete(this::write, this::fail);
-      }
-    }
-
-    private void write(HttpClientRequest opened) {
-      stream = opened;
-      opened.exceptionHandler(this::fail);
-      if (result.isDone()) {
-        opened.reset();
-        return;
-      }
-      request.headers().forEach(opened::putHeader);
-      opened.response().onComplete(this::read, this::fail);
-      if (request.body().length == 0) {
-        opened.end();
-      } else {
-        opened.end(Buffer.buffer(request.body()));
-      }
-    }
-
-    private void read(HttpClientResponse response) {
-      Body body = new Body();
-      response.exceptionHandler(this::fail);
-      response.handler(
-          chunk -> {
-            heardAt = System.nanoTime();
-            if (body.length() + chunk.length() > MAX_RESPONSE_BYTES) {
-              fail("its answer is over " + MAX_RESPONSE_BYTES + " bytes", false);
-            } else {
-              body.add(chunk);
-            }
-          });
-      response.endHandler(
-          _ -> {
-            heardAt = System.nanoTime();
-            end();
-            Map<String, String> headers = new HashMap<>();
-            response.headers().forEach((name, value) -> headers.put(name, value));
-            String type = headers.getOrDefault("content-type", Response.BINARY);
-            result.complete(new Response(response.statusCode(), type, body.bytes(), headers));
-          });
-    }
-
-    private void fail(Throwable cause) {
-      Throwable root = cause;
-      while (root.getCause() != null) {
-        root = root.getCause();
-      }
-      fail(root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage(), false);
-    }
-
-    private void fail(String why, boolean timedOut) {
-      if (end()) {
-        result.completeExceptionally(new Unreachable(to + ": " + why, timedOut));
-        if (stream != null) {
-          stream.cancel();
-        }
-      }
+  /** Call it on the loop, once the scope is closed. */
+  void close() {
+    failUnsent(closed());
+    for (Http2Client open : List.copyOf(connections)) {
+      open.flush();
+      EventLoops.cut(open.channel);
     }
   }
 }

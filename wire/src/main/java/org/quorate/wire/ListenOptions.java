@@ -18,7 +18,8 @@ public record ListenOptions(
     @Nullable Set<Pin> peers,
     @Nullable PublicCertificate publicCertificate,
     Set<Pin> knownPeers,
-    BooleanSupplier crowded) {
+    BooleanSupplier crowded,
+    @Nullable String local) {
   /** The largest body that a known peer may send to a public port. */
   public static final int PEER_BODY_BYTES = 4 << 20;
 
@@ -28,7 +29,7 @@ public record ListenOptions(
       int maxBodyBytes,
       @Nullable Set<Pin> peers,
       @Nullable PublicCertificate publicCertificate) {
-    this(address, identity, maxBodyBytes, peers, publicCertificate, Set.of(), () -> false);
+    this(address, identity, maxBodyBytes, peers, publicCertificate, Set.of(), () -> false, null);
   }
 
   /** HTTPS for anyone, pages of any origin included. */
@@ -53,18 +54,32 @@ public record ListenOptions(
         peers,
         new PublicCertificate(chainPem, keyPem),
         knownPeers,
-        crowded);
+        crowded,
+        local);
   }
 
   /** On a public port, callers who prove these keys keep their connections, whatever the load. */
   public ListenOptions withKnownPeers(Set<Pin> pins) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, Set.copyOf(pins), crowded);
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        Set.copyOf(pins),
+        crowded,
+        local);
   }
 
   /** While this is true, strangers' handshakes wait. It is asked often, on event loops. */
   public ListenOptions withCrowding(BooleanSupplier busy) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy);
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy, local);
+  }
+
+  /** Binds exactly this {@code host:port} in place of the published address. */
+  public ListenOptions boundTo(String other) {
+    return new ListenOptions(
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, other);
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,14 @@ public final class Metrics {
         "process.peak.resident.bytes",
         "The most memory it has held, on Linux",
         Metrics::peakResidentBytes);
+    gauge("quorate.connections.open", "Strangers' open connections", ConnectionLimit.PUBLIC::open);
+    gauge("quorate.connections.limit", "The most that may be open", ConnectionLimit.PUBLIC::most);
+    FunctionCounter.builder("quorate.handshakes", HandshakeQueue.STARTED, LongAdder::sum)
+        .description("TLS handshakes begun")
+        .register(registry);
+    FunctionCounter.builder("quorate.connections.shed", HandshakeQueue.SHED, LongAdder::sum)
+        .description("Connections that ended while they waited for a handshake")
+        .register(registry);
   }
 
   private static double peakResidentBytes() {

@@ -9,15 +9,15 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Date;
-import javax.net.ssl.KeyManagerFactory;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -92,18 +92,8 @@ public final class TlsIdentity {
     return Pin.of(certificate.getPublicKey());
   }
 
-  KeyManagerFactory keyManagers() {
-    try {
-      char[] password = new char[0];
-      KeyStore store = KeyStore.getInstance("JKS");
-      store.load(null, password);
-      store.setKeyEntry("node", key, password, new Certificate[] {certificate});
-      KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
-      factory.init(store, password);
-      return factory;
-    } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalStateException("cannot load the TLS key", e);
-    }
+  CertifiedKey certified() {
+    return new CertifiedKey(key, List.of((X509Certificate) certificate));
   }
 
   @Override

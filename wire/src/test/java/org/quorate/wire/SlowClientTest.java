@@ -12,8 +12,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,10 +23,7 @@ class SlowClientTest {
   void connectionsThatNeverFinishARequestAreEndedWhileOthersAreServed() throws Exception {
     TlsIdentity identity = TlsIdentity.generate();
     SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(
-        null,
-        Tls.trusting(Set.of(identity.pin())).getTrustManagerFactory(null).getTrustManagers(),
-        null);
+    tls.init(null, new TrustManager[] {Tls.trusting(identity.pin()::equals)}, null);
     try (Network network = HttpNetwork.node(identity, 1)) {
       int port =
           network

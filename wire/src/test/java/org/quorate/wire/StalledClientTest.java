@@ -1,17 +1,9 @@
 package org.quorate.wire;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -24,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -42,12 +33,9 @@ class StalledClientTest {
   private final Network server = HttpNetwork.client(1);
   private final HttpNetwork stalled = HttpNetwork.client(1);
   private final Network honest = HttpNetwork.client(1);
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
-  private final HttpClientAgent raw = Link.client(vertx, identity.pin(), null);
 
   @AfterEach
   void close() {
-    vertx.close().await();
     List.of(honest, stalled, server).forEach(Network::close);
   }
 
@@ -213,58 +201,45 @@ class StalledClientTest {
   }
 
   @Test
-  void requestsThatNeverEndAreBounded() {
+  void requestsThatNeverEndAreBounded() throws Exception {
     Endpoint to = serve(_ -> Response.text(200, "").now());
     String before = honestConnection(to);
-    CompletableFuture<Void> cut = new CompletableFuture<>();
+    CompletableFuture<Boolean> cut = new CompletableFuture<>();
     int each = 4096;
     for (long held = 0;
         held <= Connections.MAX_HELD_BYTES;
         held += (long) each * Exchanges.STREAM_BYTES) {
-      HttpClientConnection connection = connect(to);
-      Outflow.install(connection, () -> {});
-      connection.closeHandler(_ -> cut.complete(null));
-      begin(connection, each, request -> request.setChunked(true).writeHead());
+      RawHttp2 connection = new RawHttp2(to);
+      Thread.startVirtualThread(() -> cut.complete(connection.leaveUnfinished(each)));
     }
-    // Nothing else closes such a connection for ten minutes.
-    cut.orTimeout(PATIENT.toSeconds(), TimeUnit.SECONDS).join();
+    // Any other close says GOAWAY first.
+    assertFalse(cut.orTimeout(PATIENT.toSeconds(), TimeUnit.SECONDS).join());
     assertEquals(before, honestConnection(to));
   }
 
   @Test
-  void theFirstFailedWriteEndsEveryStreamSoThatTheOthersCostNothing() {
-    HttpClientConnection connection = connect(serve(_ -> Response.text(200, "").now()));
-    CompletableFuture<Long> streamsLeft = new CompletableFuture<>();
-    Outflow.install(connection, () -> streamsLeft.complete(connection.activeStreams()));
+  void aFullConnectionThatFailsEndsEveryStreamAtLittleCost() {
+    Endpoint to = serve(_ -> Response.text(200, "").now());
+    ClientScope own = stalled.withOwnConnections();
     // By its answer, the server's flow-control window has come too.
-    connection.request(new RequestOptions()).compose(HttpClientRequest::send).await();
-    pause(server, streamsLeft);
+    assertTrue(ask(own, to).join());
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    pause(server, resumed);
     try {
       // More than the sockets buffer.
-      String body = "b".repeat(4000);
-      begin(connection, 3000, request -> request.end(body)).await();
-      assertTrue(connection.activeStreams() > 0);
-      Outflow.cut(connection);
-      assertEquals(0, streamsLeft.orTimeout(PATIENT.toSeconds(), TimeUnit.SECONDS).join());
+      Request large = Request.post("/", new byte[4000]);
+      var calls = Stream.generate(() -> own.send(to, large, PATIENT)).limit(8000).toList();
+      pause(stalled, CompletableFuture.completedFuture(null));
+      assertTrue(calls.stream().noneMatch(CompletableFuture::isDone));
+      own.close();
+      // Each failed write told to each stream would be 64 million calls, and 7 s or more.
+      CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+          .exceptionally(_ -> null)
+          .orTimeout(5, TimeUnit.SECONDS)
+          .join();
+      assertTrue(calls.stream().allMatch(CompletableFuture::isCompletedExceptionally));
     } finally {
-      streamsLeft.complete(-1L);
+      resumed.complete(null);
     }
-  }
-
-  private HttpClientConnection connect(Endpoint to) {
-    int port = Addresses.parse(to.address()).port();
-    return raw.connect(new HttpConnectOptions().setHost("127.0.0.1").setPort(port)).await();
-  }
-
-  private static Future<?> begin(
-      HttpClientConnection connection, int requests, Consumer<HttpClientRequest> write) {
-    RequestOptions post = new RequestOptions().setMethod(HttpMethod.POST);
-    return Future.all(
-        Stream.generate(() -> connection.request(post))
-            .limit(requests)
-            .map(
-                opened ->
-                    opened.onSuccess(request -> write.accept(request.exceptionHandler(_ -> {}))))
-            .toList());
   }
 }

@@ -65,7 +65,7 @@ public final class LoadGenerator implements AutoCloseable {
     network = HttpNetwork.client(Math.clamp(cores / 4, Math.min(2, cores), 8));
     client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
     booths =
-        Stream.generate(network::withOwnConnections)
+        Stream.<Network>generate(network::withOwnConnections)
             .limit(atHome() ? 0 : Schedule.booths(workload))
             .toList();
   }

@@ -40,6 +40,13 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
   }
 
   @Override
+  public void tell(Endpoint to, Request request) {
+    if (!cut.getAsBoolean()) {
+      wire.tell(to, request);
+    }
+  }
+
+  @Override
   public Cancel after(Duration delay, Runnable task) {
     return wire.after(delay, task);
   }

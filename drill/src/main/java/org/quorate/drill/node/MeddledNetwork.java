@@ -29,6 +29,15 @@ record MeddledNetwork(Network wire, Meddler meddler, BooleanSupplier on) impleme
   }
 
   @Override
+  public void tell(Endpoint to, Request request) {
+    if (on.getAsBoolean()) {
+      Network.super.tell(to, request);
+    } else {
+      wire.tell(to, request);
+    }
+  }
+
+  @Override
   public Cancel after(Duration delay, Runnable task) {
     return wire.after(delay, task);
   }

@@ -26,9 +26,6 @@ import org.quorate.wire.TlsIdentity;
  * to lie.
  */
 public final class RunningNode {
-  /** As in an operator's node. */
-  private static final int CORES_PER_EVENT_LOOP = 4;
-
   private final Supplier<Conduct> conduct;
   private final Deque<AutoCloseable> running = new ArrayDeque<>();
 
@@ -77,9 +74,7 @@ public final class RunningNode {
   private Network network(TlsIdentity identity, Map<Lie, Meddler> lies) {
     int cores = Runtime.getRuntime().availableProcessors();
     Network network =
-        new IsolatedNetwork(
-            HttpNetwork.node(identity, Math.ceilDiv(cores, CORES_PER_EVENT_LOOP)),
-            () -> conduct.get().isolated());
+        new IsolatedNetwork(HttpNetwork.node(identity, cores), () -> conduct.get().isolated());
     network =
         new MeddledNetwork(
             network,
