@@ -137,7 +137,7 @@ public final class Audit {
   private Outcome walk(ElectionFolder files, CertifiedLog log) throws IOException {
     Manifest manifest = files.manifest();
     BallotVerifier verifier = new BallotVerifier(manifest, files);
-    LogWalk walk = new LogWalk(manifest, listener);
+    LogWalk walk = new LogWalk(files, log, listener);
     try (Progress.Task task = progress.start("Verifying the log's entries", log.size())) {
       log.read(
           0,
@@ -152,7 +152,7 @@ public final class Audit {
             task.advance(bundle.entries().entries().size());
           });
     }
-    return walk.outcome(log);
+    return walk.outcome();
   }
 
   /** Reading the bundles checks every tile above level 0. Others build proofs from level 0 too. */

@@ -1,5 +1,9 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.Amendment;
+import org.quorate.election.ElectionFolder;
+import static org.quorate.audit.VotingPeriod.require;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,22 +21,24 @@ import org.quorate.reader.CertifiedLog;
 import org.quorate.reader.Outcome;
 import org.quorate.tlog.Hash;
 
-/**
- * The rules that relate entries to each other: the manifest, then one ballot at most for each
- * member, then one close entry, then openings. It takes the bundles in order, on one thread.
- */
+/** Checks how the entries relate to each other. It takes the bundles in order, on one thread. */
 final class LogWalk {
   private final Manifest manifest;
   private final Audit.BallotListener listener;
-  private final BitSet voted = new BitSet();
+  private final ElectionFolder files;
+  private final CertifiedLog log;
+  private final VotingPeriod period;
   private final PublicSums sums;
   private final List<Tally.Logged> openings = new ArrayList<>();
 
   /** The log's size just after the close entry, or 0 before it. */
   private long closeSize;
 
-  LogWalk(Manifest manifest, Audit.BallotListener listener) {
-    this.manifest = manifest;
+  LogWalk(ElectionFolder files, CertifiedLog log, Audit.BallotListener listener) {
+    this.manifest = files.manifest();
+    this.files = files;
+    this.log = log;
+    this.period = new VotingPeriod(manifest.definition());
     this.listener = listener;
     this.sums = new PublicSums(manifest.parameters());
   }
@@ -49,32 +55,30 @@ final class LogWalk {
       } catch (IllegalArgumentException e) {
         throw new UncheckedIOException(
             new BadRecordException(position, String.valueOf(e.getMessage())));
-      }
+ } catch (IOException e) {
+ throw new UncheckedIOException(e);
+ }
     }
     sums.merge(bundle.sums());
   }
 
-  private void step(long position, byte[] entry, Hash leaf) {
+  private void step(long position, byte[] entry, Hash leaf) throws IOException {
     if (position == 0) {
       require(Arrays.equals(entry, manifest.encode()), "the first entry is not the manifest");
       return;
     }
     switch (Entry.kind(entry)) {
       case MANIFEST -> throw new IllegalArgumentException("a second manifest");
-      case AMENDMENT, EXTENSION -> throw new IllegalArgumentException("an unknown kind of entry");
+      case AMENDMENT -> period.amendment(position, Amendment.decode(manifest, files, entry));
+      case EXTENSION -> period.extension(position, Extension.decode(manifest, entry));
       case BALLOT -> {
         int member = Entry.member(entry);
-        require(closeSize == 0, "a ballot after the close entry");
-        if (voted.get(member)) {
-          throw new IllegalArgumentException("a second ballot of member " + member);
-        }
-        voted.set(member);
+        period.ballot(member);
         listener.accept(position, member, leaf);
       }
       case CLOSE -> {
-        require(closeSize == 0, "a second close entry");
-        Close _ = Close.decode(manifest, entry);
-        closeSize = position + 1;
+        period.close(position, Close.decode(manifest, entry), log);
+ closeSize = position + 1;
       }
       case OPENING -> {
         require(closeSize > 0, "an opening before the close entry");
@@ -83,14 +87,14 @@ final class LogWalk {
     }
   }
 
-  private static void require(boolean holds, String otherwise) {
-    if (!holds) {
-      throw new IllegalArgumentException(otherwise);
-    }
-  }
+  
 
   /** The count, once the whole log has been taken. */
-  Outcome outcome(CertifiedLog log) throws IOException {
+  Outcome outcome() throws IOException {
+ return count().with(period.proceedings());
+ }
+
+ private Outcome count() throws IOException {
     if (closeSize == 0) {
       return Outcome.open(sums.ballots());
     }

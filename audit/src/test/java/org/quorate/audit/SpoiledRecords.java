@@ -137,7 +137,7 @@ public final class SpoiledRecords {
         2);
 
     List<byte[]> scheduled = test.openLog(ballots);
-    scheduled.add(Close.scheduled().encode(test.manifest));
+    scheduled.add(test.election.scheduledClose());
     valid(
         "valid-scheduled-close",
         after(scheduled, test.openings(scheduled), List.of()),

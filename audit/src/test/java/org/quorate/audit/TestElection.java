@@ -101,7 +101,7 @@ final class TestElection {
   }
 
   byte[] close() {
-    return Close.ordered(manifest, election.officerKeys().signing()).encode(manifest);
+    return election.officersClose();
   }
 
   /** Each authority's opening of the valid ballots, for a log that ends with its close entry. */

@@ -106,11 +106,11 @@ final class Fixture {
   }
 
   byte[] scheduledClose() {
-    return Close.scheduled().encode(manifest);
+    return election.scheduledClose();
   }
 
   byte[] officersClose() {
-    return Close.ordered(manifest, election.officerKeys().signing()).encode(manifest);
+    return election.officersClose();
   }
 
   /** Waits for what must happen in the end. The limit only ends a test that has hung. */

@@ -7,7 +7,9 @@ import java.util.concurrent.Callable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.SafeText;
-import org.quorate.organiser.ClosingOrder;
+import org.quorate.reader.ClosingOrder;
+import org.quorate.organiser.Backup;
+import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
@@ -19,7 +21,8 @@ import picocli.CommandLine.Option;
     name = "close",
     description = "Officer: close the election now, with no grace. It cannot be reopened.",
     footer = {
-      "%nOnly an election that names an officer can be closed before its closing time.",
+      "%nOnly an election that names an officer can be closed before its closing time,",
+ "and only once the minimum turnout of its definition has voted.",
       "%nExample:",
       "  quorate close --election election --keys officer.key"
     })
@@ -44,11 +47,12 @@ final class CloseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = ElectionFolder.readManifest(folder.dir);
-    ClosingOrder order = new ClosingOrder(manifest, OfficerKeyring.read(keys));
-    confirmation.require(
-        "Close \"" + SafeText.spelled(manifest.definition().title()) + "\" for good?");
+    Definition definition = manifest.definition();
+    OfficerKeyring officer = OfficerKeyring.read(keys);
+    Backup.requireOfficer(definition, officer);
+    confirmation.require("Close \"" + SafeText.spelled(definition.title()) + "\" for good?");
     try (Network network = HttpNetwork.client(1)) {
-      long position = order.post(network, Duration.ofSeconds(seconds));
+      long position = new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofSeconds(seconds));
       System.out.println("Closed: the close entry is at log position " + position + ".");
       System.out.println("The authorities now open their sums. Follow them with `quorate status`.");
     }

@@ -1,5 +1,15 @@
 package org.quorate.election;
 
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
+import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.CloseSignature;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Term;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -99,6 +109,52 @@ public final class LocalElection {
     return read(OfficerKeyring::read, officerKeyFile());
   }
 
+  /** The officer's order to close now, in any log that extends this head. */
+  public byte[] officersClose(TreeHead head) {
+    Manifest manifest = folder().manifest();
+    return Close.ordered(manifest, officerKeys().signing(), Instant.now(), head).encode(manifest);
+  }
+
+  /** The same for any log at all, where there is no minimum turnout. */
+  public byte[] officersClose() {
+    return officersClose(firstHead());
+  }
+
+  /** The close at the definition's deadline, for any log that has no extension. */
+  public byte[] scheduledClose() {
+    Manifest manifest = folder().manifest();
+    Definition definition = manifest.definition();
+    if (definition.version() == 1) {
+      return new Close.Version1(null).encode(manifest);
+    }
+    List<CloseSignature> signatures =
+        IntStream.rangeClosed(1, definition.threshold())
+            .mapToObj(
+                j ->
+                    CloseSignature.sign(
+                        manifest, j, authorityKeys(j).secrets(), definition.closes(), firstHead()))
+            .toList();
+    return Close.scheduled(manifest, signatures).encode(manifest);
+  }
+
+  private TreeHead firstHead() {
+    return new TreeHead(1, Merkle.leaf(folder().manifestBytes()));
+  }
+
+  /** The registrar's signed entry. */
+  public byte[] amendment(int revoke, int activate) {
+    Manifest manifest = folder().manifest();
+    Credential own = credentials().credential(manifest.definition().registrarIndex(1));
+    Amendment amendment = new Amendment(revoke, activate);
+    return amendment.encode(
+        List.of(amendment.sign(manifest, MemberKey.derive(manifest, List.of(own)).getFirst())));
+  }
+
+  public ExtensionSignature extension(int authority, Instant deadline) {
+    return ExtensionSignature.sign(
+        folder().manifest(), authority, authorityKeys(authority).secrets(), deadline);
+  }
+
   private interface Reader<T> {
     T read(Path path) throws IOException;
   }
@@ -113,7 +169,7 @@ public final class LocalElection {
 
   /**
    * The election's settings. By default it has 1,000 members, 18 questions, a majority threshold,
-   * the widest packing and an officer, and is open from now for a day with no grace.
+   * the widest packing and an officer, no spares and no minimum turnout, and is open from now for a day with no grace.
    */
   public static final class Builder {
     private final List<AuthorityAddresses> authorities;
@@ -127,7 +183,10 @@ public final class LocalElection {
     private @Nullable Instant closes;
     private Duration grace = Duration.ZERO;
     private boolean officer = true;
-    private int version = 2;
+ private int version = Definition.VERSION;
+ private int minimumTurnout;
+ private int spares;
+    
     private Progress progress = Progress.NONE;
 
     private Builder(List<AuthorityAddresses> authorities, List<ReplicaAddresses> replicas) {
@@ -189,6 +248,17 @@ public final class LocalElection {
     public Builder version(int version) {
       this.version = version;
       return this;
+ }
+
+    public Builder minimumTurnout(int ballots) {
+      this.minimumTurnout = ballots;
+      return this;
+    }
+
+    /** With any spares, the roll has a registrar's key too. */
+    public Builder spares(int spares) {
+      this.spares = spares;
+      return this;
     }
 
     public Builder progress(Progress progress) {
@@ -204,7 +274,7 @@ public final class LocalElection {
       List<ReplicaKeyring> replicaKeys =
           replicas.parallelStream().map(_ -> ReplicaKeyring.generate()).toList();
       OfficerKeyring officerKeys = OfficerKeyring.generate();
-      Definition definition = define(authorityKeys, replicaKeys, officerKeys);
+      Definition definition = withTerms(define(authorityKeys, replicaKeys, officerKeys));
       SetUp setUp = SetUp.define(election.electionDir(), definition, progress);
 
       for (int j = 1; j <= authorities.size(); j++) {
@@ -230,6 +300,16 @@ public final class LocalElection {
       return election;
     }
 
+    private Definition withTerms(Definition plain) {
+      if (version == 1) {
+        return plain.with(1, Terms.NONE);
+      }
+      Definition definition = plain.with(Term.MINIMUM_TURNOUT, minimumTurnout);
+      return spares == 0
+          ? definition
+          : definition.with(Term.REGISTRARS, 1).with(Term.SPARES, spares);
+    }
+
     @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
     private Definition define(
         List<AuthorityKeyring> authorityKeys,
@@ -245,14 +325,13 @@ public final class LocalElection {
         Card card = replicaKeys.get(i).card();
         listedReplicas.add(card.asReplica("Replica " + (i + 1), replicas.get(i)));
       }
-      Definition definition =
-          new Definition(
+      return new Definition(
               title,
               questions,
               threshold,
               answersPerLane != null
                   ? answersPerLane
-                  : Definition.widestPacking(members, questions.size()),
+                  : Definition.widestPacking(spares == 0 ? members : members + spares + 1, questions.size()),
               members,
               opens,
               closes != null ? closes : opens.plus(Duration.ofDays(1)),
@@ -262,7 +341,6 @@ public final class LocalElection {
               officer ? officerKeys.card().asOfficerKey() : null,
               listedAuthorities,
               listedReplicas);
-      return version == 1 ? definition.with(1, Terms.NONE) : definition;
     }
 
     private static List<String> motions(int count) {

@@ -1,5 +1,7 @@
 package org.quorate.election;
 
+import java.util.Locale;
+import java.time.format.DateTimeFormatter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
@@ -19,6 +21,9 @@ import org.joda.time.DateTimeZone;
  * Quorate. A JDK's rules are as old as the JDK, and browsers update theirs every few weeks.
  */
 public final class Zones {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("EEE d MMM uuuu HH:mm:ss", Locale.ENGLISH);
+
   private static final String JDK_VERSION = ZoneRulesProvider.getVersions("UTC").lastKey();
   private static final String OWN_VERSION = ownVersion();
   private static final boolean OWN_IS_NEWER = OWN_VERSION.compareTo(JDK_VERSION) > 0;
@@ -37,6 +42,12 @@ public final class Zones {
       return time.atOffset(ZoneOffset.ofTotalSeconds(millis / 1000));
     }
     return time.atZone(zone).toOffsetDateTime();
+  }
+
+  /** A time in this zone and in UTC, in words. */
+  public static String text(Instant time, ZoneId zone) {
+    return "%s %s = %s UTC"
+        .formatted(TIME.format(at(time, zone)), zone.getId(), TIME.format(time.atZone(ZoneOffset.UTC)));
   }
 
   /** None for a time that the clocks skip, and two, the earlier first, for one that they repeat. */

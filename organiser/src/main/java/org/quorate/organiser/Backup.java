@@ -56,7 +56,7 @@ public final class Backup {
     };
   }
 
-  static void requireOfficer(Definition definition, OfficerKeyring officer) {
+  public static void requireOfficer(Definition definition, OfficerKeyring officer) {
     byte[] listed = definition.officerKey();
     if (listed == null) {
       throw new IllegalArgumentException(

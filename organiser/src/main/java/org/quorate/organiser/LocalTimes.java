@@ -38,10 +38,18 @@ final class LocalTimes {
                         + " is not a known zone. Write it like Europe/London, or UTC."));
   }
 
-  /** It needs an offset only where the clocks repeat it. 24:00 is the end of the day. */
   static Instant time(Section section, String setting, ZoneId zone) {
     String text = section.text(setting);
-    Matcher parts = TIME.matcher(text);
+    try {
+      return time(text, zone);
+    } catch (IllegalArgumentException e) {
+      throw section.wrong(setting, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** It needs an offset only where the clocks repeat it. 24:00 is the end of the day. */
+  static Instant time(String text, ZoneId zone) {
+ Matcher parts = TIME.matcher(text);
     LocalDateTime local;
     ZoneOffset given;
     try {
@@ -51,27 +59,23 @@ final class LocalTimes {
       local = local(parts);
       given = parts.group(8) == null ? null : ZoneOffset.of(parts.group(8).replace('z', 'Z'));
     } catch (DateTimeException e) {
-      throw section.wrong(
-          setting,
+      throw new IllegalArgumentException(
           Text.quoted(text)
               + " is not a date and time. Write year-month-day and a 24-hour time, like \"2030-03-31 18:00\".");
     }
     List<ZoneOffset> valid = Zones.validOffsets(local, zone);
     if (valid.isEmpty()) {
-      throw section.wrong(
-          setting,
+      throw new IllegalArgumentException(
           "%s does not exist in %s, whose clocks skip it. Choose another time."
               .formatted(text, zone));
     }
     if (given == null && valid.size() > 1) {
-      throw section.wrong(
-          setting,
+      throw new IllegalArgumentException(
           "%s occurs twice in %s, whose clocks go back. Add %s for the first or %s for the second."
               .formatted(text, zone, valid.get(0), valid.get(1)));
     }
     if (given != null && !valid.contains(given)) {
-      throw section.wrong(
-          setting,
+      throw new IllegalArgumentException(
           "%s has the offset %s, but %s is at %s then. Write the local time with no offset. If the law has changed since the zone rules of %s, set time_zone = \"%s\"."
               .formatted(
                   text,

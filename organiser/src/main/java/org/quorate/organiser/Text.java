@@ -31,8 +31,7 @@ public final class Text {
   private static final int MAX_QUOTED_CHARS = 80;
   private static final int MAX_QUOTED_TEXTS = 30;
 
-  private static final DateTimeFormatter TIME =
-      DateTimeFormatter.ofPattern("EEE d MMM uuuu HH:mm:ss", Locale.ENGLISH);
+  
 
   private Text() {}
 
@@ -105,10 +104,6 @@ public final class Text {
 
   /** A time in the election's zone and in UTC. */
   public static String time(Instant time, ZoneId zone) {
-    return "%s %s = %s UTC"
-        .formatted(
-            TIME.format(Zones.at(time, zone)),
-            zone.getId(),
-            TIME.format(time.atZone(ZoneOffset.UTC)));
+    return Zones.text(time, zone);
   }
 }

@@ -1,5 +1,8 @@
 package org.quorate.organiser;
 
+import java.util.Optional;
+import org.quorate.reader.ClosingOrder;
+import org.quorate.reader.BoardQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -40,7 +43,7 @@ class ClosingOrderTest {
 
   /** Has a replica claim that entry 1 is a close, under a head that this many replicas signed. */
   private void claimClosed(int replica, int signers) {
-    byte[] entry = Close.scheduled().encode(manifest);
+    byte[] entry = election.scheduledClose();
     Hash first = Merkle.leaf(manifest.encode());
     TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
     List<HeadSignature> signatures =
@@ -60,18 +63,22 @@ class ClosingOrderTest {
 
   @Test
   void onlyAQuorumsProofCountsAsClosed() throws Exception {
-    ClosingOrder order = new ClosingOrder(manifest, election.officerKeys());
+    BoardQuery board = new BoardQuery(manifest, network);
     claimClosed(1, 2);
-    assertThrows(IOException.class, () -> order.post(network, Duration.ofMillis(300)));
-    claimClosed(4, 3);
-    assertEquals(1, order.post(network, Duration.ofMinutes(1)));
+    claimClosed(2, 2);
+    claimClosed(3, 2);
+    assertEquals(Optional.empty(), board.closed(Duration.ofMillis(300)));
+    ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
+    assertThrows(IOException.class, () -> order.post(Duration.ofMillis(300)));
+    IntStream.rangeClosed(2, 4).forEach(replica -> claimClosed(replica, 3));
+    assertEquals(1, board.closed(Duration.ofMinutes(1)).orElseThrow().position());
   }
 
   @Test
   void nobodyButTheNamedOfficerMakesAnOrder() throws IOException {
     assertThrows(
         IllegalArgumentException.class,
-        () -> new ClosingOrder(manifest, OfficerKeyring.generate()));
+        () -> Backup.requireOfficer(manifest.definition(), OfficerKeyring.generate()));
     Manifest noOfficer =
         LocalElection.offline(2, 4)
             .members(2)
@@ -82,7 +89,7 @@ class ClosingOrderTest {
     Exception e =
         assertThrows(
             IllegalArgumentException.class,
-            () -> new ClosingOrder(noOfficer, election.officerKeys()));
+            () -> Backup.requireOfficer(noOfficer.definition(), election.officerKeys()));
     assertTrue(e.getMessage().contains("names no officer"), e.getMessage());
   }
 }

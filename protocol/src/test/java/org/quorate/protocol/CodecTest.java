@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
+import java.time.Instant;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -36,6 +39,11 @@ class CodecTest {
     own.add(ballot);
     List<byte[]> roots = IntStream.rangeClosed(1, 7).mapToObj(MANIFEST::tableRoot).toList();
     Manifest.Draft draft = new Manifest.Draft(MANIFEST.definition(), MANIFEST.rollRoot(), roots);
+    Instant time = MANIFEST.definition().closes();
+    TreeHead head = new TreeHead(1, Merkle.leaf(MANIFEST.encode()));
+    List<Integer> four = List.of(7, 2, 3, 5);
+    var later = four.stream().map(j -> ExtensionSignature.sign(MANIFEST, j, ELECTION.secrets(j), time)).toList();
+    var due = four.stream().map(j -> CloseSignature.sign(MANIFEST, j, ELECTION.secrets(j), time, head)).toList();
     return List.of(
         new Codec("definition", MANIFEST.definition().encode(), b -> Definition.decode(b).encode()),
         new Codec("draft", draft.encode(), b -> Manifest.Draft.decode(b).encode()),
@@ -45,9 +53,10 @@ class CodecTest {
             "standby proofs",
             ELECTION.standbyProofs(3, List.of(1, 2)).encode(),
             b -> StandbyProofs.decode(b).encode()),
-        new Codec(
-            "close",
-            Close.scheduled().encode(MANIFEST),
+        new Codec("extension", Extension.of(MANIFEST, later).encode(), b -> Extension.decode(MANIFEST, b).encode()),
+        new Codec("extension signature", later.getFirst().encode(), b -> ExtensionSignature.decode(MANIFEST, b).encode()),
+        new Codec("close signature", due.getFirst().encode(), b -> CloseSignature.decode(MANIFEST, b).encode()),
+        new Codec("close", Close.scheduled(MANIFEST, due).encode(MANIFEST),
             b -> Close.decode(MANIFEST, b).encode(MANIFEST)),
         new Codec(
             "commit",

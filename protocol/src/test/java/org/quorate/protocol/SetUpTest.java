@@ -1,5 +1,10 @@
 package org.quorate.protocol;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -205,23 +210,28 @@ class SetUpTest {
             .count());
   }
 
-  @Test
-  void onlyTheNamedOfficerCanOrderAClose() {
+  @ParameterizedTest
+ @ValueSource(ints = {1, 2})
+ void onlyTheNamedOfficerCanOrderAClose(int version) {
     SigningKey officer = SigningKey.of(Scalar.of(77));
     Definition definition =
         definition(
             officer.verifyingKey().encode(), DEFINITION.authorities(), DEFINITION.replicas());
     List<AuthoritySecrets> secrets =
         IntStream.rangeClosed(1, 7).mapToObj(ELECTION::secrets).toList();
+    if (version == 1) {
+      definition = definition.with(1, Terms.NONE);
+    }
     Manifest manifest = Rehearsal.of(definition, secrets).manifest();
-    Close order = Close.ordered(manifest, officer);
+    TreeHead head = new TreeHead(1, Merkle.leaf(manifest.encode()));
+    Instant now = definition.opens();
+    Close order = Close.ordered(manifest, officer, now, head);
     assertTrue(Close.decode(manifest, order.encode(manifest)).byOfficer());
-    assertFalse(Close.decode(manifest, Close.scheduled().encode(manifest)).byOfficer());
+    assertEquals(version == 1 ? List.of() : List.of(head), order.heads());
 
-    byte[] impostor = SigningKey.of(Scalar.of(78)).sign(Label.CLOSE.text(), manifest.id());
-    refused(() -> Close.decode(manifest, new Close.Version1(impostor).encode(manifest)));
-    refused(() -> Close.ordered(MANIFEST, officer));
-    refused(() -> Close.decode(MANIFEST, Close.scheduled().encode(manifest)));
+    refused(() -> Close.ordered(manifest, SigningKey.of(Scalar.of(78)), now, head));
+    refused(() -> Close.ordered(MANIFEST, officer, now, head));
+    refused(() -> Close.decode(MANIFEST, new Close.Version1(null).encode(manifest)));
     Manifest next = Rehearsal.of(definition, secrets).manifest();
     refused(() -> Close.decode(next, order.encode(next)));
   }

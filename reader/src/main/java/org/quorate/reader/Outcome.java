@@ -15,6 +15,7 @@ import org.quorate.tlog.Hash;
  * @param waitingFor the authorities that have not opened, while there is no result
  * @param closeSize the log's size just after the close entry; null while open
  * @param closeRoot the root at that size in hex; null while open
+ * @param proceedings the deadline, the amendments and how voting ended; null if no log was read
  */
 public record Outcome(
     State state,
@@ -24,7 +25,8 @@ public record Outcome(
     List<Exclusion> excluded,
     List<Integer> waitingFor,
     @Nullable Long closeSize,
-    @Nullable String closeRoot) {
+    @Nullable String closeRoot,
+ @Nullable Proceedings proceedings) {
 
   /** The three stages of a count. */
   public enum State {
@@ -65,11 +67,16 @@ public record Outcome(
             .toList(),
         tally.waitingFor(),
         closeSize,
-        Hash.of(closeRoot).hex());
+        Hash.of(closeRoot).hex(),
+ null);
   }
 
   /** The outcome of a log with no close entry. */
   public static Outcome open(long ballots) {
-    return new Outcome(State.OPEN, ballots, null, List.of(), List.of(), List.of(), null, null);
+    return new Outcome(State.OPEN, ballots, null, List.of(), List.of(), List.of(), null, null, null);
+  }
+
+  public Outcome with(Proceedings known) {
+    return new Outcome(state, ballots, yes, used, excluded, waitingFor, closeSize, closeRoot, known);
   }
 }

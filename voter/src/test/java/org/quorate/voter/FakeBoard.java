@@ -1,5 +1,8 @@
 package org.quorate.voter;
 
+import java.util.stream.IntStream;
+import org.quorate.protocol.CloseSignature;
+import org.quorate.protocol.Manifest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,7 +38,13 @@ public final class FakeBoard {
   }
 
   public synchronized void close() {
-    closedAt = append(Close.scheduled().encode(election.manifest));
+    Manifest manifest = election.manifest;
+    TreeHead first = new TreeHead(1, Merkle.leaf(manifest.encode()));
+    List<CloseSignature> signatures =
+        IntStream.rangeClosed(1, manifest.definition().threshold())
+            .mapToObj(j -> CloseSignature.sign(manifest, j, election.secrets.get(j - 1), manifest.definition().closes(), first))
+            .toList();
+    closedAt = append(Close.scheduled(manifest, signatures).encode(manifest));
   }
 
   public synchronized int ballots() {

@@ -1,5 +1,7 @@
 package org.quorate.drill.judge;
 
+import java.io.IOException;
+import org.quorate.reader.ClosingOrder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -19,14 +21,13 @@ import org.quorate.wire.Request;
 
 /** Closes the election by the officer's order, and times the tally. */
 final class Officer {
-  private static final Duration POST_TIMEOUT = Duration.ofSeconds(2);
-  private static final long NEXT_REPLICA_MS = 150;
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** Also the precision of the time from close to tally. */
   private static final long RESULT_POLL_MS = 50;
 
   private final Manifest manifest;
-  private final byte[] order;
+  private final ClosingOrder order;
   private final Network network;
   private final LoadClock clock;
   private final CompletableFuture<Integer> talliedMs = new CompletableFuture<>();
@@ -34,7 +35,7 @@ final class Officer {
 
   Officer(Manifest manifest, SigningKey key, Network network, LoadClock clock) {
     this.manifest = manifest;
-    this.order = Close.ordered(manifest, key).encode(manifest);
+    this.order = new ClosingOrder(manifest, key, network);
     this.network = network;
     this.clock = clock;
   }
@@ -42,18 +43,9 @@ final class Officer {
   /** Posts the order until it is on the board, and then asks until there is a tally. */
   void closeAndAwaitTally(Consumer<String> say) throws InterruptedException {
     orderedMs = clock.millis();
-    CountDownLatch closed = new CountDownLatch(1);
-    int replicas = manifest.definition().replicas().size();
-    int tries = 0;
-    do {
-      var worker = Endpoints.worker(manifest.definition(), tries % replicas + 1, tries / replicas);
-      var _ =
-          network
-              .send(worker, Request.post("/close", order), POST_TIMEOUT)
-              .thenApply(reply -> Receipt.verify(reply.body(), order, manifest.policy()))
-              .thenRun(closed::countDown);
-      tries++;
-    } while (!closed.await(NEXT_REPLICA_MS, TimeUnit.MILLISECONDS));
+    while (!isClosed(say)) {
+      Thread.sleep(RESULT_POLL_MS);
+    }
     say.accept("closed");
     Probe probe = new Probe(manifest, network);
     while (!talliedMs.isDone()) {
@@ -69,6 +61,16 @@ final class Officer {
       Thread.sleep(RESULT_POLL_MS);
     }
     say.accept("the tally is published");
+  }
+
+  private boolean isClosed(Consumer<String> say) {
+    try {
+      order.post(PATIENCE);
+      return true;
+    } catch (IOException e) {
+      say.accept("not closed yet: " + e.getMessage());
+      return false;
+    }
   }
 
   /** When the order was first sent; the largest int before that. */

@@ -1,0 +1,105 @@
+package org.quorate.audit;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.LogEvent;
+import org.quorate.reader.CertifiedLog;
+import org.quorate.reader.Proceedings;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * The audit's own statement of the log's rule, up to the close. It does not use the nodes' {@code
+ * LogRule}, so that a mistake there is found here. A breach is an IllegalArgumentException.
+ */
+final class VotingPeriod {
+  private final Definition definition;
+  private final BitSet active = new BitSet();
+  private final BitSet activatedSpares = new BitSet();
+  private final BitSet voted = new BitSet();
+  private final List<Long> amendmentsAndExtensions = new ArrayList<>();
+  private Amendment.Counts counts = Amendment.Counts.NONE;
+  private Instant deadline;
+  private @Nullable Close close;
+
+  VotingPeriod(Definition definition) {
+    this.definition = definition;
+    active.set(0, definition.members());
+    deadline = definition.closes();
+  }
+
+  void ballot(int member) {
+    require(close == null, "a ballot after the close entry");
+    if (voted.get(member)) {
+      throw new IllegalArgumentException("a second ballot of member " + member);
+    }
+    require(active.get(member), "a ballot of a credential that is revoked or inactive");
+    voted.set(member);
+  }
+
+  void amendment(long position, Amendment amendment) {
+    require(close == null, "an amendment after the close entry");
+    int revoke = amendment.revoke();
+    int activate = amendment.activate();
+    if (revoke != Amendment.NONE) {
+      require(
+          active.get(revoke) && !voted.get(revoke),
+          "an amendment revokes a credential that has voted, or is not active");
+      active.clear(revoke);
+    }
+    if (activate != Amendment.NONE) {
+      int spare = activate - definition.members();
+      require(
+          spare >= 0 && spare < definition.spares() && !activatedSpares.get(spare),
+          "an amendment activates a credential that is not an inactive spare");
+      activatedSpares.set(spare);
+      active.set(activate);
+    }
+    counts = counts.plus(new LogEvent.Amended(revoke, activate));
+    amendmentsAndExtensions.add(position);
+  }
+
+  void extension(long position, Extension extension) {
+    require(close == null, "an extension after the close entry");
+    require(extension.deadline().isAfter(deadline), "an extension that is not to a later time");
+    deadline = extension.deadline();
+    amendmentsAndExtensions.add(position);
+  }
+
+  void close(long position, Close entry, CertifiedLog log) throws IOException {
+    require(close == null, "a second close entry");
+    for (TreeHead head : entry.heads()) {
+      require(
+          head.size() <= position && log.root(head.size()).equals(head.root()),
+          "the close entry names a head that this log does not extend");
+    }
+    if (entry instanceof Close.Scheduled scheduled) {
+      require(scheduled.deadline().equals(deadline), "the close entry names another deadline");
+    }
+    if (entry instanceof Close.Ordered order) {
+      long size = order.head().size();
+      long ballots = size - 1 - amendmentsAndExtensions.stream().filter(at -> at < size).count();
+      require(
+          ballots >= definition.minimumTurnout(),
+          "the officer's order names a head with less than the minimum turnout");
+    }
+    close = entry;
+  }
+
+  Proceedings proceedings() {
+    return Proceedings.of(deadline, counts, close);
+  }
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}
