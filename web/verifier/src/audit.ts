@@ -48,12 +48,12 @@ function check(folder: Folder, receipts: string[], expectedId?: string) {
   const count = new Count(election, roll, tables);
   const pending: EntryEquation[] = [];
   try {
-    for (const { entry, position, headHere } of folder.entries(head)) {
+    for (const { entry, position, rootAt } of folder.entries(head)) {
       if (position === 0) {
         demand(equal(entry, manifest), "the first entry is not the manifest", 0);
         continue;
       }
-      const equations = atEntry(position, () => count.add(entry, headHere));
+      const equations = atEntry(position, () => count.add(entry, { position, rootAt }));
       pending.push(...equations.map((equation) => ({ ...equation, entry: position })));
       if (pending.length >= EQUATIONS_PER_BATCH) demandAll(pending.splice(0));
     }

@@ -17,7 +17,17 @@ export type Element = { bytes: Bytes; point: Point };
 export type Signature = { R: Element; z: bigint };
 
 export const VERSION = 1;
-export const Tag = { manifest: 0, ballot: 1, close: 2, opening: 3, definition: 0x10, draft: 0x11 };
+export const Tag = {
+  manifest: 0,
+  ballot: 1,
+  closeVersion1: 2,
+  opening: 3,
+  extension: 4,
+  amendment: 5,
+  close: 6,
+  definition: 0x10,
+  draft: 0x11,
+};
 
 export const join: (...parts: Bytes[]) => Bytes = concatBytes;
 export const u8 = (n: number): Bytes => Uint8Array.of(n);

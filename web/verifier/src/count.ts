@@ -7,6 +7,7 @@ import { demand, Fault } from "./fault.ts";
 import type { MemberFile } from "./files.ts";
 import type { Head } from "./head.ts";
 import type { Election } from "./manifest.ts";
+import { type Place, type Proceedings, VotingPeriod } from "./period.ts";
 import type { Questions } from "./questions.ts";
 
 export type Result = {
@@ -14,11 +15,12 @@ export type Result = {
   yes: number[] | null;
   questions?: ReturnType<Questions["decide"]> | null;
   excluded_authorities: number[];
+  proceedings?: Proceedings;
 };
 
 /** Takes the entries after the manifest in order, and keeps the sums that the result needs. */
 export class Count {
-  private readonly voted = new Set<number>();
+  private readonly period: VotingPeriod;
   private readonly excluded = new Set<number>();
   /** M_j of each authority with a right opening, in log order. */
   private readonly opened = new Map<number, bigint[]>();
@@ -31,19 +33,27 @@ export class Count {
     private readonly roll: MemberFile,
     private readonly tables: MemberFile[],
   ) {
+    this.period = new VotingPeriod(election, roll);
     const { n, L } = election.parameters;
     this.sumC = times(n, () => Point.ZERO);
     this.sumY = times(n, () => times(L, () => 0n));
   }
 
   /** Returns the equations that the caller must check before it trusts the result. */
-  add(entry: Bytes, headHere: () => Head): Equation[] {
+  add(entry: Bytes, place: Place): Equation[] {
     const r = new Reader(entry);
     const tag = r.header();
-    if (tag === Tag.ballot) return this.ballot(r);
-    if (tag === Tag.close) return this.close(r, headHere());
     if (tag === Tag.opening) return this.opening(r);
-    throw new Fault(`the tag ${tag} is not that of a ballot, close or opening`);
+    demand(!this.closeHead, "an entry other than an opening follows the close entry");
+    if (tag === Tag.ballot) return this.ballot(r);
+    if (tag === Tag.amendment) return this.period.amendment(r, place);
+    if (tag === Tag.extension) return this.period.extension(r, place);
+    if (tag !== Tag.close && tag !== Tag.closeVersion1) {
+      throw new Fault(`the tag ${tag} is not that of an entry after the manifest`);
+    }
+    const size = place.position + 1;
+    this.closeHead = { size, root: place.rootAt(size) };
+    return tag === Tag.close ? this.period.close(r, place) : this.period.closeVersion1(r);
   }
 
   result(): Result {
@@ -54,18 +64,17 @@ export class Count {
       sum(used.map(([j, M]) => lagrange(S, j, 0) * (nth(nth(this.sumY, j - 1), l) - nth(M, l))));
     const yes = S.length < p.t ? null : p.unpack(times(p.L, total));
     return {
-      ballots: this.voted.size,
+      ballots: this.period.voted.size,
       yes,
-      questions: yes && p.questions.decide(yes, this.voted.size, this.election.quorum),
+      questions: yes && p.questions.decide(yes, this.period.voted.size, this.election.quorum),
       excluded_authorities: [...this.excluded].sort((a, b) => a - b),
+      proceedings: this.period.proceedings(),
     };
   }
 
   private ballot(r: Reader): Equation[] {
-    demand(!this.closeHead, "a ballot follows the close entry");
     const { member, C, y, equations } = readBallot(r, this.election, this.roll, this.tables);
-    demand(!this.voted.has(member), `member ${member} has a second ballot`);
-    this.voted.add(member);
+    this.period.ballot(member);
     this.sumC = this.sumC.map((total, k) =>
       nth(C, k).reduce((s, [x, point]) => s.add(point.multiplyUnsafe(x)), total),
     );
@@ -73,20 +82,6 @@ export class Count {
       lanes.map((total, l) => Fn.add(total, nth(nth(y, k), l))),
     );
     return equations;
-  }
-
-  private close(r: Reader, head: Head): Equation[] {
-    const { id, officer } = this.election;
-    demand(!this.closeHead, "a second close entry");
-    demand(equal(r.bytes(32, "the election id"), id), "the close entry is of another election");
-    const order = r.flag("the order's flag") ? r.signature("the officer's order") : null;
-    r.end("the close entry");
-    this.closeHead = head;
-    if (!order) return [];
-    demand(officer, "an order closes an election that has no officer");
-    return [
-      { cause: "the officer's signature is wrong", terms: signed(order, officer, "close", id) },
-    ];
   }
 
   private opening(r: Reader): Equation[] {

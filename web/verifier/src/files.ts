@@ -4,6 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { type Bytes, equal, hex, join, nth, Reader, times, u8, utf8 } from "./bytes.ts";
 import { atEntry, demand } from "./fault.ts";
 import type { Head } from "./head.ts";
+import type { Place } from "./period.ts";
 
 export const TILE_WIDTH = 256;
 
@@ -63,8 +64,14 @@ export class Folder {
    * Yields each entry with a function for the root of the log up to and including it. Only a run to
    * the end shows that the entries and all the tiles belong to the head.
    */
-  *entries(head: Head): Generator<{ entry: Bytes; position: number; headHere: () => Head }> {
+  *entries(head: Head): Generator<{ entry: Bytes } & Place> {
     const bundleRoots: Bytes[] = [];
+    // A bundle is a whole subtree, so the roots of bundles join as leaves do.
+    const rootAt = (size: number) => {
+      const whole = Math.floor((size - 1) / TILE_WIDTH);
+      const last = this.row(0, whole, head).slice(0, size - whole * TILE_WIDTH);
+      return rootOf([...bundleRoots.slice(0, whole), rootOf(last)]);
+    };
     for (let first = 0; first < head.size; first += TILE_WIDTH) {
       const index = first / TILE_WIDTH;
       const width = Math.min(TILE_WIDTH, head.size - first);
@@ -77,9 +84,7 @@ export class Folder {
           "the entry and its hash tile differ",
           position,
         );
-        // A bundle is a whole subtree, so the roots of bundles join as leaves do.
-        const rootHere = () => rootOf([...bundleRoots, rootOf(leaves.slice(0, k + 1))]);
-        yield { entry, position, headHere: () => ({ size: position + 1, root: rootHere() }) };
+        yield { entry, position, rootAt };
       }
       bundleRoots.push(rootOf(leaves));
     }

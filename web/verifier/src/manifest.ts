@@ -8,7 +8,7 @@ import { demand } from "./fault.ts";
 import { readTerms } from "./terms.ts";
 
 const MAX_ENTRY_BYTES = 65_535;
-const LAST_CLOSE_MS = BigInt(Date.parse("9999-12-31T23:59:59Z"));
+export const LAST_CLOSE_MS = BigInt(Date.parse("9999-12-31T23:59:59Z"));
 const MAX_GRACE_MS = 86_400_000n;
 const ADDRESS = /^(?:[A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,5})$/;
 
@@ -88,9 +88,15 @@ function readDefinition(bytes: Bytes) {
   demand(A <= N, "a lane holds more answers than there are");
   const ballotBytes = 391 + n * (113 + 32 * Math.ceil(N / A)) + 32 * F;
   demand(ballotBytes <= MAX_ENTRY_BYTES, "a ballot would be too long");
-  const parameters = new Parameters(n, t, terms.questions, A, members);
+  const parameters = new Parameters(
+    n,
+    t,
+    terms.questions,
+    A,
+    members + terms.spares + terms.registrars,
+  );
   demand(A * parameters.b <= 252, "a lane holds too many answers");
-  return { version, ...terms, parameters, officer, authorities, replicas };
+  return { version, members, closes, ...terms, parameters, officer, authorities, replicas };
 }
 
 function readAddress(r: Reader): void {

@@ -3,7 +3,14 @@ import { type Bytes, Reader, times } from "./bytes.ts";
 import { demand } from "./fault.ts";
 import { PLAIN, Questions, readLanguages, readRule } from "./questions.ts";
 
-export const TermTag = { minimumTurnout: 0x01, rules: 0x10, quorum: 0x11, languages: 0x12 };
+export const TermTag = {
+  minimumTurnout: 0x01,
+  registrars: 0x02,
+  spares: 0x03,
+  rules: 0x10,
+  quorum: 0x11,
+  languages: 0x12,
+};
 
 export function readTerms(r: Reader, version: number, members: number, Q: number) {
   const unread = new Map<number, Bytes>();
@@ -32,6 +39,15 @@ export function readTerms(r: Reader, version: number, members: number, Q: number
     ) ?? times(Q, () => PLAIN);
   const quorum = term(TermTag.quorum, (f) => f.number(4, "the quorum", 1, members)) ?? 0;
   term(TermTag.languages, (f) => readLanguages(f, rules));
+  const registrars = term(TermTag.registrars, (f) => f.number(1, "the registrars", 1, 2)) ?? 0;
+  const most = registrars === 0 ? 0 : 2 ** 31 - 1 - members - registrars;
+  const spares = term(TermTag.spares, (f) => f.number(4, "the number of spares", 0, most)) ?? 0;
   demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
-  return { questions: new Questions(rules), quorum, minimumTurnout: turnout ?? 0 };
+  return {
+    questions: new Questions(rules),
+    quorum,
+    minimumTurnout: turnout ?? 0,
+    registrars,
+    spares,
+  };
 }

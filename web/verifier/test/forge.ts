@@ -31,6 +31,8 @@ export const term = (tag: number, bytes: Bytes) =>
   join(u8(tag), numberToBytesBE(bytes.length, 4), bytes);
 
 export type BallotPlan = {
+  /** Her place in the roll; the ballot's own place if left out. */
+  member?: number;
   /** The answers, and then any slack bits. */
   answers: number[];
   /** The kind of each slot; fresh if left out. */
@@ -55,12 +57,18 @@ const USUAL = {
   tableEntry: (honest: Bytes, _j: number) => honest,
   ballots: [{ answers: [1, 0, 1] }, { answers: [1, 0, 0] }, { answers: [1, 1, 1] }] as BallotPlan[],
   openings: [{ by: 3 }, { by: 1 }] as OpeningPlan[],
+  /** Entries before and after the ballots, and the close if it is not the officer's usual order. */
+  before: (_sign: Signers): Bytes[] => [],
+  after: (_sign: Signers): Bytes[] => [],
+  close: undefined as ((sign: Signers, headAt: (size?: number) => Bytes) => Bytes) | undefined,
+  /** How many of the roll's last entries are spares and registrars' keys. */
+  notMembers: 0,
   edit: (_files: Map<string, Bytes>) => {},
 };
 export type Plan = typeof USUAL;
 
-/** Three authorities of which two finish, two answers in a lane, and four members. */
-const shape = (plan: Plan) => new Parameters(3, 2, new Questions(plan.rules), 2, 4);
+/** Three authorities of which two finish, two answers in a lane, and a roll of seven. */
+const shape = (plan: Plan) => new Parameters(3, 2, new Questions(plan.rules), 2, 7);
 
 const secret = (name: string) => Fn.create(bytesToNumberLE(sha512(utf8(name))));
 const secrets = (count: number, name: string) => times(count, (k) => secret(`${name} ${k}`));
@@ -173,7 +181,7 @@ function definition(plan: Plan, replicas: { logKey: Bytes; cosignerKey: Bytes }[
     join(
       u8(p.t),
       u8(p.A),
-      u32(p.members),
+      u32(p.members - plan.notMembers),
       u64(1000),
       u64(2000),
       text(plan.zone),
@@ -189,6 +197,27 @@ function definition(plan: Plan, replicas: { logKey: Bytes; cosignerKey: Bytes }[
     ]),
     ...(plan.version === 1 ? [] : [u8(plan.terms.length), ...plan.terms]),
   );
+}
+
+type Signers = ReturnType<typeof signers>;
+
+function signers(id: Bytes, officer: string) {
+  const index = (i: number | null) => (i === null ? u8(0) : join(u8(1), u32(i)));
+  const each = (by: number[], label: string, time: number, ...head: Bytes[]) =>
+    by.map((j) => join(u8(j), ...head, sign(`authority ${j}`, label, id, u64(time), ...head)));
+  return {
+    amendment(revoke: number | null, activate: number | null, by = [6]) {
+      const body = join(header(Tag.amendment), index(revoke), index(activate));
+      return join(body, ...by.map((i) => sign(`member ${i}`, "amendment", id, body)));
+    },
+    extension: (time: number, by = [1, 3]) =>
+      join(header(Tag.extension), u64(time), ...each(by, "extension", time)),
+    scheduled: (time: number, head: Bytes, by = [2, 3]) =>
+      join(header(Tag.close), u8(0), u64(time), ...each(by, "deadline", time, head)),
+    order: (time: number, head: Bytes) =>
+      join(header(Tag.close), u8(1), u64(time), head, sign(officer, "order", id, u64(time), head)),
+    orderVersion1: () => join(header(Tag.closeVersion1), id, u8(1), sign(officer, "close", id)),
+  };
 }
 
 function checkpoint(policy: Policy, entries: Bytes[], cosigners: number): Bytes {
@@ -224,9 +253,13 @@ export function forge(folder: string, changes: Partial<Plan>): void {
   const manifest = join(header(Tag.manifest), body, ...signatures);
   const id = sha256(manifest);
 
-  const ballots = plan.ballots.map((each, member) => ballot(p, id, member, each));
-  const close = join(header(Tag.close), id, u8(1), sign(plan.officer ?? "nobody", "close", id));
-  const closed = [manifest, ...ballots.map(({ entry }) => entry), close];
+  const ballots = plan.ballots.map((each, k) => ballot(p, id, each.member ?? k, each));
+  const tools = signers(id, plan.officer ?? "nobody");
+  const [before = [], after = []] = [plan.before, plan.after].map((make) => make(tools));
+  const open = [manifest, ...before, ...ballots.map(({ entry }) => entry), ...after];
+  const headAt = (size = open.length) => join(u64(size), treeRoot(open.slice(0, size)));
+  const usual = () => (plan.version === 1 ? tools.orderVersion1() : tools.order(1500, headAt()));
+  const closed = [...open, plan.close?.(tools, headAt) ?? usual()];
   const openings = plan.openings.map(({ by, size, root, addToSum = 0n }) => {
     const masks = ballots.map((each) => nth(each.masks, by - 1));
     const M = times(p.L, (l) => sum(masks.map(({ m }) => nth(m, l))) + addToSum);

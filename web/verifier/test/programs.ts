@@ -44,10 +44,27 @@ export function scratch(): string {
 export async function agreedReport(folder: string): Promise<Report> {
   const verdict = ({ status, stdout, stderr }: Run) => {
     assert.match(stdout, /^\{/, stderr);
-    const { ok, ballots, yes, questions, excluded_authorities, election, error }: Report =
-      JSON.parse(stdout);
+    const {
+      ok,
+      ballots,
+      yes,
+      questions,
+      excluded_authorities,
+      election,
+      proceedings,
+      error,
+    }: Report = JSON.parse(stdout);
     assert.equal(status === 0, ok, stderr);
-    return { ok, ballots, yes, questions, excluded_authorities, election, entry: error?.entry };
+    return {
+      ok,
+      ballots,
+      yes,
+      questions,
+      excluded_authorities,
+      election,
+      proceedings,
+      entry: error?.entry,
+    };
   };
   const java = await run(`${HOME}quorate`, ["audit", folder, "--json"], SHORT_RUN);
   const ours = await verifier(folder);

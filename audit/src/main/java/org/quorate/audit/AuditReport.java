@@ -5,11 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionCount;
 import org.quorate.reader.Outcome;
+import org.quorate.reader.Proceedings;
 import org.quorate.tlog.SignedHead;
 import org.quorate.wire.Json;
 
@@ -79,6 +81,7 @@ public record AuditReport(
       fields.put("state", outcome.state());
       fields.put("used_authorities", outcome.used());
       fields.put("waiting_for", outcome.waitingFor());
+      fields.put("proceedings", outcome.proceedings());
       fields.put("election", electionId());
       fields.put("size", size());
       fields.put("root", root());
@@ -96,7 +99,10 @@ public record AuditReport(
     lines.add("Election  " + SafeText.blanked(manifest.definition().title()));
     lines.add("Id        " + electionId());
     lines.add(line("Log       %,d entries, root %s", size(), root()));
-    lines.add(line("Ballots   %,d of %,d members", ballots(), manifest.definition().members()));
+    Proceedings proceedings = Objects.requireNonNull(outcome.proceedings());
+    int members = proceedings.amendments().members(manifest.definition().members());
+    lines.add(line("Ballots   %,d of %,d members", ballots(), members));
+    lines.addAll(proceedings.sentences(manifest.definition()));
     for (Outcome.Exclusion excluded : outcome.excluded()) {
       lines.add(
           line(

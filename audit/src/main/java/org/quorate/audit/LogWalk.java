@@ -1,17 +1,17 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.Amendment;
-import org.quorate.election.ElectionFolder;
 import static org.quorate.audit.VotingPeriod.require;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import org.quorate.election.ElectionFolder;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
+import org.quorate.protocol.Extension;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.PublicSums;
@@ -55,9 +55,9 @@ final class LogWalk {
       } catch (IllegalArgumentException e) {
         throw new UncheckedIOException(
             new BadRecordException(position, String.valueOf(e.getMessage())));
- } catch (IOException e) {
- throw new UncheckedIOException(e);
- }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
     sums.merge(bundle.sums());
   }
@@ -78,7 +78,7 @@ final class LogWalk {
       }
       case CLOSE -> {
         period.close(position, Close.decode(manifest, entry), log);
- closeSize = position + 1;
+        closeSize = position + 1;
       }
       case OPENING -> {
         require(closeSize > 0, "an opening before the close entry");
@@ -87,14 +87,12 @@ final class LogWalk {
     }
   }
 
-  
-
   /** The count, once the whole log has been taken. */
   Outcome outcome() throws IOException {
- return count().with(period.proceedings());
- }
+    return count().with(period.proceedings());
+  }
 
- private Outcome count() throws IOException {
+  private Outcome count() throws IOException {
     if (closeSize == 0) {
       return Outcome.open(sums.ballots());
     }

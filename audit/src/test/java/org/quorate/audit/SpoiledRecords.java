@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
-import org.quorate.protocol.Close;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.Responses;

@@ -13,7 +13,6 @@ import org.quorate.election.LocalElection;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Close;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.Opening;

@@ -16,7 +16,6 @@ import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.LocalElection;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.group.Group;
-import org.quorate.protocol.Close;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;

@@ -7,10 +7,10 @@ import java.util.concurrent.Callable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.SafeText;
-import org.quorate.reader.ClosingOrder;
 import org.quorate.organiser.Backup;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.ClosingOrder;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     description = "Officer: close the election now, with no grace. It cannot be reopened.",
     footer = {
       "%nOnly an election that names an officer can be closed before its closing time,",
- "and only once the minimum turnout of its definition has voted.",
+      "and only once the minimum turnout of its definition has voted.",
       "%nExample:",
       "  quorate close --election election --keys officer.key"
     })
@@ -52,7 +52,8 @@ final class CloseCommand implements Callable<Integer> {
     Backup.requireOfficer(definition, officer);
     confirmation.require("Close \"" + SafeText.spelled(definition.title()) + "\" for good?");
     try (Network network = HttpNetwork.client(1)) {
-      long position = new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofSeconds(seconds));
+      long position =
+          new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofSeconds(seconds));
       System.out.println("Closed: the close entry is at log position " + position + ".");
       System.out.println("The authorities now open their sums. Follow them with `quorate status`.");
     }

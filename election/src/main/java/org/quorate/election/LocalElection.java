@@ -1,15 +1,5 @@
 package org.quorate.election;
 
-import org.quorate.tlog.Merkle;
-import org.quorate.tlog.TreeHead;
-import org.quorate.protocol.ExtensionSignature;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.CloseSignature;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Term;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -22,8 +12,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseSignature;
+import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Term;
 import org.quorate.protocol.Terms;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
 
 /**
  * An election in which one machine plays every party, for drills and tests. It runs the same {@link
@@ -169,7 +169,8 @@ public final class LocalElection {
 
   /**
    * The election's settings. By default it has 1,000 members, 18 questions, a majority threshold,
-   * the widest packing and an officer, no spares and no minimum turnout, and is open from now for a day with no grace.
+   * the widest packing and an officer, no spares and no minimum turnout, and is open from now for a
+   * day with no grace.
    */
   public static final class Builder {
     private final List<AuthorityAddresses> authorities;
@@ -183,10 +184,10 @@ public final class LocalElection {
     private @Nullable Instant closes;
     private Duration grace = Duration.ZERO;
     private boolean officer = true;
- private int version = Definition.VERSION;
- private int minimumTurnout;
- private int spares;
-    
+    private int version = Definition.VERSION;
+    private int minimumTurnout;
+    private int spares;
+
     private Progress progress = Progress.NONE;
 
     private Builder(List<AuthorityAddresses> authorities, List<ReplicaAddresses> replicas) {
@@ -248,7 +249,7 @@ public final class LocalElection {
     public Builder version(int version) {
       this.version = version;
       return this;
- }
+    }
 
     public Builder minimumTurnout(int ballots) {
       this.minimumTurnout = ballots;
@@ -326,21 +327,22 @@ public final class LocalElection {
         listedReplicas.add(card.asReplica("Replica " + (i + 1), replicas.get(i)));
       }
       return new Definition(
-              title,
-              questions,
-              threshold,
-              answersPerLane != null
-                  ? answersPerLane
-                  : Definition.widestPacking(spares == 0 ? members : members + spares + 1, questions.size()),
-              members,
-              opens,
-              closes != null ? closes : opens.plus(Duration.ofDays(1)),
-              ZoneId.of("UTC"),
-              grace,
-              Entropy.bytes(32),
-              officer ? officerKeys.card().asOfficerKey() : null,
-              listedAuthorities,
-              listedReplicas);
+          title,
+          questions,
+          threshold,
+          answersPerLane != null
+              ? answersPerLane
+              : Definition.widestPacking(
+                  spares == 0 ? members : members + spares + 1, questions.size()),
+          members,
+          opens,
+          closes != null ? closes : opens.plus(Duration.ofDays(1)),
+          ZoneId.of("UTC"),
+          grace,
+          Entropy.bytes(32),
+          officer ? officerKeys.card().asOfficerKey() : null,
+          listedAuthorities,
+          listedReplicas);
     }
 
     private static List<String> motions(int count) {

@@ -1,7 +1,5 @@
 package org.quorate.election;
 
-import java.util.Locale;
-import java.time.format.DateTimeFormatter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
@@ -10,8 +8,10 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.joda.time.DateTimeZone;
@@ -47,7 +47,8 @@ public final class Zones {
   /** A time in this zone and in UTC, in words. */
   public static String text(Instant time, ZoneId zone) {
     return "%s %s = %s UTC"
-        .formatted(TIME.format(at(time, zone)), zone.getId(), TIME.format(time.atZone(ZoneOffset.UTC)));
+        .formatted(
+            TIME.format(at(time, zone)), zone.getId(), TIME.format(time.atZone(ZoneOffset.UTC)));
   }
 
   /** None for a time that the clocks skip, and two, the earlier first, for one that they repeat. */

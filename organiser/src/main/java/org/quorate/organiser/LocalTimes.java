@@ -49,7 +49,7 @@ final class LocalTimes {
 
   /** It needs an offset only where the clocks repeat it. 24:00 is the end of the day. */
   static Instant time(String text, ZoneId zone) {
- Matcher parts = TIME.matcher(text);
+    Matcher parts = TIME.matcher(text);
     LocalDateTime local;
     ZoneOffset given;
     try {

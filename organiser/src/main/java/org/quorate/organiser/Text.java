@@ -4,8 +4,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -30,8 +28,6 @@ public final class Text {
 
   private static final int MAX_QUOTED_CHARS = 80;
   private static final int MAX_QUOTED_TEXTS = 30;
-
-  
 
   private Text() {}
 

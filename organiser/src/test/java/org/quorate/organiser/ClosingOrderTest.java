@@ -1,8 +1,5 @@
 package org.quorate.organiser;
 
-import java.util.Optional;
-import org.quorate.reader.ClosingOrder;
-import org.quorate.reader.BoardQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,8 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.LocalElection;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;
-import org.quorate.protocol.Close;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.BoardQuery;
+import org.quorate.reader.ClosingOrder;
 import org.quorate.reader.Proven;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;

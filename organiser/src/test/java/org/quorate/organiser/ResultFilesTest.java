@@ -46,7 +46,9 @@ class ResultFilesTest {
             List.of(1, 3),
             List.of(new Outcome.Exclusion(2, List.of(11L))),
             List.of(),
-            10L, ROOT, null);
+            10L,
+            ROOT,
+            null);
     ElectionResult result = ElectionResult.of(manifest, outcome);
 
     ResultFiles.write(result, dir);
@@ -76,7 +78,8 @@ class ResultFilesTest {
   @Test
   void thereIsNoReportWithoutAResult() {
     Outcome waiting =
-        new Outcome(Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT, null);
+        new Outcome(
+            Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT, null);
     String message =
         assertThrows(IllegalStateException.class, () -> ElectionResult.of(manifest, waiting))
             .getMessage();

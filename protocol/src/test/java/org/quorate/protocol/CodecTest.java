@@ -1,8 +1,5 @@
 package org.quorate.protocol;
 
-import org.quorate.tlog.Merkle;
-import org.quorate.tlog.TreeHead;
-import java.time.Instant;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +7,7 @@ import static org.quorate.protocol.Fixtures.ELECTION;
 import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -17,6 +15,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
 
 /** Each decoder accepts only what its encoder writes, and refuses the rest in one way. */
 class CodecTest {
@@ -42,8 +42,14 @@ class CodecTest {
     Instant time = MANIFEST.definition().closes();
     TreeHead head = new TreeHead(1, Merkle.leaf(MANIFEST.encode()));
     List<Integer> four = List.of(7, 2, 3, 5);
-    var later = four.stream().map(j -> ExtensionSignature.sign(MANIFEST, j, ELECTION.secrets(j), time)).toList();
-    var due = four.stream().map(j -> CloseSignature.sign(MANIFEST, j, ELECTION.secrets(j), time, head)).toList();
+    var later =
+        four.stream()
+            .map(j -> ExtensionSignature.sign(MANIFEST, j, ELECTION.secrets(j), time))
+            .toList();
+    var due =
+        four.stream()
+            .map(j -> CloseSignature.sign(MANIFEST, j, ELECTION.secrets(j), time, head))
+            .toList();
     return List.of(
         new Codec("definition", MANIFEST.definition().encode(), b -> Definition.decode(b).encode()),
         new Codec("draft", draft.encode(), b -> Manifest.Draft.decode(b).encode()),
@@ -53,10 +59,21 @@ class CodecTest {
             "standby proofs",
             ELECTION.standbyProofs(3, List.of(1, 2)).encode(),
             b -> StandbyProofs.decode(b).encode()),
-        new Codec("extension", Extension.of(MANIFEST, later).encode(), b -> Extension.decode(MANIFEST, b).encode()),
-        new Codec("extension signature", later.getFirst().encode(), b -> ExtensionSignature.decode(MANIFEST, b).encode()),
-        new Codec("close signature", due.getFirst().encode(), b -> CloseSignature.decode(MANIFEST, b).encode()),
-        new Codec("close", Close.scheduled(MANIFEST, due).encode(MANIFEST),
+        new Codec(
+            "extension",
+            Extension.of(MANIFEST, later).encode(),
+            b -> Extension.decode(MANIFEST, b).encode()),
+        new Codec(
+            "extension signature",
+            later.getFirst().encode(),
+            b -> ExtensionSignature.decode(MANIFEST, b).encode()),
+        new Codec(
+            "close signature",
+            due.getFirst().encode(),
+            b -> CloseSignature.decode(MANIFEST, b).encode()),
+        new Codec(
+            "close",
+            Close.scheduled(MANIFEST, due).encode(MANIFEST),
             b -> Close.decode(MANIFEST, b).encode(MANIFEST)),
         new Codec(
             "commit",

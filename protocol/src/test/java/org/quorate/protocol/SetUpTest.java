@@ -1,14 +1,8 @@
 package org.quorate.protocol;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.quorate.tlog.Merkle;
-import org.quorate.tlog.TreeHead;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.protocol.Fixtures.ELECTION;
@@ -16,6 +10,7 @@ import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,11 +22,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
 import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
 
 class SetUpTest {
   private static final Definition DEFINITION = MANIFEST.definition();
@@ -211,8 +210,8 @@ class SetUpTest {
   }
 
   @ParameterizedTest
- @ValueSource(ints = {1, 2})
- void onlyTheNamedOfficerCanOrderAClose(int version) {
+  @ValueSource(ints = {1, 2})
+  void onlyTheNamedOfficerCanOrderAClose(int version) {
     SigningKey officer = SigningKey.of(Scalar.of(77));
     Definition definition =
         definition(

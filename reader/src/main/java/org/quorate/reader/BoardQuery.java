@@ -38,8 +38,7 @@ public record BoardQuery(Manifest manifest, Network network) {
    *
    * @param read throws IllegalArgumentException to have the replica asked again
    */
-  public <T> List<T> ask(
-      Request request, Function<Response, T> read, int enough, Duration patience)
+  public <T> List<T> ask(Request request, Function<Response, T> read, int enough, Duration patience)
       throws IOException {
     Round<T> round = new Round<>(this, request, read, enough);
     for (int r = 1; r <= manifest.definition().replicas().size(); r++) {

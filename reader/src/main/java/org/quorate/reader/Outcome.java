@@ -26,7 +26,7 @@ public record Outcome(
     List<Integer> waitingFor,
     @Nullable Long closeSize,
     @Nullable String closeRoot,
- @Nullable Proceedings proceedings) {
+    @Nullable Proceedings proceedings) {
 
   /** The three stages of a count. */
   public enum State {
@@ -68,15 +68,17 @@ public record Outcome(
         tally.waitingFor(),
         closeSize,
         Hash.of(closeRoot).hex(),
- null);
+        null);
   }
 
   /** The outcome of a log with no close entry. */
   public static Outcome open(long ballots) {
-    return new Outcome(State.OPEN, ballots, null, List.of(), List.of(), List.of(), null, null, null);
+    return new Outcome(
+        State.OPEN, ballots, null, List.of(), List.of(), List.of(), null, null, null);
   }
 
   public Outcome with(Proceedings known) {
-    return new Outcome(state, ballots, yes, used, excluded, waitingFor, closeSize, closeRoot, known);
+    return new Outcome(
+        state, ballots, yes, used, excluded, waitingFor, closeSize, closeRoot, known);
   }
 }

@@ -1,6 +1,5 @@
 package org.quorate.reader;
 
-import org.quorate.election.Zones;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.Zones;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Definition;
@@ -77,7 +77,9 @@ public record Proceedings(
     }
     if (endedAt == null) {
       return "The officer closed voting by an order that states no time, so it may have been early."
-          + " The deadline was " + due + ".";
+          + " The deadline was "
+          + due
+          + ".";
     }
     return "The officer closed voting %s, by an order of %s. The deadline was %s."
         .formatted(

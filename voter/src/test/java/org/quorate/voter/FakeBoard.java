@@ -1,16 +1,16 @@
 package org.quorate.voter;
 
-import java.util.stream.IntStream;
-import org.quorate.protocol.CloseSignature;
-import org.quorate.protocol.Manifest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
 import org.quorate.reader.Proven;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Merkle;
@@ -42,7 +42,14 @@ public final class FakeBoard {
     TreeHead first = new TreeHead(1, Merkle.leaf(manifest.encode()));
     List<CloseSignature> signatures =
         IntStream.rangeClosed(1, manifest.definition().threshold())
-            .mapToObj(j -> CloseSignature.sign(manifest, j, election.secrets.get(j - 1), manifest.definition().closes(), first))
+            .mapToObj(
+                j ->
+                    CloseSignature.sign(
+                        manifest,
+                        j,
+                        election.secrets.get(j - 1),
+                        manifest.definition().closes(),
+                        first))
             .toList();
     closedAt = append(Close.scheduled(manifest, signatures).encode(manifest));
   }

@@ -1,23 +1,17 @@
 package org.quorate.drill.judge;
 
 import java.io.IOException;
-import org.quorate.reader.ClosingOrder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.drill.LoadClock;
 import org.quorate.group.SigningKey;
-import org.quorate.protocol.Close;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.Endpoints;
+import org.quorate.reader.ClosingOrder;
 import org.quorate.reader.Outcome;
-import org.quorate.tlog.Receipt;
 import org.quorate.wire.Futures;
 import org.quorate.wire.Network;
-import org.quorate.wire.Request;
 
 /** Closes the election by the officer's order, and times the tally. */
 final class Officer {
