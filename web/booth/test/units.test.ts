@@ -21,7 +21,7 @@ test("the committed bundle is up to date: if not, run `npm run bundle`", async (
 
 test("a code works under one election id, and never under none", () => {
   const filled = (byte: number) => new Uint8Array(32).fill(byte);
-  const manifest = { id: filled(1), definitionHash: filled(2), members: 9 } as Manifest;
+  const manifest = { id: filled(1), definitionHash: filled(2), rollSize: 9 } as Manifest;
   const body = Uint8Array.from([0, 0, 0, 7, ...times(16, (i) => i)]);
   const code = (check: Bytes) =>
     [
@@ -50,7 +50,7 @@ test("the weights reconstruct a sharing, and notice any one changed share", () =
       authorities: { length: n },
       threshold,
       lanes: 2,
-      members: 9,
+      rollSize: 9,
       answersPerLane: 1,
     };
     const shares = share(shape, [5n, 8n], times(2 * (threshold - 1), randomScalar));

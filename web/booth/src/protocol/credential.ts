@@ -32,7 +32,7 @@ export function readCode(manifest: Manifest, typed: string): MemberKey | Mistype
     hash("code-check", manifest.id, body).slice(0, CHECK_BYTES),
     bytes.slice(body.length),
   );
-  if (member >= manifest.members || !fits) return { slip: "check" };
+  if (member >= manifest.rollSize || !fits) return { slip: "check" };
   const secret = hashToScalar("credential-key", manifest.definitionHash, body);
   return { member, secret, publicKey: Point.BASE.multiply(secret).toBytes() };
 }

@@ -19,10 +19,10 @@ export class Generators {
   private readonly g: Point[];
   private readonly j: Point[];
 
-  constructor({ lanes, questions, authorities }: Manifest) {
+  constructor({ lanes, layout, authorities }: Manifest) {
     this.g = times(lanes, (l) => base("G", 0, l));
-    this.k = questions.map((_, q) => base("K", 0, q));
-    this.u = questions.map((_, q) => base("U", 0, q));
+    this.k = times(layout.bits, (q) => base("K", 0, q));
+    this.u = times(layout.bits, (q) => base("U", 0, q));
     this.j = authorities.flatMap((_, i) => times(lanes, (l) => base("J", i + 1, l)));
   }
 

@@ -2,6 +2,8 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { at, type Bytes, check, concat, header, Reader, Tag, times } from "./bytes.ts";
 import { checkSignature } from "./group.ts";
+import { layoutOf, PLAIN, readRule } from "./questions.ts";
+import { readWordings } from "./wording.ts";
 
 export interface Authority {
   readonly name: string;
@@ -33,7 +35,7 @@ export function readManifest(entry: Bytes, idHex: string) {
   return Reader.whole(Tag.manifest, entry, (input) => {
     const definitionBytes = input.raw(input.u32());
     const definition = Reader.whole(Tag.definition, definitionBytes, readDefinition);
-    const { authorities, replicas, questions, answersPerLane } = definition;
+    const { authorities, replicas, layout, answersPerLane } = definition;
     input.bytes32(); // The roll's root.
     const tableRoots = authorities.map(input.bytes32);
     const draft = concat(header(Tag.draft), entry.slice(2, -SIGNATURE_BYTES * authorities.length));
@@ -48,7 +50,7 @@ export function readManifest(entry: Bytes, idHex: string) {
       idHex,
       definitionHash: sha256(definitionBytes) as Bytes,
       tableRoots,
-      lanes: Math.ceil(questions.length / answersPerLane),
+      lanes: Math.ceil(layout.answers / answersPerLane),
       /** How many slots may be other than fresh. */
       maxStandby: Math.min(
         threshold - 1,
@@ -75,12 +77,38 @@ function readDefinition(input: Reader) {
   const version = input.version();
   const terms = readTerms(version === 1 ? 0 : input.u8(), input);
   const minimumTurnout = terms.get(Term.minimumTurnout)?.u32() ?? 0;
+  const registrars = terms.get(Term.registrars)?.u8() ?? 0;
+  const rollSize = members + (terms.get(Term.spares)?.u32() ?? 0) + registrars;
+  const listed = terms.get(Term.rules);
+  const rules = listed ? times(listed.u16(), () => readRule(listed)) : questions.map(() => PLAIN);
+  const options = rules.map((rule) => rule.options);
+  const paper = {
+    layout: layoutOf(rules),
+    wordings: readWordings({ title, questions, options }, terms.get(Term.languages)),
+    ballotsForQuorum: terms.get(Term.quorum)?.u32() ?? 0,
+  };
   const election = { version, title, questions, members, opens, closes, zone, minimumTurnout };
-  return { ...election, threshold, answersPerLane, authorities, replicas };
+  return {
+    ...election,
+    ...paper,
+    registrars,
+    rollSize,
+    threshold,
+    answersPerLane,
+    authorities,
+    replicas,
+  };
 }
 
 /** The tags of the terms that the page needs, at the end of a version 2 definition. */
-const Term = { minimumTurnout: 0x01 } as const;
+const Term = {
+  minimumTurnout: 0x01,
+  registrars: 0x02,
+  spares: 0x03,
+  rules: 0x10,
+  quorum: 0x11,
+  languages: 0x12,
+} as const;
 
 function readTerms(count: number, input: Reader): Map<number, Reader> {
   return new Map(times(count, () => [input.u8(), new Reader(input.raw(input.u32()))]));

@@ -33,6 +33,7 @@ import {
   terms,
 } from "./group.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
+import { allBits, complete } from "./questions.ts";
 import { combine, dot, pack, plus, share, weights } from "./sharing.ts";
 import {
   encodeSlots,
@@ -68,7 +69,7 @@ interface Prepared extends Opened {
   readonly a: Scalar[];
   readonly blinds: Record<"tau" | "xi" | "eta" | "zeta" | "c", Scalar>;
   readonly salt: Bytes;
-  /** Each question's part of X~, if she says no and if she says yes. */
+  /** Each bit's part of X~, if it is 0 and if it is 1. */
   readonly xParts: [Point, Point][];
   readonly y: Point;
   readonly z: Point;
@@ -131,7 +132,7 @@ export class Session {
     this.opened.value = Reader.whole(Tag.openReply, reply, (input) => {
       const id = input.bytes32();
       check(!decodePoint(id).is0(), "the session id is the identity");
-      const blinders = this.manifest.questions.map(() => decodePoint(input.bytes32()));
+      const blinders = times(this.manifest.layout.bits, () => decodePoint(input.bytes32()));
       return { id, name: concat(u32(this.key.member), u8(this.sealer), id), blinders };
     });
   }
@@ -163,7 +164,8 @@ export class Session {
   prepare(): void {
     const opened = this.opened.peek();
     const { bases } = this;
-    const a = opened.blinders.map(randomScalar);
+    const { layout } = this.manifest;
+    const a = complete(layout, times(layout.sent, randomScalar), 0n);
     const r = randomScalar;
     const blinds = { tau: r(), xi: r(), eta: r(), zeta: r(), c: r() };
     const xParts: [Point, Point][] = [];
@@ -175,7 +177,7 @@ export class Session {
       // a K - a^2 U - 2 a B is a times (K - a U - 2 B).
       y = y.add(secretSum([at(a, q), ifYes]));
     }
-    const z = secretSum(...bases.com(pack(this.manifest, a), blinds.zeta));
+    const z = secretSum(...bases.com(pack(this.manifest, a.slice(0, layout.answers)), blinds.zeta));
     this.prepared.value = { ...opened, a, blinds, salt: randomBytes(32), xParts, y, z };
   }
 
@@ -189,22 +191,21 @@ export class Session {
     this.slots.clear();
     if (
       slots.length !== manifest.authorities.length ||
-      slots.length - fresh.length > manifest.maxStandby ||
-      answers.length !== manifest.questions.length
+      slots.length - fresh.length > manifest.maxStandby
     ) {
-      throw new Error("the slots or the answers are incomplete");
+      throw new Error("the slots are incomplete");
     }
 
-    const bits = answers.map(BigInt);
+    const bits = allBits(manifest.layout, answers).map(BigInt);
     const coefficients = times((manifest.threshold - 1) * manifest.lanes, randomScalar);
     const masks = masksOf(manifest, name, slots);
     const shares = plus(
-      share(manifest, pack(manifest, bits), coefficients),
+      share(manifest, pack(manifest, answers.map(BigInt)), coefficients),
       masks.flatMap(({ mask }) => mask),
     );
     const t = secretSum(...bases.bind(shares, blinds.tau));
     const x = state.xParts.reduce(
-      (sum, parts, q) => sum.add(at(parts, Number(answers[q]))),
+      (sum, parts, q) => sum.add(at(parts, Number(bits[q]))),
       secretSum([blinds.xi, bases.h]),
     );
     const points = [...fresh.map((slot) => slot.residue), t, x, state.y, state.z];
@@ -237,7 +238,7 @@ export class Session {
     const drawn = expand(digest, 1 + slots.length - manifest.threshold);
     const [e, w] = [at(drawn, 0), weights(manifest, drawn.slice(1))];
     const f = plus(
-      bits.map((bit) => bit * e),
+      bits.slice(0, manifest.layout.sent).map((bit) => bit * e),
       state.a,
     );
     const z1 = blinds.xi * e + blinds.eta;
@@ -260,7 +261,7 @@ export class Session {
     const { slots, e, w } = state;
     const { T, X, Y, Z, N } = state.points;
     const reply = Reader.whole(Tag.sealReply, sealReply, (input) => ({
-      f: readScalars(input, manifest.questions.length),
+      f: readScalars(input, manifest.layout.sent),
       z1: readScalar(input),
       z2: readScalar(input),
       u: readScalar(input),
@@ -268,7 +269,8 @@ export class Session {
       delta: readScalars(input, (manifest.threshold - 1) * manifest.lanes),
       seal: input.raw(64),
     }));
-    const { f, z1, z2, seal } = reply;
+    const { z1, z2, seal } = reply;
+    const f = complete(manifest.layout, reply.f, e);
     const y = plus(
       state.shares,
       share(
@@ -278,7 +280,7 @@ export class Session {
       ),
     );
     const tau = state.blinds.tau + reply.tau;
-    const responses = encodeScalars(...f, z1, z2);
+    const responses = encodeScalars(...reply.f, z1, z2);
 
     const sealerKey = authorityOf(manifest, this.sealer).signingKey;
     checkSignature(sealerKey, "seal", concat(manifest.id, state.digest, responses), seal);
@@ -292,7 +294,7 @@ export class Session {
       ),
     );
     const D = publicSum(...bases.com(combine(manifest, w, y), 0n)).subtract(committed);
-    const packed = publicSum(...bases.com(pack(manifest, f), z2));
+    const packed = publicSum(...bases.com(pack(manifest, f.slice(0, manifest.layout.answers)), z2));
     check(packed.equals(publicSum([e, D]).add(Z)), "the sharing equation fails");
     const residues = publicSum(
       ...terms(

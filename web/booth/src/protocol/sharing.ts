@@ -3,7 +3,7 @@ import { at, times } from "./bytes.ts";
 import { invert, mod, type Scalar } from "./group.ts";
 import type { Manifest } from "./manifest.ts";
 
-export type Shape = Pick<Manifest, "members" | "answersPerLane" | "lanes" | "threshold"> & {
+export type Shape = Pick<Manifest, "rollSize" | "answersPerLane" | "lanes" | "threshold"> & {
   readonly authorities: { readonly length: number };
 };
 
@@ -13,8 +13,8 @@ export const dot = (a: Scalar[], b: Scalar[]) => mod(a.reduce((s, x, i) => s + x
 const evaluate = (coefficients: Scalar[], x: bigint) =>
   coefficients.reduceRight((value, coefficient) => mod(value * x + coefficient), 0n);
 
-export function pack({ members, answersPerLane, lanes }: Shape, digits: Scalar[]): Scalar[] {
-  const base = 1n << BigInt(members.toString(2).length);
+export function pack({ rollSize, answersPerLane, lanes }: Shape, digits: Scalar[]): Scalar[] {
+  const base = 1n << BigInt(rollSize.toString(2).length);
   return times(lanes, (l) =>
     evaluate(digits.slice(l * answersPerLane, (l + 1) * answersPerLane), base),
   );

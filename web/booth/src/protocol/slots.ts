@@ -111,7 +111,7 @@ export function standbySlots(
   return wanted.map((authority) => {
     const item = items.find((candidate) => candidate.authority === authority);
     check(item !== undefined, "an entry is missing");
-    const table = { size: manifest.members, root: at(manifest.tableRoots, authority - 1) };
+    const table = { size: manifest.rollSize, root: at(manifest.tableRoots, authority - 1) };
     checkInclusion(table, key.member, leafHash(item.entry), item.path);
 
     const shared = secretSum([

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SmallFile;
+import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Wording;
 import org.quorate.voter.Verdict;
 import org.quorate.voter.VotingClient;
 import org.quorate.voter.terminal.Dialogue;
@@ -53,8 +57,16 @@ final class VoteCommand implements Callable<Integer> {
   @Option(
       names = "--answers",
       paramLabel = "LIST",
-      description = "As in yes,no,yes or 101. Beware: your shell's history keeps them.")
+      description =
+          "For each question yes, no, abstain, or options' numbers joined by +, as in yes,abstain,1+3. Beware: your shell's history keeps them.")
   @Nullable String answers;
+
+  @Option(
+      names = "--language",
+      paramLabel = "TAG",
+      description =
+          "The questions' language, such as fr. Default: this computer's, if the election has it.")
+  @Nullable String language;
 
   @Option(
       names = "--receipt",
@@ -73,13 +85,28 @@ final class VoteCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = election.manifest();
     boolean[] given =
-        answers == null ? null : Dialogue.parseAnswers(answers, manifest.parameters().questions());
+        answers == null ? null : AnswerText.parse(manifest.parameters().layout(), answers);
+    Wording wording = wording(manifest.definition().wordings());
     String code = codeFile == null ? null : SmallFile.readText(codeFile, MAX_CODE_BYTES);
     try (Network network = HttpNetwork.client(1);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
-      return report(new TerminalVote(manifest, client, dialogue).run(code, given, data));
+      return report(new TerminalVote(manifest, client, dialogue, wording).run(code, given, data));
     }
+  }
+
+  private Wording wording(List<Wording> all) {
+    if (language == null) {
+      return Wording.find(all, Locale.getDefault().toLanguageTag()).orElse(all.getFirst());
+    }
+    List<String> tags = all.stream().map(Wording::language).filter(tag -> !tag.isEmpty()).toList();
+    return Wording.find(all, language)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    tags.isEmpty()
+                        ? "this election has no translations; leave out --language"
+                        : "--language must be one of " + String.join(", ", tags)));
   }
 
   private int report(TerminalVote.Ending ending) throws IOException {

@@ -5,9 +5,12 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.quorate.protocol.Wording;
 
 /** Writes the mail-merge file: five columns with fixed names, and then the rest of the list's. */
 final class CodesFile {
@@ -15,13 +18,17 @@ final class CodesFile {
 
   private final Csv out;
   private final int[] others;
-  private final String linkStart;
+  private final String site;
+  private final List<Wording> wordings;
+  private final Map<String, String> linkStarts = new HashMap<>();
 
   /** A column with neither a heading nor any of the {@code filled} cells is left out. */
-  CodesFile(OutputStream stream, Header header, BitSet filled, URI site) throws IOException {
+  CodesFile(OutputStream stream, Header header, BitSet filled, URI site, List<Wording> wordings)
+      throws IOException {
     others =
         header.otherColumns().filter(c -> filled.get(c) || !header.row.get(c).isEmpty()).toArray();
-    linkStart = site.toASCIIString() + "#";
+    this.site = site.toASCIIString();
+    this.wordings = wordings;
     List<String> headings = new ArrayList<>(FIXED);
     Set<String> taken = new HashSet<>(FIXED.stream().map(Headings::key).toList());
     for (int column : others) {
@@ -44,11 +51,27 @@ final class CodesFile {
             .map(a -> Text.cell(a).equals(a) ? a : "<" + a + ">")
             .orElse(member.email());
     List<String> cells =
-        new ArrayList<>(List.of(member.id(), member.name(), email, code, linkStart + code));
+        new ArrayList<>(
+            List.of(member.id(), member.name(), email, code, linkStart(member.language()) + code));
     for (int column : others) {
       cells.add(member.cells.get(column));
     }
     out.row(cells.toArray());
+  }
+
+  /** The link names her language, if the election has several and one of them is hers. */
+  private String linkStart(String language) {
+    if (wordings.size() == 1) {
+      return site + "#";
+    }
+    return linkStarts.computeIfAbsent(
+        language,
+        cell ->
+            Wording.find(wordings, cell)
+                .map(
+                    found ->
+                        site + (site.contains("?") ? "&" : "?") + "lang=" + found.language() + "#")
+                .orElse(site + "#"));
   }
 
   void flush() throws IOException {

@@ -42,6 +42,9 @@ public final class ElectionFile {
           "version",
           "title",
           "questions",
+          "question",
+          "quorum",
+          "languages",
           "members",
           "time_zone",
           "opens",
@@ -107,7 +110,8 @@ public final class ElectionFile {
       Card card = card(section, "card", "replica");
       replicas.add(card.asReplica(section.text("name"), replicaAddresses(section)));
     }
-    List<String> questions = top.texts("questions");
+    BallotPaper paper = new BallotPaper(top);
+    List<String> questions = paper.own().questions();
     int members = top.number("members");
     if (members < 1) {
       throw top.wrong("members", "must be the number that `quorate roll check` prints.");
@@ -115,10 +119,10 @@ public final class ElectionFile {
     ZoneId zone = LocalTimes.zone(top, "time_zone");
     Definition definition =
         new Definition(
-            top.text("title"),
+            paper.own().title(),
             questions,
             top.number("threshold", authorities.size() / 2 + 1),
-            top.number("answers_per_lane", Definition.widestPacking(members, questions.size())),
+            Definition.widestPacking(members, questions.size()),
             members,
             LocalTimes.time(top, "opens", zone),
             LocalTimes.time(top, "closes", zone),
@@ -128,6 +132,7 @@ public final class ElectionFile {
             top.has("officer_card") ? card(top, "officer_card", "officer").asOfficerKey() : null,
             authorities,
             replicas);
+    definition = paper.addTo(definition);
     requireEnoughReplicas(definition);
     if (definition.replicas().size() > MAX_REPLICAS) {
       throw new IllegalArgumentException(

@@ -86,7 +86,13 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     Manifest manifest = ElectionFolder.openAndCheck(election, progress).manifest();
     setUp.checkRollMatches(seed);
     try (PendingFile file = PendingFile.openSecret(out)) {
-      CodesFile codes = new CodesFile(file.stream(), list.header(), checked.filledColumns(), site);
+      CodesFile codes =
+          new CodesFile(
+              file.stream(),
+              list.header(),
+              checked.filledColumns(),
+              site,
+              manifest.definition().wordings());
       Issue issue = new Issue(seed, manifest, places, codes);
       list.forEach("Writing the codes", progress, issue::add);
       issue.finish(checked.digest());

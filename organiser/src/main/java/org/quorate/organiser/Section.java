@@ -39,6 +39,39 @@ final class Section {
     return list.valueStream().map(text -> text.asString().strip()).toList();
   }
 
+  /** A text or a number, as it is written. */
+  String shown(String name) {
+    return get(name, JsonNode::isValueNode, "one value").asString().strip();
+  }
+
+  /** One text, or a table with a text for each of the languages, which come in their order. */
+  List<String> translated(String name, List<String> languages) {
+    return translated(name, get(name, Section::isTranslatable, "text in quotes"), languages);
+  }
+
+  List<List<String>> translatedList(String name, List<String> languages) {
+    return get(name, listOf(Section::isTranslatable), "a list of texts, as in [\"one\", \"two\"]")
+        .valueStream()
+        .map(item -> translated(name, item, languages))
+        .toList();
+  }
+
+  private List<String> translated(String name, JsonNode text, List<String> languages) {
+    if (text.isString()) {
+      return List.of(text.asString().strip());
+    }
+    if (languages.equals(List.of(""))) {
+      throw wrong(name, "has translations. Name them first, as in languages = [\"en\", \"fr\"].");
+    }
+    if (!Set.copyOf(text.propertyNames()).equals(Set.copyOf(languages))) {
+      throw wrong(
+          name,
+          "must have a text in each of %s, and has %s."
+              .formatted(Text.quoted(languages), Text.quoted(List.copyOf(text.propertyNames()))));
+    }
+    return languages.stream().map(language -> text.get(language).asString().strip()).toList();
+  }
+
   int number(String name) {
     return get(name, JsonNode::isInt, "a whole number without quotes").asInt();
   }
@@ -67,6 +100,10 @@ final class Section {
       throw wrong(name, (has(name) ? "must be " : "is missing. Give it as ") + form + ".");
     }
     return table.get(name);
+  }
+
+  private static boolean isTranslatable(JsonNode node) {
+    return isText(node) || (node.isObject() && node.valueStream().allMatch(Section::isText));
   }
 
   private static boolean isText(JsonNode node) {

@@ -14,7 +14,11 @@ import java.util.stream.Stream;
 import org.quorate.election.Card;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
 
 /** A definition in words, for everyone to read before anyone signs. */
 public final class Summary {
@@ -25,6 +29,7 @@ public final class Summary {
   public static String of(Definition definition, Instant now) {
     Summary summary = new Summary();
     summary.terms(definition);
+    summary.questions(definition);
     summary.parties(definition);
     summary.warnings(definition, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
@@ -46,10 +51,39 @@ public final class Summary {
         officer == null
             ? "Officer   none: only the clock closes this election"
             : "Officer   may close it early; keys " + Card.officer(officer).fingerprint());
-    lines.add("");
-    lines.add("Questions");
-    for (int q = 1; q <= d.questions().size(); q++) {
-      lines.add("%4d. %s".formatted(q, d.questions().get(q - 1)));
+    if (d.ballotsForQuorum() > 0) {
+      lines.add("Quorum    " + Text.count(d.ballotsForQuorum()) + " ballots, abstentions included");
+    }
+  }
+
+  /** Every translation is shown, since a signer answers for each. */
+  private void questions(Definition d) {
+    List<QuestionRule> rules = d.rules();
+    for (Wording wording : d.wordings()) {
+      lines.add("");
+      String language = wording.language();
+      lines.add(
+          language.isEmpty() ? "Questions" : "Questions in " + language + ": " + wording.title());
+      for (int q = 0; q < rules.size(); q++) {
+        QuestionRule rule = rules.get(q);
+        lines.add("%4d. %s".formatted(q + 1, wording.questions().get(q)));
+        if (!rule.equals(QuestionRule.PLAIN)) {
+          String answers = rule.hasOptions() ? "" : AnswerText.allowed(rule) + "; ";
+          lines.add("      " + answers + rule.summary());
+        }
+        List<String> options = wording.options().get(q);
+        for (int o = 0; o < options.size(); o++) {
+          lines.add("%8d) %s".formatted(o + 1, options.get(o)));
+        }
+      }
+    }
+    if (rules.contains(QuestionRule.PLAIN)) {
+      lines.add("Where nothing else is said, the answer is yes or no, and more than half carries.");
+    }
+    if (rules.stream()
+        .anyMatch(r -> r.hasOptions() && r.majority().equals(Majority.MORE_THAN_HALF))) {
+      lines.add(
+          "A place stays empty if too few options get more than half. To fill it, write majority = \"plurality\".");
     }
   }
 
@@ -58,7 +92,7 @@ public final class Summary {
     lines.add("");
     lines.add(
         "Authorities: casting needs %d of %d, and any %d can count or, in collusion, read ballots"
-            .formatted(n - d.threshold() + 1, n, d.threshold()));
+            .formatted(n - d.parameters().maxStandby(), n, d.threshold()));
     for (int j = 1; j <= n; j++) {
       Definition.Authority a = d.authority(j);
       party(j, a.name(), Card.of(a), Stream.concat(a.servers().stream(), Stream.of(a.counter())));

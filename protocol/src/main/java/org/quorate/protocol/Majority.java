@@ -24,10 +24,16 @@ public record Majority(int numerator, int denominator, boolean inclusive) {
     return new Majority(numerator, denominator, true);
   }
 
+  /** The fewest, of a whole, that make this share. */
+  public long leastOf(long whole) {
+    return inclusive
+        ? Math.ceilDiv(whole * numerator, denominator)
+        : whole * numerator / denominator + 1;
+  }
+
   /** Nothing is carried without a vote. */
   boolean isMet(long votes, long voting) {
-    long margin = votes * denominator - voting * numerator;
-    return votes > 0 && (inclusive ? margin >= 0 : margin > 0);
+    return votes > 0 && votes >= leastOf(voting);
   }
 
   /** Whether the votes are exactly half, and more than half is needed. */

@@ -28,6 +28,7 @@ import org.quorate.organiser.Text;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Wording;
 
 /** Joins a file of members with a template for each language. Any thread may use it. */
 public final class MailMerge {
@@ -85,7 +86,10 @@ public final class MailMerge {
     Definition d = manifest.definition();
     Map<String, String> values =
         Map.of(
-            "title", d.title(),
+            "title",
+                Wording.find(d.wordings(), template.language().toLanguageTag())
+                    .map(Wording::title)
+                    .orElse(d.title()),
             "opens", when(d.opens(), d, template.language()),
             "closes", when(d.closes(), d, template.language()));
     Set<String> known = new TreeSet<>(columns.keySet());
@@ -229,11 +233,6 @@ public final class MailMerge {
 
   private Optional<Template> templateIn(String language) {
     return templateOfCell.computeIfAbsent(
-        language,
-        cell ->
-            templates.stream()
-                .filter(t -> t.isNamedBy(cell))
-                .findFirst()
-                .or(() -> templates.stream().filter(t -> t.isCloseTo(cell)).findFirst()));
+        language, cell -> Wording.find(templates, Template::language, cell));
   }
 }

@@ -77,17 +77,4 @@ record Template(String source, Locale language, String subject, String body) {
                   value.isEmpty() && slot.group(2) != null ? slot.group(2) : value);
             });
   }
-
-  /** Whether a list's cell names this language, by its tag or in words: cy, Welsh or Cymraeg. */
-  boolean isNamedBy(String cell) {
-    String key = Headings.key(cell);
-    return key.equals(Headings.key(language.toLanguageTag()))
-        || key.equals(Headings.key(language.getDisplayName(Locale.ENGLISH)))
-        || key.equals(Headings.key(language.getDisplayName(language)));
-  }
-
-  /** The same, whatever the region: cy-GB for cy, or pt for pt-BR. */
-  boolean isCloseTo(String cell) {
-    return cell.split("[-_]", 2)[0].equalsIgnoreCase(language.getLanguage());
-  }
 }

@@ -6,13 +6,17 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
 
 /** Asks a member for her code and her answers. Prompts go to standard error. */
 public final class Dialogue {
@@ -33,26 +37,6 @@ public final class Dialogue {
         new BufferedReader(new InputStreamReader(System.in, Charset.defaultCharset())),
         prompts,
         Optional.ofNullable(System.console()).filter(Console::isTerminal).orElse(null));
-  }
-
-  /** Reads answers such as {@code yes,no,y,n} or {@code 1010}. */
-  public static boolean[] parseAnswers(String text, int questions) {
-    String list = text.strip();
-    String[] words = list.matches("[01ynYN]+") ? list.split("") : list.split("[,\\s]+", -1);
-    if (words.length != questions) {
-      throw new IllegalArgumentException(
-          "the election has %d questions, but %d answers were given; answer each, as in yes,no,yes"
-              .formatted(questions, words.length));
-    }
-    boolean[] answers = new boolean[questions];
-    for (int q = 0; q < questions; q++) {
-      int number = q + 1;
-      answers[q] =
-          yesOrNo(words[q])
-              .orElseThrow(
-                  () -> new IllegalArgumentException("answer " + number + " is not yes or no"));
-    }
-    return answers;
   }
 
   void say(String line) {
@@ -79,29 +63,48 @@ public final class Dialogue {
   }
 
   /** Asks every question, and all of them again until she confirms the review. */
-  boolean[] askAnswers(List<String> questions) throws IOException {
-    boolean[] answers = new boolean[questions.size()];
+  boolean[] askAnswers(BallotLayout layout, Wording wording) throws IOException {
+    List<List<Integer>> boxes = new ArrayList<>();
+    List<QuestionRule> rules = layout.rules();
     do {
-      for (int q = 0; q < answers.length; q++) {
-        answers[q] =
-            askYesOrNo("%n%d. %s%n  ".formatted(q + 1, SafeText.blanked(questions.get(q))));
+      boxes.clear();
+      for (int q = 0; q < rules.size(); q++) {
+        say("%n%d. %s".formatted(q + 1, SafeText.blanked(wording.questions().get(q))));
+        List<String> options = wording.options().get(q);
+        for (int o = 0; o < options.size(); o++) {
+          say("%5d) %s".formatted(o + 1, SafeText.blanked(options.get(o))));
+        }
+        boxes.add(askAnswer("  ", rules.get(q)));
       }
       say("%nYour answers:".formatted());
-      for (int q = 0; q < answers.length; q++) {
-        say(
-            "%3d. %-3s  %s"
-                .formatted(q + 1, answers[q] ? "yes" : "no", SafeText.blanked(questions.get(q))));
+      for (int q = 0; q < rules.size(); q++) {
+        String word = AnswerText.word(rules.get(q), boxes.get(q));
+        say("%3d. %-3s  %s".formatted(q + 1, word, SafeText.blanked(wording.questions().get(q))));
+        List<String> options = wording.options().get(q);
+        if (!options.isEmpty()) {
+          boxes
+              .get(q)
+              .forEach(o -> say("%8d) %s".formatted(o + 1, SafeText.blanked(options.get(o)))));
+        }
       }
-    } while (!askYesOrNo("%nCast this ballot? It cannot be changed afterwards.".formatted()));
-    return answers;
+    } while (askAnswer(
+            "%nCast this ballot? It cannot be changed afterwards.".formatted(), QuestionRule.PLAIN)
+        .isEmpty());
+    return layout.mark(boxes);
   }
 
-  private boolean askYesOrNo(String question) throws IOException {
-    Optional<Boolean> answer = yesOrNo(ask(question + " [yes/no] "));
-    while (answer.isEmpty()) {
-      answer = yesOrNo(ask("Please type yes or no: "));
+  /** Returns the boxes that she marks. A plain yes marks one, and a plain no none. */
+  private List<Integer> askAnswer(String question, QuestionRule rule) throws IOException {
+    String allowed = AnswerText.allowed(rule);
+    String prompt = question + " [" + (rule.abstain() ? allowed : "yes/no") + "] ";
+    while (true) {
+      String typed = ask(prompt);
+      try {
+        return AnswerText.boxes(rule, typed);
+      } catch (IllegalArgumentException slip) {
+        prompt = "Please type " + allowed + ": ";
+      }
     }
-    return answer.get();
   }
 
   private String ask(String prompt) throws IOException {
@@ -117,13 +120,5 @@ public final class Dialogue {
   private static IOException endOfInput() {
     return new IOException(
         "the input ended, and no ballot was cast; in a script, use --code-file and --answers");
-  }
-
-  private static Optional<Boolean> yesOrNo(String word) {
-    return switch (word.strip().toLowerCase(Locale.ROOT)) {
-      case "yes", "y", "1" -> Optional.of(true);
-      case "no", "n", "0" -> Optional.of(false);
-      default -> Optional.empty();
-    };
   }
 }

@@ -18,6 +18,7 @@ import org.quorate.election.Zones;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Wording;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.voter.Futures;
 import org.quorate.voter.Observer.Delay;
@@ -48,9 +49,11 @@ public final class TerminalVote {
   private final Definition definition;
   private final VotingClient client;
   private final Dialogue dialogue;
+  private final Wording wording;
   private final Set<Delay> told = ConcurrentHashMap.newKeySet();
 
-  public TerminalVote(Manifest manifest, VotingClient client, Dialogue dialogue) {
+  public TerminalVote(Manifest manifest, VotingClient client, Dialogue dialogue, Wording wording) {
+    this.wording = wording;
     this.manifest = manifest;
     this.definition = manifest.definition();
     this.client = client;
@@ -67,7 +70,7 @@ public final class TerminalVote {
    */
   public Ending run(@Nullable String code, boolean @Nullable [] answers, Path data)
       throws IOException, InterruptedException {
-    dialogue.say(SafeText.blanked(definition.title()));
+    dialogue.say(SafeText.blanked(wording.title()));
     Credential credential =
         code == null ? dialogue.askCode(manifest) : Credential.parse(manifest, Pasted.code(code));
     try (DataFolder folder =
@@ -107,7 +110,8 @@ public final class TerminalVote {
       if (known.isPresent()) {
         return known.get();
       }
-      given.complete(answers == null ? dialogue.askAnswers(definition.questions()) : answers);
+      given.complete(
+          answers == null ? dialogue.askAnswers(manifest.parameters().layout(), wording) : answers);
       return switch (Futures.await(prepared)) {
         case Prepared.Refused(Verdict verdict) -> verdict;
         case Prepared.Ballot(byte[] ballot) -> {

@@ -15,9 +15,15 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
 import org.quorate.reader.PublicRecord;
 import org.quorate.voter.ClientFixture;
 import org.quorate.voter.FakeCluster;
@@ -133,17 +139,40 @@ class TerminalTest extends ClientFixture {
   @Test
   void answersAreReadInEachForm() {
     for (String form : new String[] {"101", "yNy", "yes,no,yes", "Yes, no  1"}) {
-      assertArrayEquals(TestElection.answers(), Dialogue.parseAnswers(form, 3));
+      assertArrayEquals(TestElection.answers(), AnswerText.parse(BallotLayout.plain(3), form));
     }
     for (String wrong : new String[] {"10", "yes,no,perhaps", "yes,,no", "yes,no,yes,", ""}) {
-      assertThrows(IllegalArgumentException.class, () -> Dialogue.parseAnswers(wrong, 3));
+      assertThrows(
+          IllegalArgumentException.class, () -> AnswerText.parse(BallotLayout.plain(3), wrong));
     }
+  }
+
+  @Test
+  void optionsAreAskedAndReviewedByNameInHerLanguage() throws IOException {
+    BallotLayout layout =
+        new BallotLayout(
+            List.of(
+                QuestionRule.yesOrNo(true, Majority.MORE_THAN_HALF),
+                QuestionRule.among(List.of("Red", "Green", "Blue"), 2, Majority.PLURALITY)));
+    Wording french =
+        new Wording(
+            "fr",
+            "Titre",
+            List.of("Fusion ?", "Couleurs"),
+            List.of(List.of(), List.of("Rouge", "Vert", "Bleu")));
+    var in = new BufferedReader(new StringReader("abstain\n\n1+2+3\n3 + 1\nyes\n"));
+    boolean[] answers = new Dialogue(in, new PrintWriter(screen), null).askAnswers(layout, french);
+    assertEquals("abstain,1+3", AnswerText.format(layout, answers));
+    assertTrue(screen.toString().contains("2. 1+3  Couleurs\n       1) Rouge\n       3) Bleu\n"));
   }
 
   private TerminalVote session(VotingClient through, String typed) {
     var in = new BufferedReader(new StringReader(typed));
     return new TerminalVote(
-        election.manifest, through, new Dialogue(in, new PrintWriter(screen), null));
+        election.manifest,
+        through,
+        new Dialogue(in, new PrintWriter(screen), null),
+        election.manifest.definition().wordings().getFirst());
   }
 
   private ReceiptCheck check(byte[] receipt) throws Exception {

@@ -1,0 +1,143 @@
+package org.quorate.organiser;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
+
+class BallotPaperTest {
+  private static final String FILE =
+      """
+      version = 1
+      languages = ["en", "fr"]
+      title = { en = "Meeting", fr = "Assemblée" }
+      members = 4011
+      quorum = "1/10"
+      time_zone = "UTC"
+      opens = "2030-03-30 09:00"
+      closes = "2030-04-01 18:00"
+      allow_fewer_replicas = true
+      authority = [
+        { name = "North", card = "a1", address = "north.example:443" },
+        { name = "South", card = "a2", address = "south.example:443" },
+      ]
+      replica = [{ name = "East", card = "r1", address = "east.example:443", peer_address = "east.example:7000" }]
+
+      [[question]]
+      text = { en = "Merge?", fr = "Fusionner ?" }
+      abstain = true
+      majority = "2/3"
+
+      [[question]]
+      text.fr = "Administrateurs"
+      text.en = "Directors"
+      options = ["Ada", "Bo", { en = "Reopen nominations", fr = "Rouvrir" }]
+      choose = 2
+      """;
+
+  @TempDir static Path dir;
+
+  @BeforeAll
+  static void writeCards() throws IOException {
+    AuthorityKeyring.generate().card().write(dir.resolve("a1"));
+    AuthorityKeyring.generate().card().write(dir.resolve("a2"));
+    ReplicaKeyring.generate().card().write(dir.resolve("r1"));
+  }
+
+  @Test
+  void theSignersSeeEveryRuleAndEveryTranslation() throws IOException {
+    Definition definition = Definition.decode(read(FILE).encode());
+    assertEquals(
+        List.of(
+            QuestionRule.yesOrNo(true, Majority.atLeast(2, 3)),
+            QuestionRule.among(
+                List.of("Ada", "Bo", "Reopen nominations"), 2, Majority.MORE_THAN_HALF)),
+        definition.rules());
+    assertEquals(6, definition.answersPerLane());
+    String summary = Summary.of(definition, Instant.EPOCH);
+    for (String part :
+        List.of(
+            "Quorum    402 ballots",
+            "yes, no or abstain; needs at least 2/3 of those who do not abstain",
+            "choose up to 2; a winner needs more than half",
+            "Questions in fr: Assemblée",
+            "2. Administrateurs",
+            "2) Bo\n       3) Rouvrir")) {
+      assertTrue(summary.contains(part), summary);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "60%, at least 3/5",
+    "66.67 %, at least 6667/10000",
+    "More than 2/3, more than 2/3",
+    "1/2, at least 1/2",
+    "more than 50%, more than half"
+  })
+  void aMajorityIsExactlyWhatWasWritten(String written, String read) throws IOException {
+    assertEquals(read, read(FILE.replace("2/3", written)).rules().getFirst().majority().toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fr, fr",
+    "FR_ca, fr",
+    "French, fr",
+    "francais, fr",
+    "English, en",
+    "de, none",
+    "'', none"
+  })
+  void aMemberListNamesALanguageAsPeopleDo(String cell, String tag) throws IOException {
+    assertEquals(
+        tag, Wording.find(read(FILE).wordings(), cell).map(Wording::language).orElse("none"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "2/3" | "3/2" | question 1: majority must be a share
+          "2/3" | "1/0" | question 1: majority must be a share
+          "2/3" | 0.66 | question 1: majority must be a share
+          "2/3" | "plurality" | only among options
+          abstain = true | choose = 2 | question 1: choose needs options
+          abstain = true | abstention = true | question 1: abstention is not a setting
+          choose = 2 | choose = 4 | question 2: choose must be from 1 to 3
+          choose = 2 | abstain = false | may choose none
+          "Bo" | "Ada" | two options of one question are the same
+          "1/10" | 4012 | quorum must be a number of ballots from 1 to 4011
+          quorum = "1/10" | questions = ["x"] | Give one or the other
+          fr = "Rouvrir" | de = "x" | question 2: options must have a text in each
+          { en = "Merge?", fr = "Fusionner ?" } | "Merge?" | question 1 needs its text in each language
+          languages = ["en", "fr"] | threshold = 2 | Name them first
+          """)
+  void aMistakeIsNamed(String right, String wrong, String cause) {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> read(FILE.replace(right, wrong)))
+            .getMessage();
+    assertTrue(message.contains(cause), message);
+  }
+
+  private static Definition read(String text) throws IOException {
+    return ElectionFile.read(Files.writeString(dir.resolve("election.toml"), text));
+  }
+}
