@@ -1,12 +1,11 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
-import { Board } from "./client/board.ts";
-import { httpNetwork } from "./client/network.ts";
 import { startClient } from "./device/worker-link.ts";
 import { Invalid } from "./protocol/bytes.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { Frame, type PageName } from "./ui/frame.ts";
 import { receiptPage } from "./ui/receipt-page.ts";
 import { Screen } from "./ui/screen.ts";
+import { Site } from "./ui/site.ts";
 import { statusPage } from "./ui/status-page.ts";
 import { useTexts } from "./ui/texts.ts";
 import { VotePage } from "./ui/vote-page.ts";
@@ -25,12 +24,15 @@ async function start(): Promise<void> {
   const client = startClient(bytes, election, prefix);
   client.catch(() => {}); // Whoever uses the client reports its failure.
   useTexts(await (await ownFile("texts.json")).json());
-  const manifest = readManifest(await bytes, election);
-  const board = new Board(manifest, httpNetwork(prefix));
-  new Frame(manifest, {
-    vote: (screen) => new VotePage(manifest, client, screen).start(),
-    receipt: (screen) => receiptPage(board, screen),
-    status: (screen) => void statusPage(board, screen),
+  const site = new Site(readManifest(await bytes, election), client);
+  const reported = (screen: Screen) => (error: unknown) => {
+    console.error(error);
+    screen.showFailure("error.load");
+  };
+  new Frame(site, {
+    vote: (screen, frame) => new VotePage(site, screen, frame).start(),
+    receipt: (screen) => receiptPage(site, screen),
+    status: (screen) => statusPage(site, screen).catch(reported(screen)),
   }).mount(page as PageName);
 }
 

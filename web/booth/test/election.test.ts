@@ -1,6 +1,6 @@
 // One election from the first ballot to the audit, in Chromium. The tests run in order.
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
@@ -307,7 +307,13 @@ test("she casts while three authorities and a replica are down", async (t) => {
   await page.getByText(`${voted.length} of ${MEMBERS} members`).waitFor();
   await page.getByText("No answer").first().waitFor();
   assert.equal(await page.getByText("No answer").count(), 4);
+  await page.getByText("Voting is open.").waitFor();
   await scan(page, "status-open");
+
+  cluster.signal("SIGSTOP", "replica-3");
+  t.after(() => cluster.signal("SIGCONT", "replica-3"));
+  await page.reload();
+  await page.getByText("Voting is interrupted").waitFor();
 });
 
 test("quorate vote casts beside the browsers, with the site as its source", async () => {
@@ -333,20 +339,27 @@ test("the receipt page finds her ballot, and refuses changed receipts", async ()
   const page = await newDevice(browser);
   await checkReceipt(page, receiptFile());
   await page.getByText("in the public record, at position 1.").waitFor();
-  await page.getByText("Voting is still open").waitFor();
+  await page.getByText("The count has not begun").waitFor();
   const receipt = readFileSync(receiptFile(), "utf8");
   const changes = [
     [`\uFEFF${receipt.replaceAll("\n", "\r\n")}\r\n`, "in the public record, at position 1."],
     [receipt.replace(/— replica-.*\n/g, ""), "not a valid receipt"],
     [receipt.replace(/\n2\n/, "\n3\n"), "not a valid receipt"],
     [receipt.replaceAll(cluster.id, "0".repeat(64)), "for another election"],
-    [receipt.replace(/(index 1\n).*/, `$1${"A".repeat(43)}=`), "does not confirm"],
+    [receipt.replace(/(index 1\n).*/, `$1${"A".repeat(43)}=`), "It has been changed"],
+    [receipt.replace("index 1", "index 0"), "It has been changed"],
+    [receipt.slice(0, receipt.indexOf("—")), "signatures at its end are missing"],
   ] as const;
   for (const [changed, message] of changes) {
     writeFileSync(cluster.path("changed"), changed);
     await checkReceipt(page, cluster.path("changed"));
     await page.getByText(message).waitFor();
   }
+  const wrapped = receipt.replaceAll("—", "--").replace(/^(.{76})(.+)/gm, "$1\n$2");
+  const mail = `Hello,\n\n${wrapped.replace(/^/gm, "> ")}\nIs this right?`;
+  await page.getByLabel("Or paste the receipt").fill(mail);
+  await press(page, "Check this text");
+  await page.getByText("in the public record, at position 1.").waitFor();
 });
 
 test("after the close, latecomers are told, and the audit counts exactly the receipts", async () => {
@@ -359,6 +372,7 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
   const page = await newDevice(browser, PHONE);
   await page.goto(link(11));
   await page.getByText("holds no ballot for this code").waitFor();
+  await page.getByRole("link", { name: "See the result" }).waitFor();
   await scan(page, "late-phone");
 
   const audit = await eventually("the tally", async () => {
@@ -376,10 +390,41 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
     yes,
   );
   assert.equal(await page.locator("body img, body script").count(), 0);
-  await page.getByText("Keepers of the public record").waitFor();
+  await page.getByRole("main").getByText("The returning officer closed the voting").waitFor();
   await scan(page, "result-phone");
   await checkReceipt(page, receiptFile());
   await page.getByText("It is in the count").waitFor();
   await scan(page, "check-phone");
   assert.match(await quorate("receipt", "check", receiptFile(), ...pinned()), /In the count: yes/);
+});
+
+test("with every node stopped, the result stays and receipts are checked from the mirror", async () => {
+  const shown = async (page: Page) => {
+    await page.goto(`${cluster.site}status.html`);
+    await page.getByText("the result is out").waitFor();
+    return page.getByText(/^Yes: /).allTextContents();
+  };
+  const watcher = await newDevice(browser);
+  const published = await shown(watcher);
+  await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("record"));
+  await cluster.kill(...cluster.addresses.keys());
+  assert.deepEqual(await shown(watcher), published);
+
+  renameSync(cluster.path("record"), cluster.path("site", "record"));
+  const page = await newDevice(browser, PHONE);
+  await page.goto(link(11));
+  await page.getByText("The servers are off").waitFor();
+  assert.equal(await page.getByRole("radio").count(), 0);
+  await scan(page, "shut-down-phone");
+  assert.deepEqual(await shown(page), published);
+  await page.getByText("this site's copy of the public record").waitFor();
+  await checkReceipt(page, receiptFile());
+  await page.getByText("It is in the count").waitFor();
+
+  const result = cluster.path("site", "record", "result");
+  const outcome = JSON.parse(readFileSync(result, "utf8"));
+  writeFileSync(result, JSON.stringify({ ...outcome, close_root: "0".repeat(64) }));
+  const misled = await newDevice(browser);
+  await misled.goto(`${cluster.site}status.html`);
+  await misled.getByText("Too few authorities answer").waitFor();
 });

@@ -3,15 +3,16 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bundle, STATIC } from "../bundle.ts";
-import { tilePath } from "../src/client/board.ts";
 import { bounded } from "../src/client/timing.ts";
-import { at, type Bytes, Invalid, times, u8 } from "../src/protocol/bytes.ts";
+import { at, type Bytes, concat, Invalid, times, u8, u16 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/credential.ts";
 import { hash, randomScalar } from "../src/protocol/group.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
 import { combine, share, weights } from "../src/protocol/sharing.ts";
 import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
+import { type Files, TiledLog, tilePath } from "../src/tlog/tiles.ts";
 import { possibleCodes } from "../src/ui/pasted.ts";
+import { percent } from "../src/ui/texts.ts";
 
 test("the committed bundle is up to date: if not, run `npm run bundle`", async () => {
   for (const [name, text] of await bundle()) {
@@ -106,8 +107,8 @@ test("Merkle proofs hold only for their own position and history", () => {
 });
 
 test("tiles are named as C2SP names them", () => {
-  assert.equal(tilePath(7, 256), "/tile/0/007");
-  assert.equal(tilePath(16_406, 5), "/tile/0/x016/406.p/5");
+  assert.equal(tilePath(0, 7, 256), "/tile/0/007");
+  assert.equal(tilePath(0, 16_406, 5), "/tile/0/x016/406.p/5");
 });
 
 test("a stalling authority's wait is capped, except on a very slow link", () => {
@@ -135,4 +136,42 @@ test("a code is found in a link or a mail, however it was pasted", () => {
     assert.ok(found.includes(code.replaceAll("-", "")), pasted);
   }
   assert.equal(possibleCodes(`${link.slice(0, -1)}.`)[0], code.slice(0, -1));
+});
+
+test("tiles prove each entry and earlier root, and one changed bit in any is noticed", async () => {
+  for (const size of [1, 2, 255, 256, 257, 700]) {
+    const entries = times(size, u16);
+    const leaves = entries.map(leafHash);
+    const stored = new Map<string, Bytes>();
+    const groups = times(Math.ceil(size / 256), (i) => [256 * i, 256 * i + 256] as const);
+    for (const [i, range] of groups.entries()) {
+      const some = entries.slice(...range);
+      stored.set(tilePath(0, i, some.length), concat(...leaves.slice(...range)));
+      stored.set(tilePath("entries", i, some.length), concat(...some.flatMap((e) => [u16(2), e])));
+    }
+    const upper = groups.slice(0, size / 256).map((range) => root(leaves.slice(...range)));
+    stored.set(tilePath(1, 0, upper.length), concat(...upper));
+    const head = { size, root: root(leaves) };
+    for (const i of new Set([0, size >> 1, size - 1])) {
+      const read = new Set<string>();
+      const honest: Files = async (path) => read.add(path) && stored.get(path);
+      const both = (log: TiledLog) => Promise.all([log.entry(i), log.rootAt(i + 1)]);
+      const expected = [at(entries, i), Uint8Array.from(root(leaves.slice(0, i + 1)))];
+      assert.deepEqual(await both(new TiledLog(head, honest)), expected);
+      for (const wrong of read) {
+        const lying: Files = async (path) => stored.get(path)?.map((b) => b ^ +(path === wrong));
+        await assert.rejects(both(new TiledLog(head, lying)), Invalid, wrong);
+      }
+    }
+  }
+});
+
+test("a share has the digits that keep it on its side of every usual majority", () => {
+  assert.deepEqual(
+    [3008, 2007, 2674, 2673, 4010, 4011, 1, 0].map((votes) => percent(votes, 4011)),
+    ["74.99%", "50.04%", "66.7%", "66.6%", "99.98%", "100.0%", "0.02%", "0.0%"],
+  );
+  assert.equal(percent(2_799_999, 4_200_000), "66.6666%");
+  assert.equal(percent(2_100_001, 4_200_000), "50.00002%");
+  assert.equal(percent(0, 0), "0.0%");
 });

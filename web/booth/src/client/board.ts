@@ -2,6 +2,7 @@
 // counts only once f + 1 have given it. An honest one says "not yet" only after a quorum has shown
 // it to be up to date.
 import { type Bytes, check, equal, Reader, Tag } from "../protocol/bytes.ts";
+import { type Close, readAmendment, readClose, readExtension } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { checkConsistency, leafHash, splitHashes, type TreeHead } from "../tlog/merkle.ts";
 import {
@@ -23,9 +24,7 @@ export interface Logged extends Receipt {
 
 export type Verdict =
   | { readonly kind: "receipt" | "already-voted"; readonly logged: Logged }
-  | { readonly kind: "closed" | "invalid" };
-
-const TILE_WIDTH = 256;
+  | { readonly kind: "closed" | "invalid" | "replaced" | "withdrawn" };
 
 export class Board {
   constructor(
@@ -37,14 +36,10 @@ export class Board {
   post(member: number, ballot: Bytes): Promise<Verdict> {
     const closed = this.closedBy();
     const invalid = this.vouched<Verdict>({ kind: "invalid" });
-    const judge = ({ status, body }: Reply): Ruling<Verdict> => {
-      if (status === 200) return { final: { kind: "receipt", logged: this.logged(ballot, body) } };
-      if (status === 409) {
-        const logged = this.ballotOf(member, body);
-        return {
-          final: { kind: equal(logged.entry, ballot) ? "receipt" : "already-voted", logged },
-        };
-      }
+    const judge = (reply: Reply): Ruling<Verdict> => {
+      const { status, body } = reply;
+      const final = this.provenByPost(member, ballot, reply);
+      if (final) return { final };
       if (status === 410) return closed(body);
       return [400, 413, 422].includes(status) ? invalid() : "useless";
     };
@@ -55,14 +50,29 @@ export class Board {
   lookUp(member: number): Promise<Verdict | "none" | undefined> {
     const closed = this.closedBy();
     const none = this.vouched<"none">("none");
-    const judge = ({ status, body }: Reply): Ruling<Verdict | "none"> => {
-      if (status === 200) {
-        return { final: { kind: "already-voted", logged: this.ballotOf(member, body) } };
-      }
+    const judge = (reply: Reply): Ruling<Verdict | "none"> => {
+      const { status, body } = reply;
+      const final = this.provenByLookUp(member, reply);
+      if (final) return { final };
       if (status === 410) return closed(body);
       return status === 404 ? none() : "useless";
     };
     return this.tryOnce({ path: `/members/${member}`, member, judge });
+  }
+
+  /** The verdict that a reply to her post proves, whoever sent it. A false proof throws Invalid. */
+  provenByPost(member: number, ballot: Bytes, { status, body }: Reply): Verdict | undefined {
+    if (status === 200) return { kind: "receipt", logged: this.logged(ballot, body) };
+    if (status === 403) return this.revocation(member, body);
+    if (status !== 409) return undefined;
+    const logged = this.ballotOf(member, body);
+    return { kind: equal(logged.entry, ballot) ? "receipt" : "already-voted", logged };
+  }
+
+  /** The same for a look-up. */
+  provenByLookUp(member: number, { status, body }: Reply): Verdict | undefined {
+    if (status === 200) return { kind: "already-voted", logged: this.ballotOf(member, body) };
+    return status === 403 ? this.revocation(member, body) : undefined;
   }
 
   /** Her table entries, from the first replica whose reply `take` accepts. */
@@ -71,11 +81,11 @@ export class Board {
   }
 
   /** The close entry; "open" if f + 1 replicas have none; undefined if too few answer. */
-  close(): Promise<Logged | "open" | undefined> {
+  close(): Promise<Close | "open" | undefined> {
     const open = this.vouched<"open">("open");
     const found = ok((body) => this.closeEntry(body));
     const judge = (reply: Reply) => (reply.status === 404 ? open() : found(reply));
-    return this.tryOnce<Logged | "open">({ path: "/close", judge });
+    return this.tryOnce<Close | "open">({ path: "/close", judge });
   }
 
   /** Some replica's latest certified head. */
@@ -84,17 +94,16 @@ export class Board {
     return this.tryOnce({ path: "/checkpoint", judge });
   }
 
-  /** Whether some replica holds, at the receipt's position, the leaf that the receipt proves. */
-  async holds(receipt: Receipt): Promise<boolean> {
-    const tile = Math.floor(receipt.position / TILE_WIDTH);
-    const width = Math.min(TILE_WIDTH, receipt.head.size - tile * TILE_WIDTH);
-    const judge = ok((body) => {
-      const leaf = splitHashes(body)[receipt.position % TILE_WIDTH];
-      check(leaf !== undefined, "the tile is too short");
-      checkLeaf(receipt, leaf);
-      return true;
-    });
-    return (await this.tryOnce({ path: tilePath(tile, width), judge })) ?? false;
+  /** The latest deadline that is proven by one of f + 1 replicas, or else the manifest's. */
+  async deadline(): Promise<number> {
+    let latest = this.manifest.closes;
+    const enough = this.vouched(undefined);
+    const judge = ({ status, body }: Reply): Ruling<undefined> => {
+      if (status === 200) latest = Math.max(latest, readExtension(this.proven(body).entry));
+      return status === 200 || status === 404 ? enough() : "useless";
+    };
+    if (this.manifest.version > 1) await this.tryOnce({ path: "/extension", judge });
+    return latest;
   }
 
   /**
@@ -140,10 +149,15 @@ export class Board {
     };
   }
 
-  private closeEntry(body: Bytes): Logged {
-    const logged = this.proven(body);
-    Reader.of(Tag.close, logged.entry);
-    return logged;
+  private closeEntry(body: Bytes): Close {
+    const { entry, position } = this.proven(body);
+    return readClose(this.manifest, entry, position);
+  }
+
+  private revocation(member: number, body: Bytes): Verdict {
+    const { revoked, activates } = readAmendment(this.proven(body).entry);
+    check(revoked === member, "the amendment does not revoke her code");
+    return { kind: activates ? "replaced" : "withdrawn" };
   }
 
   private ballotOf(member: number, body: Bytes): Logged {
@@ -168,12 +182,4 @@ export class Board {
 
 function ok<T>(read: (body: Bytes) => T): (reply: Reply) => Ruling<T> {
   return (reply) => (reply.status === 200 ? { final: read(reply.body) } : "useless");
-}
-
-/** The C2SP path of a tile of leaf hashes: tile 1234 is x001/234. */
-export function tilePath(index: number, width: number): string {
-  const digits = String(index);
-  const groups = digits.padStart(Math.ceil(digits.length / 3) * 3, "0");
-  const path = groups.replace(/\d{3}(?=\d)/g, "x$&/");
-  return `/tile/0/${path}${width < TILE_WIDTH ? `.p/${width}` : ""}`;
 }

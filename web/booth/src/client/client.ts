@@ -6,7 +6,10 @@ import { readReceipt } from "../tlog/receipt.ts";
 import { BallotMaker, type Delay } from "./ballot-maker.ts";
 import { Board, type Verdict } from "./board.ts";
 import type { Network } from "./network.ts";
+import { fetchNodes, type Nodes } from "./nodes.ts";
 import { post } from "./posting.ts";
+import { checkReceipt, type Finding } from "./receipt-check.ts";
+import { type Ending, fetchEnding } from "./result.ts";
 
 export class Client {
   private readonly board: Board;
@@ -40,6 +43,22 @@ export class Client {
   async lookUp(member: number): Promise<Verdict | undefined> {
     const found = await this.board.lookUp(member);
     return found === "none" ? undefined : found;
+  }
+
+  checkReceipt(proof: string): Promise<Finding> {
+    return checkReceipt(this.board, proof);
+  }
+
+  deadline(): Promise<number> {
+    return this.board.deadline();
+  }
+
+  ending(): Promise<Ending> {
+    return fetchEnding(this.board);
+  }
+
+  nodes(): Promise<Nodes> {
+    return fetchNodes(this.board.manifest, this.board.network);
   }
 
   /** Whether some replica's head conflicts with a receipt's. */

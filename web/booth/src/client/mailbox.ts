@@ -3,6 +3,9 @@ export interface Letter<T> {
   readonly value: T;
 }
 
+/** A longer timer would fire at once. */
+const LONGEST_TIMER = 2 ** 31 - 1;
+
 /** Replies to the requests in flight, in order of arrival. */
 export class Mailbox<T> {
   /** How many letters are unread or still on their way. */
@@ -24,7 +27,8 @@ export class Mailbox<T> {
   async next(deadline: number): Promise<Letter<T> | undefined> {
     if (this.arrived.length === 0) {
       await new Promise<void>((wake) => {
-        const timer = setTimeout(wake, deadline - performance.now());
+        const wait = Math.min(deadline - performance.now(), LONGEST_TIMER);
+        const timer = setTimeout(wake, Math.ceil(wait));
         this.wake = () => {
           clearTimeout(timer);
           wake();

@@ -1,4 +1,5 @@
-import { type Bytes, concat } from "../protocol/bytes.ts";
+import { type Bytes, concat, fromUtf8 } from "../protocol/bytes.ts";
+import { REQUEST } from "./timing.ts";
 
 /** A node's reply. The status is 0 if none came. */
 export interface Reply {
@@ -9,12 +10,14 @@ export interface Reply {
 }
 
 export interface Call {
-  /** The node's host:port, from the manifest. */
+  /** The node's host:port, from the manifest, or MIRROR. */
   readonly address: string;
   readonly path: string;
   /** Makes it a POST. */
   readonly body?: Bytes;
   readonly timeout: number;
+  /** The longest reply to take, if that is more than MAX_REPLY_BYTES. */
+  readonly limit?: number;
   readonly signal?: AbortSignal;
 }
 
@@ -24,13 +27,16 @@ export type Network = (call: Call) => Promise<Reply>;
 /** Above a ballot with its receipt, so that a lying node cannot fill a phone's memory. */
 const MAX_REPLY_BYTES = 256 * 1024;
 
+/** The address of the copy of the public record that may lie beside the pages. */
+export const MIRROR = "record";
+
 export const NO_REPLY: Reply = { status: 0, body: new Uint8Array(), hint: 0 };
 
 export const isBusy = (reply: Reply) => reply.status === 503 || reply.status === 429;
 
 /** Reaches a node at `prefix + address`: directly when the prefix is "https://". */
 export function httpNetwork(prefix: string): Network {
-  return async ({ address, path, body, timeout, signal }) => {
+  return async ({ address, path, body, timeout, limit = MAX_REPLY_BYTES, signal }) => {
     const own = new AbortController();
     const abort = () => own.abort();
     const timer = setTimeout(abort, timeout);
@@ -38,16 +44,16 @@ export function httpNetwork(prefix: string): Network {
     try {
       if (signal?.aborted) return NO_REPLY;
       // With no content type, a POST needs no CORS preflight.
-      const response = await fetch(prefix + address + path, {
+      const response = await fetch((address === MIRROR ? "" : prefix) + address + path, {
         method: body === undefined ? "GET" : "POST",
         body: body?.slice() ?? null,
         cache: "no-store",
-        credentials: "omit",
+        credentials: address === MIRROR ? "same-origin" : "omit",
         redirect: "error",
         signal: own.signal,
       });
       const hint = Number(response.headers.get("retry-after-ms")) || 0;
-      return { status: response.status, body: await bounded(response), hint };
+      return { status: response.status, body: await bounded(response, limit), hint };
     } catch {
       abort();
       return NO_REPLY;
@@ -58,14 +64,30 @@ export function httpNetwork(prefix: string): Network {
   };
 }
 
-async function bounded(response: Response): Promise<Bytes> {
+async function bounded(response: Response, limit: number): Promise<Bytes> {
   const reader = response.body?.getReader();
   const chunks: Bytes[] = [];
   let size = 0;
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
     size += chunk.value.length;
-    if (size > MAX_REPLY_BYTES) throw new RangeError("the reply is too long");
+    if (size > limit) throw new RangeError("the reply is too long");
     chunks.push(chunk.value);
   }
   return concat(...chunks);
 }
+
+export type Json = Record<string, unknown>;
+
+/** A node's JSON object, or undefined if it sends none. */
+export async function fetchJson(network: Network, address: string, path: string) {
+  const reply = await network({ address, path, timeout: REQUEST });
+  try {
+    const value: unknown = reply.status === 200 ? JSON.parse(fromUtf8(reply.body)) : undefined;
+    return typeof value === "object" && value !== null ? (value as Json) : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+export const isCount = (value: unknown): value is number =>
+  Number.isSafeInteger(value) && (value as number) >= 0;

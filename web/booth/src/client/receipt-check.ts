@@ -1,38 +1,50 @@
 import { hexToBytes } from "@noble/curves/utils.js";
-import { check } from "../protocol/bytes.ts";
-import { readReceipt } from "../tlog/receipt.ts";
+import { check, equal, Invalid, Tag } from "../protocol/bytes.ts";
+import { leafHash } from "../tlog/merkle.ts";
+import { checkLeaf, OtherElection, type Receipt, readReceipt } from "../tlog/receipt.ts";
+import type { TiledLog } from "../tlog/tiles.ts";
 import type { Board } from "./board.ts";
-import { fetchCount } from "./result.ts";
+import { PublicRecord } from "./record.ts";
+import { type Ending, fetchEnding } from "./result.ts";
 
-/** How far a receipt's ballot has come. From "open" on, it is on the board. */
-export type Standing = "unconfirmed" | "conflict" | "open" | "closed" | "counted";
+/**
+ * A receipt is "unsigned" if a quorum did not sign its head, and "changed" if the log proves that
+ * the rest of it is no ballot's. "unconfirmed" means only that no source could be read.
+ */
+export type Finding =
+  | { readonly kind: "other-election" | "unsigned" | "changed" | "conflict" | "unconfirmed" }
+  | { readonly kind: "held"; readonly position: number; readonly ending: Ending };
 
-/** Checks a receipt against the board as it is now. Throws Invalid if the text is no receipt. */
-export async function checkReceipt(
-  board: Board,
-  text: string,
-): Promise<{ position: number; standing: Standing }> {
-  const receipt = readReceipt(board.manifest, text);
-  const { position } = receipt;
-  check(position > 0, "the entry is the manifest");
-  const [held, head, close] = await Promise.all([
-    board.holds(receipt),
-    board.head(),
-    board.close(),
-  ]);
-  const latest = typeof close === "object" ? close.head : head;
-  const history = latest && (await board.compare(receipt.head, latest));
-  if (history === "conflict") return { position, standing: "conflict" };
-  if (!held || !latest || history !== "consistent" || close === undefined) {
-    return { position, standing: "unconfirmed" };
+/** Checks a receipt against the public record as it is now. */
+export async function checkReceipt(board: Board, text: string): Promise<Finding> {
+  let receipt: Receipt;
+  try {
+    receipt = readReceipt(board.manifest, text);
+  } catch (error) {
+    if (error instanceof OtherElection) return { kind: "other-election" };
+    if (error instanceof Invalid) return { kind: "unsigned" };
+    throw error;
   }
-  if (close === "open") return { position, standing: "open" };
-  check(position < close.position, "the entry is not a ballot");
+  const ending = await fetchEnding(board);
+  const record = new PublicRecord(board.manifest, board.network);
+  const kind = (await record.anywhere((log) => compare(log, receipt, ending))) ?? "unconfirmed";
+  return kind === "held" ? { kind, position: receipt.position, ending } : { kind };
+}
 
-  const { result } = await fetchCount(board.manifest, board.network);
-  if (result === undefined) return { position, standing: "closed" };
-  const counted = { size: result.closeSize, root: hexToBytes(result.closeRoot) };
-  const same = result.closeSize === close.position + 1 && (await board.compare(counted, latest));
-  if (same === "unproven") return { position, standing: "closed" };
-  return { position, standing: same === "consistent" ? "counted" : "conflict" };
+async function compare(log: TiledLog, receipt: Receipt, { count }: Ending) {
+  const heads = [receipt.head];
+  if (count.result) {
+    heads.push({ size: count.result.closeSize, root: hexToBytes(count.result.closeRoot) });
+  }
+  for (const { size, root } of heads) {
+    if (!equal(await log.rootAt(size), root)) return "conflict";
+  }
+  const entry = await log.entry(receipt.position);
+  try {
+    checkLeaf(receipt, leafHash(entry));
+    check(entry[1] === Tag.ballot, "not a ballot");
+    return "held";
+  } catch {
+    return "changed";
+  }
 }

@@ -1,11 +1,17 @@
-import { fromUtf8 } from "../protocol/bytes.ts";
+// How voting ended and what was counted, as far as a browser can learn it. It does not recount.
+import { bytesToHex } from "@noble/curves/utils.js";
+import { check } from "../protocol/bytes.ts";
+import type { Close } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import type { Network } from "./network.ts";
-import { REQUEST } from "./timing.ts";
+import type { Board } from "./board.ts";
+import { fetchJson, isCount, type Json, MIRROR, type Network } from "./network.ts";
+import { PublicRecord } from "./record.ts";
 
-/** A count as an authority publishes it. A browser does not redo the audit. */
+/** A count as an authority or a mirror publishes it. */
 export interface Result {
   readonly ballots: number;
+  /** Those on the roll at the close. */
+  readonly members: number;
   readonly yes: number[];
   readonly used: number[];
   readonly closeSize: number;
@@ -14,38 +20,72 @@ export interface Result {
 }
 
 export interface Count {
-  /** Present once t authorities, and so an honest one, publish the very same. */
+  /** Present once t authorities, and so an honest one, publish the very same, or the mirror does. */
   readonly result: Result | undefined;
-  /** How many publish it. */
+  /** How many authorities publish it: 0 for the mirror's. */
   readonly agreeing: number;
+  /** Whether t authorities answered at all. If not, there may be a result that nobody shows. */
+  readonly answered: boolean;
   /** Authorities that at least t say signed a wrong opening, and say have not opened. */
   readonly excluded: number[];
   readonly waitingFor: number[];
 }
 
-export type Json = Record<string, unknown>;
-
-/** A node's JSON object, or undefined if it sends none. */
-export async function fetchJson(network: Network, address: string, path: string) {
-  const reply = await network({ address, path, timeout: REQUEST });
-  try {
-    const value: unknown = reply.status === 200 ? JSON.parse(fromUtf8(reply.body)) : undefined;
-    return typeof value === "object" && value !== null ? (value as Json) : undefined;
-  } catch {
-    return undefined;
-  }
+export interface Ending {
+  /** Undefined if neither the replicas nor the mirror say. */
+  readonly close: Close | "open" | undefined;
+  readonly count: Count;
 }
 
-export const isCount = (value: unknown): value is number =>
-  Number.isSafeInteger(value) && (value as number) >= 0;
+const NO_COUNT: Count = {
+  result: undefined,
+  agreeing: 0,
+  answered: false,
+  excluded: [],
+  waitingFor: [],
+};
 
 const list = (value: unknown): unknown[] => (Array.isArray(value) ? value : []);
 
-function resultOf({ state, ballots, yes, used, close_size, close_root }: Json): Result[] {
+/** The mirror comes first, since a site whose nodes are gone must not wait for their time-outs. */
+export async function fetchEnding(board: Board): Promise<Ending> {
+  const { manifest, network } = board;
+  const record = new PublicRecord(manifest, network);
+  const mirrored = await mirroredResult(manifest, network, record);
+  if (mirrored) return mirrored;
+  const close =
+    (await board.close()) ?? (await record.inMirror((log) => record.ending(log)))?.close;
+  if (close === "open") return { close, count: NO_COUNT };
+  const replies = await Promise.all(
+    manifest.authorities.map(({ counter }) => fetchJson(network, counter, "/result")),
+  );
+  const outcomes = replies.filter((reply) => reply !== undefined);
+  return { close, count: countOf(manifest, outcomes, manifest.threshold) };
+}
+
+/** The host's word for the sums, which must be for the close in a certified log that has openings. */
+async function mirroredResult(manifest: Manifest, network: Network, record: PublicRecord) {
+  const outcome = await fetchJson(network, MIRROR, "/result");
+  const count = countOf(manifest, outcome ? [outcome] : [], 1);
+  const { result } = count;
+  if (result === undefined) return undefined;
+  return record.inMirror(async (log): Promise<Ending> => {
+    const ending = await record.ending(log);
+    check(ending?.close.position === result.closeSize - 1, "the result is for another close");
+    check(ending.openings >= manifest.threshold, "too few authorities have opened");
+    check(bytesToHex(await log.rootAt(result.closeSize)) === result.closeRoot, "another history");
+    return { close: ending.close, count: { ...count, agreeing: 0 } };
+  });
+}
+
+function resultOf(manifest: Manifest, outcome: Json): Result[] {
+  const { state, ballots, proceedings, yes, used, close_size, close_root } = outcome;
   if (state !== "final" || !isCount(ballots) || !isCount(close_size)) return [];
+  const { added, revoked } = ((proceedings as Json | null)?.amendments ?? {}) as Json;
   return [
     {
       ballots,
+      members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
       yes: list(yes).filter(isCount),
       used: list(used).filter(isCount),
       closeSize: close_size,
@@ -54,22 +94,20 @@ function resultOf({ state, ballots, yes, used, close_size, close_root }: Json): 
   ];
 }
 
-export async function fetchCount(manifest: Manifest, network: Network): Promise<Count> {
-  const replies = await Promise.all(
-    manifest.authorities.map(({ counter }) => fetchJson(network, counter, "/result")),
-  );
-  const outcomes = replies.filter((reply) => reply !== undefined);
-  const results = outcomes.flatMap(resultOf);
+/** What at least `enough` of these outcomes say. */
+function countOf(manifest: Manifest, outcomes: Json[], enough: number): Count {
+  const results = outcomes.flatMap((outcome) => resultOf(manifest, outcome));
   const support = (result: Result) =>
     results.filter((other) => JSON.stringify(other) === JSON.stringify(result)).length;
-  const result = results.find((candidate) => support(candidate) >= manifest.threshold);
+  const result = results.find((candidate) => support(candidate) >= enough);
   const named = (names: (outcome: Json) => unknown[]) =>
     manifest.authorities
       .map((_, i) => i + 1)
-      .filter((j) => outcomes.filter((o) => names(o).includes(j)).length >= manifest.threshold);
+      .filter((j) => outcomes.filter((o) => names(o).includes(j)).length >= enough);
   return {
     result,
     agreeing: result ? support(result) : 0,
+    answered: outcomes.length >= enough,
     excluded: named((o) => list(o.excluded).map((entry) => (entry as Json | null)?.authority)),
     waitingFor: named((o) => list(o.waiting_for)),
   };

@@ -8,7 +8,7 @@ export interface TreeHead {
 }
 
 export const leafHash = (entry: Bytes): Bytes => sha256(concat(u8(0), entry));
-const nodeHash = (left: Bytes, right: Bytes): Bytes => sha256(concat(u8(1), left, right));
+export const nodeHash = (left: Bytes, right: Bytes): Bytes => sha256(concat(u8(1), left, right));
 
 export function splitHashes(bytes: Bytes): Bytes[] {
   check(bytes.length % 32 === 0, "not a list of hashes");
@@ -16,7 +16,7 @@ export function splitHashes(bytes: Bytes): Bytes[] {
 }
 
 /** The size of a tree's left subtree: the largest power of two below its own size. */
-function leftSize(size: number): number {
+export function leftSize(size: number): number {
   let left = 1;
   while (2 * left < size) left *= 2;
   return left;

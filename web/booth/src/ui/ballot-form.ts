@@ -1,11 +1,11 @@
 // The views between her code and a finished ballot, and which of them she sees.
 import type { Delay } from "../client/ballot-maker.ts";
-import type { Manifest } from "../protocol/manifest.ts";
 import { answerBits, type Choices, questionsView, reviewView } from "./ballot-views.ts";
 import { h, notice, present } from "./dom.ts";
 import type { Place } from "./frame.ts";
 import type { View } from "./screen.ts";
-import { moment, t } from "./texts.ts";
+import type { Site } from "./site.ts";
+import { t } from "./texts.ts";
 
 export class BallotForm {
   private readonly choices: Choices = [];
@@ -17,7 +17,7 @@ export class BallotForm {
   private shown = "";
 
   constructor(
-    private readonly manifest: Manifest,
+    private readonly site: Site,
     private readonly show: (view: View) => void,
     private readonly cast: (answers: boolean[]) => void,
   ) {}
@@ -53,11 +53,15 @@ export class BallotForm {
 
   /** What stands in the ballot's place while it could not be cast. Her choices are kept. */
   private heldView(): View | undefined {
-    const { opens, closes, zone } = this.manifest;
+    const [{ opens }, closes] = [this.site.manifest, this.site.deadline];
     const held = (title: View["title"], text: string) => ({ title, body: [notice("warn", text)] });
+    if (this.site.ended) {
+      const asking = this.delay === "unreachable" ? "late.unread" : "late.text";
+      return held("late.title", `${this.site.hours()} ${t(asking)}`);
+    }
     switch (this.delay) {
       case "early":
-        return held("early.title", t("early.text", { opens: moment(opens, zone) }));
+        return held("early.title", t("early.text", { opens: this.site.moment(opens) }));
       case "closed":
         return held("late.title", t("late.text"));
       case "unknown-code":
@@ -81,9 +85,9 @@ export class BallotForm {
     }
     const view =
       this.step === "questions"
-        ? questionsView(this.manifest, this.choices, () => this.review())
+        ? questionsView(this.site.manifest, this.choices, () => this.review())
         : reviewView(
-            this.manifest,
+            this.site.manifest,
             this.choices,
             () => this.seal(),
             () => this.change(),
@@ -103,7 +107,7 @@ export class BallotForm {
 
   private seal(): void {
     this.go("sealing");
-    this.cast(answerBits(this.manifest, this.choices));
+    this.cast(answerBits(this.site.manifest, this.choices));
     this.choices.length = 0;
   }
 

@@ -37,6 +37,8 @@ export const submit = (label: string) => h("button", { class: "button" }, label)
 export const actions = (...children: Child[]) => h("div", { class: "actions" }, ...children);
 export const hint = (text: string) => h("p", { class: "hint" }, text);
 
-export function notice(tone: "good" | "warn" | "bad", text: string): HTMLElement {
+export type Tone = "good" | "warn" | "bad";
+
+export function notice(tone: Tone, text: string): HTMLElement {
   return h("p", { class: `notice ${tone}` }, text);
 }

@@ -1,9 +1,9 @@
 // The header and footer, and the way between the three pages. They share one document, so that a
 // look at another page costs her no answers.
-import type { Manifest } from "../protocol/manifest.ts";
 import { h } from "./dom.ts";
 import { Screen } from "./screen.ts";
-import { moment, t } from "./texts.ts";
+import type { Site } from "./site.ts";
+import { t } from "./texts.ts";
 
 const ADDRESSES = { vote: "./", receipt: "receipt.html", status: "status.html" } as const;
 
@@ -20,22 +20,20 @@ export interface Place {
 export class Frame {
   private readonly screens = new Map<PageName, Screen>();
   private readonly links = new Map<PageName, HTMLElement>();
-  private readonly deadline = h("p", { class: "deadline" });
   private shown: HTMLElement = h("main");
 
   /** `starters` fill each page's screen, when she first goes there. */
   constructor(
-    private readonly manifest: Manifest,
+    private readonly site: Site,
     private readonly starters: Record<PageName, (screen: Screen, frame: Frame) => void>,
   ) {}
 
   mount(first: PageName): void {
-    const { title, idHex, closes, zone } = this.manifest;
-    this.setDeadline(t("hours.deadline", { closes: moment(closes, zone) }));
+    const { title, idHex } = this.site.manifest;
     const name = h("p", { class: "election", dir: "auto" }, title);
     const nav = h("nav", { "aria-label": t("nav.label") }, ...PAGES.map((page) => this.link(page)));
     document.body.replaceChildren(
-      h("header", {}, h("div", {}, name, this.deadline, nav)),
+      h("header", {}, h("div", {}, name, this.site.closeLine, nav)),
       this.shown,
       h(
         "footer",
@@ -47,11 +45,6 @@ export class Frame {
     history.replaceState({ page: first } satisfies Place, "");
     window.addEventListener("popstate", ({ state }) => state && this.open(state.page, true));
     this.open(first, false);
-  }
-
-  /** The line about the close, which every view has above it. */
-  setDeadline(text: string): void {
-    this.deadline.textContent = text;
   }
 
   /** A link to one of the pages. */
@@ -75,7 +68,7 @@ export class Frame {
 
   private open(page: PageName, focus: boolean): void {
     const known = this.screens.get(page);
-    const screen = known ?? new Screen(this.manifest.title);
+    const screen = known ?? new Screen(this.site.manifest.title);
     if (screen.element === this.shown) return;
     this.shown.replaceWith(screen.element);
     this.shown = screen.element;
@@ -87,8 +80,4 @@ export class Frame {
     if (!known) this.starters[page](screen, this);
     screen.announce(focus);
   }
-}
-
-export function votingHours({ opens, closes, zone }: Manifest): string {
-  return t("code.hours", { opens: moment(opens, zone), closes: moment(closes, zone) });
 }

@@ -46,6 +46,12 @@ export function outcomeView({ outcome, unusedAnswers, news, finish }: Ending): V
         title: "late.title",
         body: [notice("warn", t("closed.text")), news, only("receipt.finish")],
       };
+    case "replaced":
+    case "withdrawn":
+      return {
+        title: "revoked.title",
+        body: [notice("bad", t(`revoked.${outcome.kind}`)), only("receipt.finish")],
+      };
     case "invalid":
       return { title: "invalid.title", body: [notice("bad", t("invalid.text")), only("again")] };
   }

@@ -1,51 +1,73 @@
-import type { Board } from "../client/board.ts";
-import { checkReceipt } from "../client/receipt-check.ts";
-import { Invalid } from "../protocol/bytes.ts";
-import { MAX_RECEIPT_BYTES, OtherElection } from "../tlog/receipt.ts";
-import { h, hint, notice } from "./dom.ts";
+import { hasEnded } from "../device/known-ending.ts";
+import { actions, form, h, hint, notice, submit } from "./dom.ts";
+import { findReceipt, MAX_PASTED_RECEIPT } from "./pasted.ts";
 import type { Screen } from "./screen.ts";
+import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
 
-async function findings(board: Board, file: File): Promise<HTMLElement[]> {
-  try {
-    const saved = await file.slice(0, MAX_RECEIPT_BYTES + 1).text();
-    // An editor or a mail program may have changed the line endings.
-    const text = `${saved.replaceAll("\r\n", "\n").trim()}\n`;
-    const { position, standing } = await checkReceipt(board, text);
-    if (standing === "conflict") return [notice("bad", t("fork.text"))];
-    if (standing === "unconfirmed") return [notice("warn", t("check.unconfirmed"))];
-    return [
-      notice("good", t("check.board", { position })),
-      notice(standing === "open" ? "warn" : "good", t(`check.${standing}`)),
-    ];
-  } catch (error) {
-    if (error instanceof OtherElection) return [notice("bad", t("check.other"))];
-    return [notice("bad", t(error instanceof Invalid ? "check.bad" : "error.other"))];
+async function findings(site: Site, text: string): Promise<HTMLElement[]> {
+  const found = findReceipt(text);
+  if ("lacks" in found) return [notice("bad", t(`check.lacks.${found.lacks}`))];
+  const finding = await (await site.client).checkReceipt(found.proof);
+  switch (finding.kind) {
+    case "other-election":
+      return [notice("bad", t("check.other"))];
+    case "unsigned":
+      return [notice("bad", t("check.bad"))];
+    case "changed":
+      return [notice("bad", t("check.changed"))];
+    case "conflict":
+      return [notice("bad", t("fork.text"))];
+    case "unconfirmed":
+      return [notice("warn", t("check.unconfirmed"))];
+    case "held": {
+      const ending = site.learn(finding.ending);
+      const open = ending.close === "open" ? "check.open" : "check.unknown";
+      const ended = finding.ending.count.result ? "check.counted" : "check.closed";
+      return [
+        notice("good", t("check.board", { position: finding.position })),
+        hasEnded(ending) ? notice("good", t(ended)) : notice("warn", t(open)),
+      ];
+    }
   }
 }
 
-export function receiptPage(board: Board, screen: Screen): void {
-  const outcome = h("div", { role: "status" });
-  const input = h("input", { id: "file", class: "field", type: "file", "aria-describedby": "how" });
-  let latest: File | undefined;
-  // Cleared first, so that choosing the same file again checks it again.
-  input.addEventListener("click", () => {
-    input.value = "";
-  });
-  input.addEventListener("change", async () => {
-    const file = input.files?.[0];
-    latest = file;
-    if (file === undefined) return;
+export function receiptPage(site: Site, screen: Screen): void {
+  const outcome = h("div", { role: "status", class: "findings" });
+  const file = h("input", { id: "file", class: "field", type: "file", "aria-describedby": "how" });
+  const pasted = h("textarea", { id: "pasted", class: "field", rows: "4", spellcheck: "false" });
+  let latest = 0;
+  const check = async (text: string | Promise<string>) => {
+    const turn = ++latest;
     outcome.replaceChildren(hint(t("check.working")));
-    const found = await findings(board, file);
-    if (latest === file) outcome.replaceChildren(...found);
+    const found = await (async () => findings(site, await text))().catch((error: unknown) => {
+      console.error(error);
+      return [notice("bad", t("error.other"))];
+    });
+    if (turn !== latest) return;
+    outcome.replaceChildren(...found);
+    outcome.scrollIntoView({ block: "nearest" });
+  };
+  // Cleared first, so that choosing the same file again checks it again.
+  file.addEventListener("click", () => {
+    file.value = "";
+  });
+  file.addEventListener("change", () => {
+    const chosen = file.files?.[0];
+    if (chosen) check(chosen.slice(0, MAX_PASTED_RECEIPT).text());
   });
   screen.show({
     title: "check.title",
     body: [
       h("p", { id: "how", class: "hint" }, t("check.hint")),
       h("label", { class: "label", for: "file" }, t("check.label")),
-      input,
+      file,
+      form(
+        () => check(pasted.value),
+        h("label", { class: "label", for: "pasted" }, t("check.paste")),
+        pasted,
+        actions(submit(t("check.button"))),
+      ),
       outcome,
     ],
   });

@@ -20,8 +20,26 @@ export function t(key: Key, values: Record<string, string | number> = {}): strin
 
 export const number = (value: number) => value.toLocaleString(texts.lang);
 
-export function percent(share: number): string {
-  return share.toLocaleString(texts.lang, { style: "percent", maximumFractionDigits: 1 });
+/** The fractions that a reader may compare a share with. */
+const MARKS = [0n, 3n, 4n, 6n, 8n, 9n, 12n].map((twelfths) => [twelfths, 12n] as const);
+
+/** A percentage, with as many decimals as keep it on the true side of every mark. */
+export function percent(part: number, whole: number): string {
+  const [p, w] = [BigInt(part), BigInt(Math.max(whole, 1))];
+  const side = (difference: bigint) => Math.sign(Number(difference));
+  for (let digits = 1, scale = 1000n; ; digits++, scale *= 10n) {
+    const rounded = (2n * p * scale + w) / (2n * w);
+    const misleads = MARKS.some(([n, d]) => {
+      const truth = side(p * d - n * w);
+      return truth !== 0 && truth !== side(rounded * d - n * scale);
+    });
+    if (misleads) continue;
+    const style = { minimumFractionDigits: digits, maximumFractionDigits: digits };
+    return (Number(rounded) / Number(scale)).toLocaleString(texts.lang, {
+      style: "percent",
+      ...style,
+    });
+  }
 }
 
 export function listOf(items: string[]): string {

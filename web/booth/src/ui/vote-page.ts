@@ -1,18 +1,19 @@
 // From her code to her receipt, and who may use this tab on the way.
+import type { Delay } from "../client/ballot-maker.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
+import { hasEnded } from "../device/known-ending.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
 import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
-import type { RemoteClient } from "../device/worker-link.ts";
 import { at } from "../protocol/bytes.ts";
 import { type Mistyped, readCode } from "../protocol/credential.ts";
-import type { Manifest } from "../protocol/manifest.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
-import { votingHours } from "./frame.ts";
+import type { Frame } from "./frame.ts";
 import { outcomeView } from "./outcome-views.ts";
 import { possibleCodes } from "./pasted.ts";
 import type { Screen, View } from "./screen.ts";
+import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
 
 /** After this many milliseconds without a receipt, she is told whether a reload is safe. */
@@ -32,12 +33,12 @@ export class VotePage {
   private cleared = false;
 
   constructor(
-    private readonly manifest: Manifest,
-    private readonly client: Promise<RemoteClient>,
+    private readonly site: Site,
     private readonly screen: Screen,
+    private readonly frame: Frame,
   ) {
-    this.tab = new TabMemory(manifest.idHex);
-    this.ballots = new SavedBallots(manifest.idHex);
+    this.tab = new TabMemory(site.manifest.idHex);
+    this.ballots = new SavedBallots(site.manifest.idHex);
   }
 
   start(): void {
@@ -81,14 +82,17 @@ export class VotePage {
   }
 
   private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
-    const hours = h("p", {}, votingHours(this.manifest));
-    this.screen.show(codeView([...above, hours], (code) => this.enter(code), tried));
+    const hours = h("p", {}, this.site.hours());
+    const ended = this.site.ended && [h("p", {}, t("ended.code")), this.resultLink()];
+    this.screen.show(
+      codeView([...above, hours, ...(ended ?? [])], (code) => this.enter(code), tried),
+    );
   }
 
   private enter(typed: string): Mistyped | undefined {
     const tries = possibleCodes(typed).map((code) => ({
       code,
-      key: readCode(this.manifest, code),
+      key: readCode(this.site.manifest, code),
     }));
     const { code, key } = tries.find(({ key }) => !("slip" in key)) ?? at(tries, 0);
     if ("slip" in key) return key;
@@ -119,18 +123,26 @@ export class VotePage {
     this.screen.show({ title: "check.working", mark: "spinner", body: [] });
     this.ending = code?.replace(/[^\p{L}\p{N}]/gu, "").slice(-SHOWN_LETTERS) ?? "";
     this.cleared = this.tab.visit.answered === true;
-    const casting: Casting = new Casting(this.client, this.ballots, this.tab, member, {
+    const casting: Casting = new Casting(this.site.client, this.ballots, this.tab, member, {
       ask: () => {
         this.stage = "answering";
         this.tab.update({ answered: false });
         const cast = (answers: boolean[]) => this.run(casting.cast(answers));
-        this.form = new BallotForm(this.manifest, (view) => this.showForm(view), cast);
+        this.form = new BallotForm(this.site, (view) => this.showForm(view), cast);
         this.form.draw();
       },
-      delayed: (delay) => this.form?.delayed(delay),
+      delayed: (delay) => this.run(this.delayed(delay)),
       posting: (saved) => this.showPosting(saved),
     });
     this.run(casting.run(code).then((outcome) => this.conclude(outcome)));
+  }
+
+  /** Where no server answers, the mirror may know that voting has ended. */
+  private async delayed(delay: Delay | undefined): Promise<void> {
+    this.form?.delayed(delay);
+    if (delay !== "unreachable" || this.site.ended) return;
+    await this.site.refreshEnding();
+    this.form?.draw();
   }
 
   private showForm(view: View): void {
@@ -138,7 +150,8 @@ export class VotePage {
     const whose = h("span", {}, t("leave.whose", { ending: this.ending.toUpperCase() }));
     const leave = button(t("leave.button"), () => this.restart({}), true);
     const cleared = this.cleared && notice("warn", t("questions.cleared"));
-    const body = [cleared, ...view.body, h("div", { class: "leave hint" }, whose, leave)];
+    const result = this.site.ended && this.resultLink();
+    const body = [cleared, ...view.body, result, h("div", { class: "leave hint" }, whose, leave)];
     this.screen.show({ ...view, body });
   }
 
@@ -179,6 +192,7 @@ export class VotePage {
       this.askCode([this.cleared && notice("warn", t("questions.cleared"))]);
       return;
     }
+    const justCast = this.stage === "posting" && outcome.kind === "cast";
     this.stage = "done";
     this.form = undefined;
     this.tab.update({ code: undefined });
@@ -186,10 +200,24 @@ export class VotePage {
     const unusedAnswers = this.tab.visit.answered === true;
     this.screen.show(outcomeView({ outcome, unusedAnswers, news, finish: () => this.restart({}) }));
     if ("receipt" in outcome) this.run(this.warnOfFork(outcome.receipt.proof, news));
+    if (!justCast) this.run(this.tellOfClose(outcome, news));
   }
 
   private async warnOfFork(proof: string, place: HTMLElement): Promise<void> {
-    if (await (await this.client).showsFork(proof)) place.append(notice("bad", t("fork.text")));
+    const client = await this.site.client;
+    if (await client.showsFork(proof)) place.append(notice("bad", t("fork.text")));
+  }
+
+  /** After the close: when it was, whether her ballot counted, and where the result is. */
+  private async tellOfClose(outcome: Outcome, place: HTMLElement): Promise<void> {
+    const ending = this.site.ended ?? (await this.site.refreshEnding());
+    if (!hasEnded(ending)) return;
+    const counted = "receipt" in outcome ? ` ${t("ended.counted")}` : "";
+    place.append(h("p", {}, this.site.hours() + counted), this.resultLink());
+  }
+
+  private resultLink(): HTMLElement {
+    return h("p", {}, this.frame.linkTo("status", t("ended.link")));
   }
 
   private run(task: Promise<void>): void {

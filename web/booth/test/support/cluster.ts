@@ -9,7 +9,7 @@ import { createServer } from "node:http";
 import { get } from "node:https";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
-import { basename, extname, join } from "node:path";
+import { extname, join } from "node:path";
 import { bundleInto } from "../../bundle.ts";
 import { at, times } from "../../src/protocol/bytes.ts";
 import {
@@ -53,7 +53,7 @@ export class Cluster {
   private readonly folder = mkdtempSync(join(tmpdir(), "quorate-booth-"));
   private readonly running = new Map<NodeName, ChildProcess>();
   private readonly server = createServer(async (request, response) => {
-    const name = basename(request.url ?? "") || "index.html";
+    const name = new URL(request.url ?? "", this.site).pathname.replace(/\/$/, "/index.html");
     const file = await readFile(this.path("site", name)).catch(() => undefined);
     response.writeHead(file ? 200 : 404, { "content-type": TYPES[extname(name)] ?? "text/plain" });
     response.end(file);

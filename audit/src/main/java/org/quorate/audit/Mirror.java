@@ -50,6 +50,8 @@ public final class Mirror {
   /** The size that this run has written, or -1 before its first update. */
   private long written = -1;
 
+  private boolean withResult;
+
   private Mirror(PublicRecord record, Manifest manifest, Path folder, Progress progress) {
     this.folder = folder;
     this.stored = RecordSource.folder(folder);
@@ -88,6 +90,12 @@ public final class Mirror {
     return new Mirror(record, manifest, folder, progress);
   }
 
+  /** Once the copy holds a result, audits it and writes that down for the members' pages. */
+  public Mirror withResult() {
+    withResult = true;
+    return this;
+  }
+
   /**
    * Copies what is new. The folder never moves to a smaller head or to another history.
    *
@@ -108,6 +116,9 @@ public final class Mirror {
       copyUpperTiles(log);
       PendingFile.replace(folder.resolve(CHECKPOINT), log.head().note());
       written = log.size();
+      if (withResult) {
+        MirroredResult.writeIfDue(manifest, log, folder, progress);
+      }
     }
     return log.head();
   }

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Run it again to resume or to update. It checks heads and hashes, but not",
-      "ballots: run `quorate audit` on the copy for that.",
+      "ballots: run `quorate audit` on the copy for that. Once the copy holds a result,",
+      "it audits the copy itself, and writes the file `result` for the members' pages.",
       "",
       "Examples:",
       "  quorate mirror https://vote.example.org/record/ --out record/ --id ID",
@@ -36,7 +37,7 @@ final class MirrorCommand implements Callable<Integer> {
     source.requireLog("mirror");
     return source.use(
         (record, id) -> {
-          Mirror mirror = Mirror.open(record, out, id, Progress.to(System.err));
+          Mirror mirror = Mirror.open(record, out, id, Progress.to(System.err)).withResult();
           try {
             if (follow) {
               mirror.follow(System.err::println);

@@ -1,0 +1,73 @@
+// What the nodes say of themselves, and whether that lets a member vote. None of it is signed.
+import type { Manifest } from "../protocol/manifest.ts";
+import { fetchJson, isCount, type Json, type Network } from "./network.ts";
+import { REQUEST } from "./timing.ts";
+
+/** An organisation's health. "partly" is serving, but not on all of its servers. */
+export type Health = "up" | "opened" | "partly" | "starting" | "cut-off" | "faulty" | "down";
+
+export interface Nodes {
+  readonly authorities: Health[];
+  readonly replicas: Health[];
+  /** A quorum of replicas and enough authorities for a ballot are serving. */
+  readonly canCast: boolean;
+  /** The middle one of the replicas' figures, where enough answer that no liar decides it. */
+  readonly ballots: number | undefined;
+  readonly members: number | undefined;
+  readonly time: number | undefined;
+}
+
+const STATES: Record<string, Health> = {
+  ready: "up",
+  starting: "starting",
+  joining: "starting",
+  cut_off: "cut-off",
+};
+
+function healthOf(manifest: Manifest, status: Json | undefined): Health {
+  if (status === undefined) return "down";
+  if (status.election !== manifest.idHex) return "faulty";
+  const health = STATES[String(status.state)] ?? "faulty";
+  return health === "up" && status.opened === true ? "opened" : health;
+}
+
+const serves = (health: Health) => health === "up" || health === "opened" || health === "partly";
+
+function together(parts: Health[]): Health {
+  if (parts.every(serves)) return parts.includes("opened") ? "opened" : "up";
+  return parts.some(serves) ? "partly" : (parts.find((part) => part !== "down") ?? "down");
+}
+
+export async function fetchNodes(manifest: Manifest, network: Network): Promise<Nodes> {
+  const status = (address: string) => fetchJson(network, address, "/status");
+  const server = async (address: string): Promise<Health> => {
+    const reply = await network({ address, path: "/health", timeout: REQUEST });
+    return reply.status === 200 ? "up" : reply.status === 503 ? "starting" : "down";
+  };
+  const authority = async ({ counter, servers }: Manifest["authorities"][number]) => {
+    const counting = status(counter).then((reply) => healthOf(manifest, reply));
+    const [issuing, counts] = await Promise.all([Promise.all(servers.map(server)), counting]);
+    const others = issuing.filter((_, i) => servers[i] !== counter);
+    return { health: together([counts, ...others]), issues: issuing.includes("up") };
+  };
+  const [authorities, statuses] = await Promise.all([
+    Promise.all(manifest.authorities.map(authority)),
+    Promise.all(manifest.replicas.map(({ workers }) => Promise.all(workers.map(status)))),
+  ]);
+  const replicas = statuses.map((all) => together(all.map((one) => healthOf(manifest, one))));
+  const middle = (field: string) => {
+    const own = statuses.map((all) => all.find((one) => one?.election === manifest.idHex));
+    const said = own.map((one) => one?.[field]).filter(isCount);
+    said.sort((a, b) => a - b);
+    return said.length > 2 * manifest.faults ? said[said.length >> 1] : undefined;
+  };
+  const missing = authorities.filter(({ issues }) => !issues).length;
+  return {
+    authorities: authorities.map(({ health }) => health),
+    replicas,
+    canCast: replicas.filter(serves).length >= manifest.quorum && missing <= manifest.maxStandby,
+    ballots: middle("ballots"),
+    members: middle("members"),
+    time: middle("time_ms"),
+  };
+}

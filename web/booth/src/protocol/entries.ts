@@ -1,0 +1,33 @@
+// The entries that amend the roll, move the deadline and end the voting.
+// The board's quorum has checked their signatures.
+import { type Bytes, Reader, Tag } from "./bytes.ts";
+import type { Manifest } from "./manifest.ts";
+
+/** How and when voting ended. */
+export interface Close {
+  readonly position: number;
+  readonly byOfficer: boolean;
+  /** The deadline that passed, or the officer's clock. An order of version 1 names no time. */
+  readonly time: number | undefined;
+}
+
+export function readClose(manifest: Manifest, entry: Bytes, position: number): Close {
+  if (entry[1] === Tag.signedClose) {
+    const input = Reader.of(Tag.signedClose, entry);
+    return { position, byOfficer: input.u8() === 1, time: input.u64() };
+  }
+  const input = Reader.of(Tag.close, entry);
+  input.bytes32(); // The election id.
+  const byOfficer = input.u8() === 1;
+  return { position, byOfficer, time: byOfficer ? undefined : manifest.closes };
+}
+
+/** The new deadline in an extension. */
+export const readExtension = (entry: Bytes): number => Reader.of(Tag.extension, entry).u64();
+
+/** The credential that an amendment revokes, if any, and whether it activates another. */
+export function readAmendment(entry: Bytes): { revoked: number | undefined; activates: boolean } {
+  const input = Reader.of(Tag.amendment, entry);
+  const revoked = input.u8() === 1 ? input.u32() : undefined;
+  return { revoked, activates: input.u8() === 1 };
+}
