@@ -1,4 +1,4 @@
-# Sourced, after jdk.sh. use_quick_start fills $quick_start with the JVM options that get a node
+# Sourced, after jvm-options.sh. use_quick_start fills $quick_start with the JVM options that get a node
 # back to work soon after a restart. journal/restart-recovery.md has the measurements.
 
 # An attempt that failed or was killed keeps others from trying for this long.
@@ -24,9 +24,12 @@ use_quick_start() {
 
   # An archive fits one JDK, one set of jars and one layout of objects, which the heap's size sets.
   local option layout=() key
-  for option in ${java_opts[@]+"${java_opts[@]}"}; do
+  for option in "${jvm_options[@]}"; do
     case $option in
       -Xshare:* | -XX:*SharedArchive* | -XX:AOT*) return 0 ;;
+      # The launcher's own sizes all have the usual layout.
+      -Xmx[0-9][0-9][0-9]m | -Xmx[0-9][0-9][0-9][0-9]m | -XX:MaxRAMPercentage=50 | \
+        -XX:+UseCompressedOops) ;;
       -Xmx* | -XX:MaxHeapSize=* | -XX:MaxRAM* | -XX:?UseCompressed* | -XX:?UseCompactObjectHeaders | \
         -XX:+UseZGC) layout+=("$option") ;;
     esac

@@ -44,6 +44,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    StandardError.takeBack();
     // Under LC_ALL=C the JDK would print a question mark for every letter outside ASCII.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));

@@ -24,7 +24,12 @@ class LauncherTest {
   void layOut() throws IOException {
     checkout = dir.resolve("a checkout");
     for (String script :
-        List.of("quorate", "scripts/jdk.sh", "scripts/build.sh", "scripts/quick-start.sh")) {
+        List.of(
+            "quorate",
+            "scripts/jdk.sh",
+            "scripts/jvm-options.sh",
+            "scripts/build.sh",
+            "scripts/quick-start.sh")) {
       write(checkout.resolve(script), Files.readString(Path.of("..", script)));
     }
     write(checkout.resolve("pom.xml"), "");

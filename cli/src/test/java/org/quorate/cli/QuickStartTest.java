@@ -35,7 +35,8 @@ class QuickStartTest {
   @BeforeEach
   void layOut() throws IOException {
     release = dir.resolve("a release");
-    for (String script : List.of("quorate", "scripts/jdk.sh", "scripts/quick-start.sh")) {
+    for (String script :
+        List.of("quorate", "scripts/jdk.sh", "scripts/jvm-options.sh", "scripts/quick-start.sh")) {
       LauncherTest.write(release.resolve(script), Files.readString(Path.of("..", script)));
     }
     LauncherTest.write(release.resolve("lib/classes.list"), "");
@@ -135,6 +136,46 @@ class QuickStartTest {
     assertEquals(Optional.empty(), archiveOf(start(DRILL)));
     environment.put("CACHE_DIRECTORY", dir.resolve("elsewhere").toString());
     assertEquals(dir.resolve("elsewhere"), archiveOf(start(DRILL)).orElseThrow().getParent());
+  }
+
+  private List<String> options(String... args) throws IOException {
+    return start(args).inputReader().lines().toList();
+  }
+
+  private static long heapMib(List<String> options) {
+    return options.stream()
+        .filter(option -> option.matches("-Xmx\\d+m"))
+        .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
+        .sum();
+  }
+
+  @Test
+  void aNodeGetsItsShareOfTheMachineUnlessItsOperatorChooses() throws Exception {
+    Files.createFile(release.resolve("lib/cache"));
+    long alone = heapMib(options(NODE));
+    assertTrue(alone >= 384 && alone <= 8192, alone + " MiB");
+    environment.put("QUORATE_NODES", "9000");
+    assertTrue(
+        options(NODE)
+            .containsAll(List.of("-XX:ActiveProcessorCount=1", "-XX:+UseSerialGC", "-Xmx384m")));
+    environment.put("JAVA_OPTS", "-XX:+UseG1GC -Xmx1g");
+    assertEquals(
+        List.of("-XX:+UseG1GC", "-Xmx1g"),
+        options(NODE).stream().filter(option -> option.matches("-Xm.*|.*GC")).toList());
+    environment.put("QUORATE_NODES", "two");
+    assertEquals(2, start(NODE).waitFor());
+  }
+
+  @Test
+  void onlyTheWarningAboutVectorsIsHidden() throws Exception {
+    LauncherTest.write(
+        dir.resolve("jdk/bin/java"),
+        """
+        #!/bin/sh
+        printf 'WARNING: Using incubator modules: jdk.incubator.vector\\nno memory\\n' >&2
+        sleep 1
+        """);
+    assertEquals(List.of("no memory"), options("audit"));
   }
 
   @Test

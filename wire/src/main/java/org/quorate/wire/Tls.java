@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
@@ -74,6 +75,10 @@ final class Tls {
               .sslProvider(NATIVE ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
               .protocols("TLSv1.3")
               .option(OpenSslContextOption.USE_TASKS, false)
+              // Otherwise the chain is compressed anew for each handshake, to save no packet.
+              .option(
+                  OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                  OpenSslCertificateCompressionConfig.newBuilder().build())
               .applicationProtocolConfig(
                   new ApplicationProtocolConfig(
                       Protocol.ALPN,

@@ -37,7 +37,7 @@ class PauseTest {
   void everyThreadHasStoppedWhenAPauseBegins(@TempDir Path folder) throws Exception {
     List<String> arguments = List.of(folder.toString(), "" + ProcessHandle.current().pid());
     Process writer =
-        new ProcessBuilder(new Jvm(1, 96, false).command(Writer.class, arguments)).start();
+        new ProcessBuilder(new Jvm(List.of("-Xmx96m")).command(Writer.class, arguments)).start();
     try {
       assertEquals('\n', writer.getInputStream().read());
       for (int i = 0; i < PAUSES; i++) {

@@ -1,0 +1,69 @@
+# Sourced. Chooses the JVM's options from the machine, for the launcher and for a drill's nodes.
+# journal/jvm-options.md has the measurements.
+
+readonly JAVA_ALWAYS=(-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -XX:+UseCompactObjectHeaders)
+
+machine_cores() {
+  nproc || getconf _NPROCESSORS_ONLN || echo 4
+} 2>/dev/null
+
+# The machine's memory in MiB, or the limit of this process's control group if that is less.
+machine_mib() {
+  local name kib mib group limit
+  if [[ -r /proc/meminfo ]] && read -r name kib _ </proc/meminfo; then
+    mib=$((kib / 1024))
+  else
+    mib=$(($(sysctl -n hw.memsize || echo $((4 << 30))) >> 20))
+  fi
+  [[ -r /proc/self/cgroup ]] && read -r group </proc/self/cgroup
+  for name in "${group:+${group#0::}}/memory.max" memory.max memory/memory.limit_in_bytes; do
+    if read -r limit <"/sys/fs/cgroup/$name" && [[ $limit =~ ^[0-9]+$ ]] && ((limit >> 20 < mib)); then
+      mib=$((limit >> 20))
+    fi
+  done
+  echo "$mib"
+} 2>/dev/null
+
+# Fills $jvm_options for a process of the kind $1, followed by the options in JAVA_OPTS.
+#   node    runs for days. QUORATE_NODES of them share the machine.
+#   bulk    works through a whole roll or record, and ends
+#   brief   does little, so starting is most of its cost
+choose_jvm_options() {
+  local own collector=() heap=() cores mib nodes=${QUORATE_NODES:-1}
+  read -r -a own <<<"${JAVA_OPTS:-}"
+  jvm_options=("${JAVA_ALWAYS[@]}")
+  case $1 in
+    brief) collector=(-XX:+UseSerialGC) ;;
+    bulk) collector=(-XX:+UseParallelGC) heap=(-XX:MaxRAMPercentage=50 -XX:+UseCompressedOops) ;;
+    node)
+      [[ $nodes =~ ^[1-9][0-9]{0,3}$ ]] || {
+        echo "quorate: QUORATE_NODES must be the number of nodes that share this machine." >&2
+        exit 2
+      }
+      cores=$(machine_cores)
+      if ((nodes > 2)); then
+        # Nodes seldom peak together, so each may use twice an even part of the cores.
+        cores=$((2 * cores < nodes ? 1 : 2 * cores / nodes))
+        jvm_options+=("-XX:ActiveProcessorCount=$cores")
+      fi
+      # Nearly all of a node's objects die young, so a plain collector pauses briefly.
+      ((cores > 2)) && collector=(-XX:+UseParallelGC) || collector=(-XX:+UseSerialGC)
+      # What survives twice is a session or an index, and would only be copied again and again.
+      collector+=(-XX:InitialTenuringThreshold=2 -XX:MaxTenuringThreshold=2)
+      # The other half of the memory is for the page cache and for network buffers.
+      mib=$(($(machine_mib) / 2 / nodes))
+      mib=$((mib < 384 ? 384 : mib > 8192 ? 8192 : mib))
+      local young=$((cores > 4 ? 768 : 192 * cores))
+      heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
+      jvm_options+=(-XX:MetaspaceSize=128m)
+      if [[ -r /sys/kernel/mm/transparent_hugepage/enabled &&
+        $(</sys/kernel/mm/transparent_hugepage/enabled) == *'[madvise]'* ]]; then
+        jvm_options+=(-XX:+UseTransparentHugePages)
+      fi
+      ;;
+  esac
+  # The JVM refuses two collectors, and sizes that do not fit together.
+  [[ ${JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]] || jvm_options+=("${collector[@]}")
+  [[ ${JAVA_OPTS:-} =~ -Xm[xsn]|RAM|HeapSize ]] || jvm_options+=(${heap[@]+"${heap[@]}"})
+  jvm_options+=(${own[@]+"${own[@]}"})
+}
