@@ -8,6 +8,10 @@ final class Confirmation {
   @Option(names = "--yes", description = "Do not ask for confirmation.")
   private boolean yes;
 
+  boolean isGivenInAdvance() {
+    return yes;
+  }
+
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
   void require(String question) {
     if (yes) {

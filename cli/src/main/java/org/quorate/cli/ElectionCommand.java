@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
@@ -25,8 +24,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "election",
     description = "Set up an election, from its file to a manifest that all authorities signed.",
+    subcommands = {CoordinateCommand.class, JoinCommand.class},
     footer = {
-      "%nThe steps, in order. Each party works on its own copy of the folder:",
+      "%nOver the network, with one command each:",
+      "  organiser   quorate election coordinate election.toml --election election \\",
+      "                --address setup.example.org:7000",
+      "  each party  quorate election join INVITATION --election election \\",
+      "                --keys my.key",
+      "%nOr by passing files, where each party works on its own copy of the folder:",
       "  organiser   quorate election define election.toml --election election",
       "  registrar   quorate roll publish members.csv --election election \\",
       "                --secret roll.secret",
@@ -131,7 +136,8 @@ final class ElectionCommand {
     int number = keyring.numberIn(setUp.definition());
     Manifest.Draft draft = setUp.check();
     show(setUp.definition());
-    warnOfReuse(SigningRecord.others(keys.file, draft.definition()));
+    Summary.reuseWarning(SigningRecord.others(keys.file, draft.definition()))
+        .ifPresent(System.out::println);
     confirmation.require("Sign this as authority " + number + "?");
     if (!SigningRecord.claim(keys.file, draft)) {
       System.out.println(
@@ -139,17 +145,6 @@ final class ElectionCommand {
               + " election again, the organiser starts from `quorate election define`.");
     }
     askToSend(List.of(setUp.sign(keyring)));
-  }
-
-  private static void warnOfReuse(Map<String, String> others) {
-    if (!others.isEmpty()) {
-      System.out.println("WARNING: these keys have also signed:");
-      others.forEach((name, what) -> System.out.printf("  %.16s  %s%n", name, what));
-      System.out.println(
-          "They cannot be erased until all these elections are over, and until then they read"
-              + " this authority's share of every ballot in each. New keys for each election are"
-              + " safer: `quorate keys new authority`.");
-    }
   }
 
   @Command(

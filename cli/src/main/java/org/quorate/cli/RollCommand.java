@@ -25,6 +25,14 @@ final class RollCommand {
         description = "The member list: CSV or .xlsx, with a column of ids.")
     private Path file;
 
+    @Mixin private ListFormat format;
+
+    MemberList list() {
+      return format.of(file);
+    }
+  }
+
+  static final class ListFormat {
     @Option(
         names = "--encoding",
         paramLabel = "NAME",
@@ -60,7 +68,7 @@ final class RollCommand {
         description = "Count these lines as members, though they look like footers or repeats.")
     private Set<Long> keptLines = new HashSet<>();
 
-    MemberList list() {
+    MemberList of(Path file) {
       return new MemberList(file, encoding, idHeading, emailHeading, sheet, keptLines);
     }
   }

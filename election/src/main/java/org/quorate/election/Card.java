@@ -57,16 +57,24 @@ public final class Card {
     return replica(replica.signingKey(), replica.logKey(), replica.cosignerKey(), replica.pin());
   }
 
+  private static Card of(Fields fields) {
+    if (!List.of(AUTHORITY, REPLICA, OFFICER).contains(fields.kind())) {
+      throw new IllegalArgumentException(
+          "its kind is " + fields.kind() + ", but this needs a public card");
+    }
+    return new Card(fields);
+  }
+
   public static Card read(Path file) throws IOException {
-    return Fields.read(
-        file,
-        fields -> {
-          if (!List.of(AUTHORITY, REPLICA, OFFICER).contains(fields.kind())) {
-            throw new IllegalArgumentException(
-                "its kind is " + fields.kind() + ", but this needs a public card");
-          }
-          return new Card(fields);
-        });
+    return Fields.read(file, Card::of);
+  }
+
+  public static Card decode(byte[] text) {
+    return of(Fields.decode(text));
+  }
+
+  public byte[] encode() {
+    return fields.encode();
   }
 
   public void write(Path file) throws IOException {

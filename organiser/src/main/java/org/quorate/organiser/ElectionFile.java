@@ -54,6 +54,7 @@ public final class ElectionFile {
           "answers_per_lane",
           "allow_fewer_replicas",
           "officer_card",
+          "invite_officer",
           "authority",
           "replica");
   private static final Set<String> AUTHORITY =
@@ -62,20 +63,43 @@ public final class ElectionFile {
       Set.of("name", "card", "address", "peer_address", "workers", "sequencer");
   private static final Set<String> WORKER = Set.of("address", "peer_address");
 
+  /** Where the card comes from when the file names none. Numbers count from 1 within a role. */
+  public interface Cards {
+    Card of(String role, int number);
+  }
+
   private final Path file;
   private final Section top;
+  private final Cards cards;
 
-  private ElectionFile(Path file, Section top) {
+  private ElectionFile(Path file, Section top, Cards cards) {
+    this.cards = cards;
     this.file = file;
     this.top = top;
   }
 
   /** Each call draws a new salt, so no two definitions are the same. */
   public static Definition read(Path file) throws IOException {
-    String text = SmallFile.readText(file, MAX_BYTES);
+    Cards none =
+        (role, number) -> {
+          throw new IllegalArgumentException(
+              "%s %d has no card. Name its file, or collect the cards with `quorate election coordinate`."
+                  .formatted(role, number));
+        };
+    return read(file, text(file), none, Entropy.bytes(32));
+  }
+
+  public static String text(Path file) throws IOException {
+    return SmallFile.readText(file, MAX_BYTES);
+  }
+
+  /** The definition that this text of the file gives. Paths in it are relative to the file. */
+  public static Definition read(Path file, String text, Cards cards, byte[] salt)
+      throws IOException {
     try {
-      return new ElectionFile(file, new Section("", new TomlMapper().readTree(text), SETTINGS))
-          .definition();
+      return new ElectionFile(
+              file, new Section("", new TomlMapper().readTree(text), SETTINGS), cards)
+          .definition(salt);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
@@ -96,18 +120,18 @@ public final class ElectionFile {
   }
 
   @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
-  private Definition definition() throws IOException {
+  private Definition definition(byte[] salt) throws IOException {
     if (top.number("version") != VERSION) {
       throw top.wrong("version", "must be " + VERSION + " for this release of Quorate.");
     }
     List<Definition.Authority> authorities = new ArrayList<>();
     for (Section section : top.sections("authority", AUTHORITY)) {
-      Card card = card(section, "card", "authority");
+      Card card = card(section, "card", "authority", authorities.size() + 1);
       authorities.add(card.asAuthority(section.text("name"), authorityAddresses(section)));
     }
     List<Definition.Replica> replicas = new ArrayList<>();
     for (Section section : top.sections("replica", REPLICA)) {
-      Card card = card(section, "card", "replica");
+      Card card = card(section, "card", "replica", replicas.size() + 1);
       replicas.add(card.asReplica(section.text("name"), replicaAddresses(section)));
     }
     BallotPaper paper = new BallotPaper(top);
@@ -128,8 +152,10 @@ public final class ElectionFile {
             LocalTimes.time(top, "closes", zone),
             zone,
             Duration.ofSeconds(top.number("grace_seconds", DEFAULT_GRACE_SECONDS)),
-            Entropy.bytes(32),
-            top.has("officer_card") ? card(top, "officer_card", "officer").asOfficerKey() : null,
+            salt,
+            top.has("officer_card") || top.flag("invite_officer")
+                ? card(top, "officer_card", "officer", 1).asOfficerKey()
+                : null,
             authorities,
             replicas);
     definition = paper.addTo(definition);
@@ -204,7 +230,10 @@ public final class ElectionFile {
     }
   }
 
-  private Card card(Section section, String name, String role) throws IOException {
+  private Card card(Section section, String name, String role, int number) throws IOException {
+    if (!section.has(name)) {
+      return cards.of(role, number);
+    }
     Path path = file.resolveSibling(section.text(name));
     Card card = Card.read(path);
     if (!card.role().equals(role)) {

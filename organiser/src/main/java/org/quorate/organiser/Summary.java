@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.quorate.election.Card;
 import org.quorate.election.SafeText;
@@ -33,6 +35,20 @@ public final class Summary {
     summary.parties(definition);
     summary.warnings(definition, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
+  }
+
+  /** For an authority whose keys have signed these other definitions. */
+  public static Optional<String> reuseWarning(Map<String, String> others) {
+    if (others.isEmpty()) {
+      return Optional.empty();
+    }
+    StringBuilder text = new StringBuilder("WARNING: these keys have also signed:\n");
+    others.forEach((name, what) -> text.append("  %.16s  %s\n".formatted(name, what)));
+    return Optional.of(
+        text
+            + "They cannot be erased until all these elections are over, and until then they read"
+            + " this authority's share of every ballot in each. New keys for each election are"
+            + " safer: `quorate keys new authority`.");
   }
 
   /** What the parties compare, to know that they all hold one definition. */

@@ -1,0 +1,220 @@
+package org.quorate.organiser.setup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.file.PathUtils;
+import org.quorate.base.PendingFile;
+import org.quorate.election.Card;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Fields;
+import org.quorate.election.SetUp;
+import org.quorate.organiser.Summary;
+import org.quorate.organiser.setup.Seats.Seat;
+import org.quorate.organiser.setup.SetUpApi.Status;
+import org.quorate.protocol.Manifest;
+import org.quorate.wire.DataFolder;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+import org.quorate.wire.TlsIdentity;
+
+/**
+ * The organiser's side of a set-up. It can be stopped at any time: started again it goes on, or, if
+ * the election file has changed, begins a new definition with the same invitations and cards.
+ */
+public final class Coordinator {
+  private static final String KEY_KIND = "coordinator-key";
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+  /** Lets the answer to the last party out before the port closes. */
+  private static final Duration LINGER = Duration.ofSeconds(1);
+
+  private static final Pattern FILE_PATH =
+      Pattern.compile("(/set-up/1/\\w+/)([0-9a-f]{64})/(\\d{1,15})/(.+)");
+
+  private final Gathering gathering;
+  private final Path election;
+  private final Operator operator;
+
+  private Coordinator(Gathering gathering, Path election, Operator operator) {
+    this.gathering = gathering;
+    this.election = election;
+    this.operator = operator;
+  }
+
+  /**
+   * Blocks until every party has the finished election, which is then in {@code election} too. Its
+   * own state is in a private folder beside that one.
+   *
+   * @param address the host and port at which the parties reach this machine
+   * @param reset the parties whose invitations and cards are made void
+   */
+  public static Manifest run(
+      Path file, Path election, String address, List<String> reset, Operator operator)
+      throws IOException, InterruptedException {
+    if (!address.matches("[\\w.:\\[\\]-]+:[1-9]\\d{0,4}")
+        || address.startsWith("0.0.0.0:")
+        || address.startsWith("[::]:")) {
+      throw new IllegalArgumentException(
+          "--address must be the host:port at which the others reach this machine.");
+    }
+    Optional<Manifest> earlier = Folders.finished(election);
+    try (DataFolder state = DataFolder.open(Folders.beside(election, ".coordinator"));
+        ExecutorService files = Executors.newSingleThreadExecutor();
+        Network network = HttpNetwork.client(1)) {
+      Gathering gathering = new Gathering(file, state.path(), reset, operator::say);
+      if (earlier.isPresent()
+          && !gathering
+              .status()
+              .definition()
+              .equals(Summary.fingerprint(earlier.get().definition()))) {
+        operator.confirm(
+            election
+                + " holds a signed election that differs from this file. Its codes will not work in the new one. Replace it?");
+      }
+      Coordinator coordinator = new Coordinator(gathering, election, operator);
+      TlsIdentity identity = identity(state.resolve("key"));
+      gathering.start();
+      network.listen(
+          ListenOptions.open(address, identity, SetUpApi.PIECE_BYTES),
+          request -> coordinator.handle(request, files));
+      coordinator.invite(new Endpoint(address, identity.pin()), state.resolve("invitations.txt"));
+      return coordinator.watch(state.resolve("finished"));
+    }
+  }
+
+  private static TlsIdentity identity(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      new Fields(KEY_KIND).put("tls", TlsIdentity.generate().encode()).writeSecret(file);
+    }
+    return Fields.read(file, fields -> TlsIdentity.decode(fields.expect(KEY_KIND).get("tls")));
+  }
+
+  private void invite(Endpoint here, Path file) throws IOException {
+    String lines =
+        gathering.seats().stream()
+            .map(
+                seat ->
+                    seat.who()
+                        + "\t"
+                        + new Invitation(here, seat.role(), seat.token()).text()
+                        + "\n")
+            .collect(joining());
+    PendingFile.replaceSecret(file, lines.getBytes(UTF_8));
+    operator.say(
+        "Give each party its own line, for `quorate election join`. They are also in "
+            + file
+            + ".\n\n"
+            + lines);
+  }
+
+  private Manifest watch(Path scratch) throws IOException, InterruptedException {
+    String waiting = "";
+    boolean shown = false;
+    Manifest manifest = null;
+    while (true) {
+      Status status = gathering.status();
+      Mailbox mailbox = gathering.mailbox().orElse(null);
+      if (mailbox != null && !shown) {
+        shown = true;
+        operator.say(
+            Summary.of(mailbox.definition(), Instant.now()) + "\nDefinition " + mailbox.hash());
+      }
+      if (mailbox != null
+          && manifest == null
+          && status.files().containsAll(SetUpApi.allFiles(mailbox.definition()))) {
+        manifest = finish(mailbox, scratch);
+      }
+      if (manifest != null && status.waiting().isEmpty()) {
+        Thread.sleep(LINGER);
+        return manifest;
+      }
+      if (!status.waiting().equals(waiting)) {
+        waiting = status.waiting();
+        operator.say(waiting);
+      }
+      Thread.sleep(LOOK_EVERY);
+    }
+  }
+
+  private Manifest finish(Mailbox mailbox, Path scratch) throws IOException {
+    Manifest manifest = SetUp.open(mailbox.dir(), operator.progress()).assemble();
+    if (Folders.finished(election).filter(m -> m.idHex().equals(manifest.idHex())).isEmpty()) {
+      PathUtils.deleteDirectory(Files.createDirectories(scratch));
+      ElectionFolder.open(mailbox.dir()).copyTo(scratch);
+      Folders.install(scratch, election, operator::say);
+    }
+    operator.say("Election id " + manifest.idHex());
+    return manifest;
+  }
+
+  private CompletableFuture<Response> handle(Request request, ExecutorService files) {
+    int slash = request.path().indexOf('/', 1);
+    String token = slash < 0 ? "" : request.path().substring(1, slash);
+    if (gathering.seat(token).isEmpty()) {
+      return Response.text(
+              403, "it does not know this invitation. Ask the organiser for your current one.")
+          .now();
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return answer(
+                request, request.path().substring(slash), gathering.seat(token).orElseThrow());
+          } catch (IOException e) {
+            operator.say("cannot serve a party: " + e);
+            throw new UncheckedIOException(e);
+          }
+        },
+        files);
+  }
+
+  private Response answer(Request request, String route, Seat seat) throws IOException {
+    boolean post = request.method().equals("POST");
+    if (post && route.equals(SetUpApi.JOIN)) {
+      if (!seat.role().equals(Invitation.REGISTRAR)) {
+        gathering.join(seat, Card.decode(request.body()));
+      }
+      return Response.json(gathering.status());
+    }
+    Mailbox mailbox = gathering.mailbox().orElse(null);
+    if (mailbox != null && post && route.equals(SetUpApi.DONE + mailbox.hash())) {
+      gathering.done(seat, mailbox.hash());
+      return Response.text(200, "");
+    }
+    Matcher path = FILE_PATH.matcher(route);
+    if (mailbox == null || !path.matches() || !path.group(2).equals(mailbox.hash())) {
+      return Response.text(SetUpApi.STALE, "that is not the current definition");
+    }
+    long number = Long.parseLong(path.group(3));
+    String name = path.group(4);
+    if (!post) {
+      return Response.ok(mailbox.read(name, number));
+    }
+    if (!Gathering.filesOf(seat).contains(name)) {
+      return Response.text(403, "that file is not yours to send.");
+    }
+    if (path.group(1).equals(SetUpApi.COMMIT)) {
+      return Response.text(mailbox.commit(name, number, request.body()) ? 200 : SetUpApi.STALE, "");
+    }
+    mailbox.write(name, number, request.body());
+    return Response.text(200, "");
+  }
+}

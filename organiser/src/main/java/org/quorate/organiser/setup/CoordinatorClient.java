@@ -1,0 +1,173 @@
+package org.quorate.organiser.setup;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.quorate.base.PendingFile;
+import org.quorate.election.Progress;
+import org.quorate.election.SafeText;
+import org.quorate.organiser.setup.SetUpApi.Status;
+import org.quorate.wire.Json;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** A party's requests. Each is tried until the coordinator answers, so it may restart meanwhile. */
+final class CoordinatorClient {
+  private static final Duration ASK_EVERY = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int MAX_QUOTED_CHARS = 4000;
+
+  /** The work at hand is out of date, and the party must look at the definition again. */
+  static final class Stale extends Exception {}
+
+  private final Network network;
+  private final Invitation invitation;
+  private final byte[] card;
+  private final Operator operator;
+  private String lastSaid = "";
+
+  CoordinatorClient(Network network, Invitation invitation, byte[] card, Operator operator) {
+    this.network = network;
+    this.invitation = invitation;
+    this.card = card;
+    this.operator = operator;
+  }
+
+  Status status() throws InterruptedException, Stale {
+    return Json.read(ask(Request.post(own(SetUpApi.JOIN), card)), Status.class);
+  }
+
+  String awaitDefinition() throws InterruptedException, Stale {
+    Status status = status();
+    for (; status.definition().isEmpty(); status = status()) {
+      waitBecause(status.waiting());
+    }
+    return status.definition();
+  }
+
+  void awaitFiles(String hash, List<String> names) throws InterruptedException, Stale {
+    for (Status status = status(); ; status = status()) {
+      if (!status.definition().equals(hash)) {
+        throw new Stale();
+      }
+      if (status.files().containsAll(names)) {
+        return;
+      }
+      waitBecause(status.waiting());
+    }
+  }
+
+  /** Leaves a file that is there already, and continues one that was begun. */
+  void download(String hash, Path dir, String name, long maxBytes)
+      throws IOException, InterruptedException, Stale {
+    Path file = dir.resolve(name);
+    if (Files.exists(file)) {
+      return;
+    }
+    Path part = Folders.beside(file, ".part");
+    PendingFile.createFolder(Objects.requireNonNull(part.getParent()));
+    try (FileChannel out = FileChannel.open(part, CREATE, APPEND);
+        Progress.Task task = operator.progress().start("Fetching " + name, maxBytes - out.size())) {
+      byte[] piece;
+      do {
+        piece = ask(Request.get(path(SetUpApi.PIECE, hash, out.size(), name)));
+        if (out.size() + piece.length > maxBytes) {
+          throw new IllegalArgumentException("the coordinator's " + name + " is too long.");
+        }
+        Files.write(part, piece, APPEND);
+        task.advance(piece.length);
+      } while (piece.length == SetUpApi.PIECE_BYTES);
+      out.force(true);
+    }
+    PendingFile.rename(part, file);
+  }
+
+  /** If the coordinator has the file already, this only checks that it is the same. */
+  void upload(String hash, Path dir, String name) throws IOException, InterruptedException, Stale {
+    Path file = dir.resolve(name);
+    long size = Files.size(file);
+    boolean held = status().files().contains(name);
+    if (held && name.startsWith("signatures/table-")) {
+      return; // It is randomised, so the one from before a restart differs and is as good.
+    }
+    if (!held) {
+      try (InputStream in = Files.newInputStream(file);
+          Progress.Task task = operator.progress().start("Sending " + name, size)) {
+        for (long offset = 0; offset < size; offset += SetUpApi.PIECE_BYTES) {
+          byte[] piece = in.readNBytes(SetUpApi.PIECE_BYTES);
+          ask(Request.post(path(SetUpApi.PIECE, hash, offset, name), piece));
+          task.advance(piece.length);
+        }
+      }
+    }
+    ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), Folders.hash(file)));
+  }
+
+  /** Tried once, since the coordinator stops when it has heard this from everyone. */
+  void reportDone(String hash) throws InterruptedException {
+    try {
+      send(Request.post(own(SetUpApi.DONE + hash), new byte[0]));
+    } catch (ExecutionException e) {
+      operator.say(
+          "The coordinator may not have heard that you are done. If it waits for you, run this again.");
+    }
+  }
+
+  private String path(String route, String hash, long number, String name) {
+    return own(route + hash + "/" + number + "/" + name);
+  }
+
+  private String own(String path) {
+    return "/" + invitation.token() + path;
+  }
+
+  private byte[] ask(Request request) throws InterruptedException, Stale {
+    while (true) {
+      String trouble;
+      try {
+        Response response = send(request);
+        if (response.status() == 200) {
+          return response.body();
+        }
+        if (response.status() == SetUpApi.STALE) {
+          Thread.sleep(ASK_EVERY);
+          throw new Stale();
+        }
+        if (response.status() < 500) {
+          throw new IllegalStateException("the coordinator refuses: " + tamed(response.text()));
+        }
+        trouble = "it answers " + response.status();
+      } catch (ExecutionException e) {
+        trouble = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+      }
+      waitBecause("Waiting for the coordinator at " + invitation.coordinator() + ": " + trouble);
+    }
+  }
+
+  private Response send(Request request) throws ExecutionException, InterruptedException {
+    return network.send(invitation.coordinator(), request, TIMEOUT).get();
+  }
+
+  private void waitBecause(String why) throws InterruptedException {
+    if (!why.equals(lastSaid)) {
+      lastSaid = why;
+      // The prefix keeps the coordinator from printing a line that passes for a checked one.
+      operator.say("Waiting " + tamed(why.replaceFirst("^Waiting ", "")));
+    }
+    Thread.sleep(ASK_EVERY);
+  }
+
+  private static String tamed(String text) {
+    return SafeText.spelled(text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS)).strip());
+  }
+}

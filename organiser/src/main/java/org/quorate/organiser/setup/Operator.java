@@ -1,0 +1,16 @@
+package org.quorate.organiser.setup;
+
+import org.quorate.election.Progress;
+
+/** The person who runs a set-up command. */
+public interface Operator {
+  /** Any thread may call it. */
+  void say(String text);
+
+  /** Returns if she agrees, and throws otherwise. */
+  void confirm(String question);
+
+  default Progress progress() {
+    return Progress.NONE;
+  }
+}

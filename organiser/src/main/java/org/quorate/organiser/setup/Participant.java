@@ -1,0 +1,230 @@
+package org.quorate.organiser.setup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Keyring;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.election.SetUp;
+import org.quorate.election.SigningRecord;
+import org.quorate.organiser.Backup;
+import org.quorate.organiser.MemberList;
+import org.quorate.organiser.Registrar;
+import org.quorate.organiser.Summary;
+import org.quorate.organiser.setup.CoordinatorClient.Stale;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.wire.DataFolder;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+
+/**
+ * One party's side of a set-up. It trusts the coordinator for nothing: the operator confirms the
+ * definition, and the party checks every file and assembles the manifest for itself. It works
+ * beside the election's folder, which appears only when it is finished. It is safe to run again.
+ */
+public final class Participant {
+  private final Path election;
+  private final Path secret;
+  private final Operator operator;
+  private final @Nullable Keyring keys;
+  private final @Nullable MemberList members;
+  private String confirmed = "";
+
+  private Participant(
+      Path election,
+      Path secret,
+      Operator operator,
+      @Nullable Keyring keys,
+      @Nullable MemberList members) {
+    this.election = election;
+    this.secret = secret;
+    this.operator = operator;
+    this.keys = keys;
+    this.members = members;
+  }
+
+  /** An authority, a replica or the officer. It makes the key file if there is none. */
+  public static Manifest join(Invitation invitation, Path election, Path keyFile, Operator operator)
+      throws IOException, InterruptedException {
+    requirePlaces(election, keyFile);
+    if (!Files.exists(keyFile)) {
+      newKeys(invitation.role()).write(keyFile);
+      operator.say("Made the keys in " + keyFile + ". Keep them secret, and back them up now.");
+    }
+    Keyring keys = Keyring.read(keyFile);
+    if (!keys.card().role().equals(invitation.role())) {
+      throw new IllegalArgumentException(
+          "%s has keys for the role %s, and the invitation is for %s. Name another file."
+              .formatted(keyFile, keys.card().role(), invitation.role()));
+    }
+    operator.say("Fingerprint " + keys.card().fingerprint());
+    return new Participant(election, keyFile, operator, keys, null)
+        .run(invitation, keys.card().encode());
+  }
+
+  public static Manifest joinAsRegistrar(
+      Invitation invitation, Path election, MemberList members, Path secret, Operator operator)
+      throws IOException, InterruptedException {
+    requirePlaces(election, secret);
+    return new Participant(election, secret, operator, null, members).run(invitation, new byte[0]);
+  }
+
+  static Keyring newKeys(String role) {
+    return switch (role) {
+      case Invitation.AUTHORITY -> AuthorityKeyring.generate();
+      case Invitation.REPLICA -> ReplicaKeyring.generate();
+      default -> OfficerKeyring.generate();
+    };
+  }
+
+  private static void requirePlaces(Path election, Path secret) throws IOException {
+    ElectionFolder.requireOutside(election, secret);
+    ElectionFolder.requireOutside(workFolder(election), secret);
+    var _ = Folders.finished(election);
+  }
+
+  private static Path workFolder(Path election) {
+    return Folders.beside(election, ".joining");
+  }
+
+  private Manifest run(Invitation invitation, byte[] card)
+      throws IOException, InterruptedException {
+    try (DataFolder work = DataFolder.open(workFolder(election));
+        Network network = HttpNetwork.client(1)) {
+      CoordinatorClient client = new CoordinatorClient(network, invitation, card, operator);
+      Manifest manifest = null;
+      while (manifest == null) {
+        try {
+          String hash = client.awaitDefinition();
+          Optional<Manifest> held =
+              Folders.finished(election)
+                  .filter(m -> Summary.fingerprint(m.definition()).equals(hash));
+          manifest = held.isPresent() ? held.get() : takePart(client, hash, work.resolve(hash));
+          client.reportDone(hash);
+        } catch (Stale e) {
+          operator.say(
+              "The coordinator has changed the definition, or lost a file. Looking again.");
+        }
+      }
+      // Only the lock and the folders of abandoned definitions are left, and those are public.
+      try (Stream<Path> left = Files.list(work.path())) {
+        for (Path draft :
+            left.filter(p -> String.valueOf(p.getFileName()).matches("[0-9a-f]{64}")).toList()) {
+          PathUtils.deleteDirectory(draft);
+        }
+      }
+      Files.delete(work.resolve("lock"));
+      Files.delete(work.path());
+      return manifest;
+    }
+  }
+
+  private Manifest takePart(CoordinatorClient client, String hash, Path dir)
+      throws IOException, InterruptedException, Stale {
+    Manifest manifest;
+    try {
+      client.download(hash, dir, SetUpApi.DEFINITION, Entry.MAX_BYTES);
+      SetUp setUp = SetUp.open(dir, operator.progress());
+      if (!Summary.fingerprint(setUp.definition()).equals(hash)) {
+        throw new IllegalArgumentException(
+            "the coordinator sent another definition than it named.");
+      }
+      confirm(setUp.definition(), hash, dir);
+      manifest = exchange(client, hash, dir, setUp);
+    } catch (IllegalArgumentException e) {
+      // A wrong file must not outlast the run, or a right one could never take its place.
+      PathUtils.deleteDirectory(Files.createDirectories(dir));
+      throw e;
+    }
+    if (members != null) {
+      installSecret(hash);
+    }
+    Folders.install(dir, election, operator::say);
+    return manifest;
+  }
+
+  private void confirm(Definition definition, String hash, Path dir) throws IOException {
+    if (hash.equals(confirmed)) {
+      return;
+    }
+    String who = keys == null ? "the registrar" : Backup.checkAgainst(keys, dir);
+    operator.say(Summary.of(definition, Instant.now()) + "\nDefinition " + hash);
+    if (keys instanceof AuthorityKeyring) {
+      Summary.reuseWarning(SigningRecord.others(secret, definition)).ifPresent(operator::say);
+    }
+    if (Folders.finished(election).isPresent()) {
+      operator.say("WARNING: this takes the place of the signed election in " + election + ".");
+    }
+    operator.say(
+        "Compare the Definition line with the other parties, by a route that does not pass through the organiser.");
+    operator.confirm(
+        (keys instanceof AuthorityKeyring ? "Sign this as " : "Take part in this as ") + who + "?");
+    confirmed = hash;
+  }
+
+  private Manifest exchange(CoordinatorClient client, String hash, Path dir, SetUp setUp)
+      throws IOException, InterruptedException, Stale {
+    if (setUp.isFinished()) {
+      return setUp.assemble();
+    }
+    Definition definition = setUp.definition();
+    if (members != null) {
+      new Registrar(members, dir, pendingSecret(hash), operator.progress()).publishRoll();
+      client.upload(hash, dir, SetUpApi.ROLL);
+    }
+    fetch(client, hash, dir, definition, List.of(SetUpApi.ROLL));
+    if (keys instanceof AuthorityKeyring authority) {
+      int j = authority.numberIn(definition);
+      setUp.publishTable(authority);
+      for (String name : SetUpApi.table(j)) {
+        client.upload(hash, dir, name);
+      }
+      fetch(client, hash, dir, definition, SetUpApi.tables(definition));
+      SigningRecord.claim(secret, setUp.check());
+      setUp.sign(authority);
+      client.upload(hash, dir, SetUpApi.signature(j));
+    }
+    fetch(client, hash, dir, definition, SetUpApi.tables(definition));
+    fetch(client, hash, dir, definition, SetUpApi.signatures(definition));
+    return setUp.assemble();
+  }
+
+  private static void fetch(
+      CoordinatorClient client, String hash, Path dir, Definition definition, List<String> names)
+      throws IOException, InterruptedException, Stale {
+    client.awaitFiles(hash, names);
+    for (String name : names) {
+      client.download(hash, dir, name, SetUpApi.maxBytes(definition, name));
+    }
+  }
+
+  /** Each definition has a secret of its own, which gets the plain name once it is signed. */
+  private Path pendingSecret(String hash) {
+    return Folders.beside(secret, "." + hash.substring(0, 16));
+  }
+
+  private void installSecret(String hash) throws IOException {
+    String pending = pendingSecret(hash).toString();
+    try (Stream<Path> siblings =
+        Files.list(Objects.requireNonNull(pendingSecret(hash).getParent()))) {
+      for (Path file : siblings.filter(path -> path.toString().startsWith(pending)).toList()) {
+        Folders.install(
+            file,
+            Folders.beside(secret, file.toString().substring(pending.length())),
+            operator::say);
+      }
+    }
+  }
+}

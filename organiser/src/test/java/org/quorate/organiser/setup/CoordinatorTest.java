@@ -1,0 +1,289 @@
+package org.quorate.organiser.setup;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.PortBlock;
+import org.quorate.election.Progress;
+import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.MemberList;
+import org.quorate.organiser.Registrar;
+import org.quorate.protocol.Manifest;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+
+@Timeout(180)
+class CoordinatorTest {
+  private static final String FILE =
+      """
+      version = 1
+      title = "Anual meeting"
+      questions = ["Merge?"]
+      members = 3
+      time_zone = "UTC"
+      opens = "2099-01-01 9:00"
+      closes = "2099-01-02 9:00"
+      allow_fewer_replicas = true
+      invite_officer = true
+      authority = [{ name = "North", address = "n.example:443" }, { name = "Suoth", address = "s.example:443" }]
+      replica = [{ name = "East", address = "e.example:443", peer_address = "e.example:7000" }]
+      """;
+  private static final List<String> PARTIES =
+      List.of("authority North", "authority S", "replica East", "officer", "registrar");
+
+  @TempDir Path dir;
+  private PortBlock ports;
+  private String address;
+  private MemberList members;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** A command on a thread of its own, and all that it has said. */
+  private final class Run implements Operator {
+    volatile String said = "";
+    boolean agrees = true;
+    FutureTask<Manifest> result;
+    Thread thread;
+
+    @Override
+    public synchronized void say(String text) {
+      said = said.concat(text + "\n");
+    }
+
+    @Override
+    public void confirm(String question) {
+      say(question);
+      if (!agrees) {
+        throw new IllegalStateException("not confirmed");
+      }
+    }
+
+    Run start(Callable<Manifest> command) {
+      result = new FutureTask<>(command);
+      thread = Thread.ofPlatform().start(result);
+      runs.add(this);
+      return this;
+    }
+
+    Run awaitSaying(String text) throws Exception {
+      while (!said.contains(text)) {
+        if (result.isDone()) {
+          result.get();
+          assertTrue(said.contains(text), said);
+        }
+        Thread.sleep(20);
+      }
+      return this;
+    }
+
+    void stop() throws InterruptedException {
+      thread.interrupt();
+      thread.join();
+    }
+
+    void assertFails(String complaint) {
+      String message = assertThrows(ExecutionException.class, result::get).getCause().getMessage();
+      assertTrue(message.contains(complaint), message);
+    }
+  }
+
+  @BeforeEach
+  void prepare() throws IOException {
+    ports = PortBlock.reserve();
+    address = ports.nextAddress();
+    members = MemberList.of(Files.writeString(dir.resolve("members.csv"), "member_id\n1\n2\n3\n"));
+  }
+
+  @AfterEach
+  void stopAll() throws Exception {
+    for (Run run : runs) {
+      run.stop();
+    }
+    ports.close();
+  }
+
+  private Run coordinate(String text, String... reset) throws Exception {
+    Path file = Files.writeString(dir.resolve("election.toml"), text);
+    Run run = new Run();
+    return run.start(
+            () -> Coordinator.run(file, dir.resolve("election"), address, List.of(reset), run))
+        .awaitSaying("quorate://");
+  }
+
+  private Invitation invitation(String party) throws IOException {
+    return Files.readAllLines(dir.resolve("election.coordinator/invitations.txt")).stream()
+        .filter(line -> line.startsWith(party))
+        .map(Invitation::parse)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Run join(String party, Invitation invitation, Run run) {
+    Path folder = dir.resolve(party + "/election");
+    Path secret = dir.resolve(party + "/secret");
+    return run.start(
+        () ->
+            party.equals("registrar")
+                ? Participant.joinAsRegistrar(invitation, folder, members, secret, run)
+                : Participant.join(invitation, folder, secret, run));
+  }
+
+  private Run join(String party) throws IOException {
+    return join(party, invitation(party), new Run());
+  }
+
+  private List<Run> joinAll(List<String> parties) throws IOException {
+    List<Run> joined = new ArrayList<>();
+    for (String party : parties) {
+      joined.add(join(party));
+    }
+    return joined;
+  }
+
+  private String assertAllHaveOneElection(Run coordinator, List<Run> parties) throws Exception {
+    for (Run party : parties) {
+      party.result.get();
+    }
+    String id = coordinator.result.get().idHex();
+    assertEquals(id, ElectionFolder.openAndCheck(dir.resolve("election")).manifest().idHex());
+    for (String party : PARTIES) {
+      assertEquals(
+          id, ElectionFolder.openAndCheck(dir.resolve(party + "/election")).manifest().idHex());
+    }
+    return id;
+  }
+
+  private Path mailbox() throws IOException {
+    try (Stream<Path> all = Files.list(dir.resolve("election.coordinator"))) {
+      return all.filter(path -> Files.exists(path.resolve("definition"))).findFirst().orElseThrow();
+    }
+  }
+
+  @Test
+  void restartsLoseNothingAndATypoCostsOneCommandEach() throws Exception {
+    Run coordinator = coordinate(FILE);
+    List<Run> parties = joinAll(PARTIES.subList(1, 5));
+    coordinator.awaitSaying("to join: authority North\n");
+    parties.getFirst().awaitSaying("to join: authority North\n");
+    coordinator.stop();
+    parties.removeLast().stop();
+
+    coordinator = coordinate(FILE);
+    parties.add(join("authority North"));
+    coordinator.awaitSaying("send the roll: registrar").stop();
+    String defined = mailbox().getFileName().toString();
+    coordinator =
+        coordinate("# only a comment is new\n" + FILE).awaitSaying("Definition " + defined);
+    parties.add(join("registrar"));
+    String first = assertAllHaveOneElection(coordinator, parties);
+
+    Invitation south = invitation("authority S");
+    coordinator = coordinate(FILE.replace("Anual", "Annual").replace("Suoth", "South"));
+    assertEquals(south, invitation("authority S"));
+    assertNotEquals(first, assertAllHaveOneElection(coordinator, joinAll(PARTIES)));
+    assertEquals(
+        first,
+        ElectionFolder.readManifest(dir.resolve("replica East/election.replaced-1")).idHex());
+
+    Path codes = dir.resolve("codes.csv");
+    new Registrar(
+            members,
+            dir.resolve("registrar/election"),
+            dir.resolve("registrar/secret"),
+            Progress.NONE)
+        .issueCodes(URI.create("https://vote.example.org/"), codes);
+    assertEquals(4, Files.readAllLines(codes).size());
+  }
+
+  @Test
+  void nothingIsSignedWithoutConsentAndAWaitingPartyFollowsACorrection() throws Exception {
+    Run coordinator = coordinate(FILE);
+    List<Run> parties = joinAll(PARTIES.subList(1, 5));
+    Run doubter = new Run();
+    doubter.agrees = false;
+    join("authority North", invitation("authority North"), doubter).assertFails("not confirmed");
+    coordinator.awaitSaying("send a table: authority North\n").stop();
+    assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
+
+    coordinator = coordinate(FILE.replace("Anual", "Annual"));
+    parties.add(join("authority North"));
+    assertAllHaveOneElection(coordinator, parties);
+    assertEquals(2, parties.getFirst().said.lines().filter(l -> l.startsWith("Sign this")).count());
+  }
+
+  @Test
+  void aSeatIsItsInviteesAlone() throws Exception {
+    Run coordinator = coordinate(FILE);
+    Invitation north = invitation("authority North");
+    join("stranger", north, new Run()).awaitSaying("Waiting for these").stop();
+    join("authority North").assertFails("has joined with other keys");
+    join("stranger", invitation("authority S"), new Run()).assertFails("appears twice");
+    coordinator.stop();
+
+    coordinator = coordinate(FILE, "authority North");
+    join("stranger", north, new Run()).assertFails("does not know this invitation");
+    joinAll(PARTIES.subList(0, 4));
+    coordinator.awaitSaying("send the roll");
+    Invitation south = invitation("authority S");
+    try (Network network = HttpNetwork.client(1)) {
+      for (String name : List.of("roll", "tables/1", "key")) {
+        Request write =
+            Request.post(
+                "/" + south.token() + SetUpApi.PIECE + mailbox().getFileName() + "/0/" + name,
+                new byte[1]);
+        assertEquals(
+            403, network.send(south.coordinator(), write, Duration.ofSeconds(30)).get().status());
+      }
+    }
+  }
+
+  @Test
+  void aCoordinatorThatSwapsTheDefinitionOrATableGetsNoSignature() throws Exception {
+    Run coordinator = coordinate(FILE);
+    List<Run> parties = joinAll(PARTIES.subList(0, 4));
+    coordinator.awaitSaying("send the roll");
+    parties.getFirst().stop();
+    join("registrar");
+    coordinator.awaitSaying("send a table: authority North\n");
+
+    Path table = mailbox().resolve("tables/2");
+    byte[] right = Files.readAllBytes(table);
+    byte[] wrong = right.clone();
+    wrong[wrong.length - 1] ^= 1;
+    Files.write(table, wrong);
+    join("authority North").assertFails("is not the table that authority 2");
+    Files.write(table, right);
+
+    Path definition = mailbox().resolve("definition");
+    byte[] real = Files.readAllBytes(definition);
+    Files.write(
+        definition,
+        ElectionFile.read(dir, FILE, (role, _) -> Participant.newKeys(role).card(), new byte[32])
+            .encode());
+    join("authority North").assertFails("another definition");
+    assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
+
+    Files.write(definition, real);
+    assertEquals("Anual meeting", join("authority North").result.get().definition().title());
+  }
+}
