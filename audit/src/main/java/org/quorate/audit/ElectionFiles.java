@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +20,7 @@ import org.quorate.election.Progress;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.BadRecordException;
+import org.quorate.reader.DownloadWindow;
 import org.quorate.reader.PublicRecord;
 import org.quorate.reader.RecordSource;
 import org.quorate.tlog.Policy;
@@ -77,24 +79,26 @@ public final class ElectionFiles {
     int columns = manifest.definition().authorities().size() + 1;
     long bytes = ElectionFolder.columnBytes(manifest.definition());
     try (Progress.Task task = progress.start("Copying the roll and tables", columns * bytes)) {
+      DownloadWindow window = new DownloadWindow();
       Parallel.forEachChunk(
-          columns, 1, (j, _) -> new Download(manifest, j, folder, task).from(record));
+          columns, 1, (j, _) -> new Download(manifest, j, folder, task, window).from(record));
     }
   }
 
   /** The download of the roll or of one table. An unfinished one continues where it stopped. */
-  private record Download(Manifest manifest, int column, Path folder, Progress.Task task) {
+  private record Download(
+      Manifest manifest, int column, Path folder, Progress.Task task, DownloadWindow window) {
     void from(PublicRecord record) throws IOException {
       Path file = folder.resolve(name());
       if (isRight(file)) {
         task.advance(Files.size(file));
         return;
       }
-      Path part = record.askInTurn(this::fetch);
+      Path part = record.askInTurn(source -> fetch(source, record.sources().size() > 1));
       PendingFile.rename(part, file);
     }
 
-    private Path fetch(RecordSource source) throws IOException {
+    private Path fetch(RecordSource source, boolean hasRivals) throws IOException {
       Path part = folder.resolve(name() + ".part");
       long start = Files.exists(part) ? Files.size(part) : 0;
       try (InputStream in = source.open(name(), start);
@@ -102,13 +106,26 @@ public final class ElectionFiles {
         // One byte past the right length is enough to refuse a file that never ends.
         long room = ElectionFolder.columnBytes(manifest.definition()) + 1 - start;
         while (true) {
-          byte[] block = in.readNBytes(Math.clamp(room, 0, COPY_BYTES));
+          byte[] block;
+          boolean slow;
+          try (DownloadWindow.Slot slot = window.enter(column)) {
+            long began = System.nanoTime();
+            block = in.readNBytes(Math.clamp(room, 0, COPY_BYTES));
+            slot.measure();
+            slow = System.nanoTime() - began > 2 * window.patience().toNanos();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while copying " + name());
+          }
           if (block.length == 0) {
             break;
           }
           out.write(block);
           room -= block.length;
           task.advance(block.length);
+          if (slow && hasRivals) {
+            throw new IOException(source + " sends far more slowly than the others");
+          }
         }
       }
       if (isRight(part)) {
@@ -116,7 +133,8 @@ public final class ElectionFiles {
       }
       Files.delete(part);
       if (start > 0) {
-        return fetch(source); // The wrong bytes may be the earlier ones, from another source.
+        return fetch(
+            source, hasRivals); // The wrong bytes may be the earlier ones, from another source.
       }
       throw new BadRecordException(name() + " does not match the manifest");
     }

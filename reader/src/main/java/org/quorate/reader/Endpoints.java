@@ -21,6 +21,14 @@ public final class Endpoints {
     return new Endpoint(choose(node.workers(), member).address(), Pin.of(node.pin()));
   }
 
+  /**
+   * Which of a replica's workers, from 0, stores a full bundle. It differs between replicas, so the
+   * loss of the same worker in all of them hides no bundle.
+   */
+  public static int bundleOwner(int replica, int workers, long bundle) {
+    return Math.floorMod(bundle + replica, workers);
+  }
+
   /** An authority's mask and seal servers. */
   public static List<Endpoint> servers(Definition definition, int authority) {
     Definition.Authority node = definition.authority(authority);

@@ -5,21 +5,54 @@ import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 
 /** The record as one running node serves it, over TLS pinned to the node's key. */
-public record NodeSource(String name, Endpoint endpoint, Network network) implements RecordSource {
-  /**
-   * Long enough for a full bundle or range on a slow link. Others are asked well before it ends.
-   */
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+public final class NodeSource implements RecordSource {
+  /** A node that sends nothing for this long has failed. Others are asked well before that. */
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  /** Time for a range on a link of 70 kbit/s. It ends a wait for a node that only trickles. */
+  private static final Duration LONGEST = Duration.ofMinutes(2);
 
   /** A reply is held whole in memory, so long files come in ranges of this many bytes. */
   private static final int RANGE_BYTES = 1 << 20;
+
+  private final String name;
+  private final Endpoint endpoint;
+  private final Network network;
+  private final LongPredicate stores;
+  private final AtomicLong received = new AtomicLong();
+
+  public NodeSource(String name, Endpoint endpoint, Network network) {
+    this(name, endpoint, network, _ -> true);
+  }
+
+  NodeSource(String name, Endpoint endpoint, Network network, LongPredicate stores) {
+    this.name = name;
+    this.endpoint = endpoint;
+    this.network = network;
+    this.stores = stores;
+  }
+
+  @Override
+  public long bytesReceived() {
+    return received.get();
+  }
+
+  @Override
+  public boolean stores(long bundle) {
+    return stores.test(bundle);
+  }
 
   @Override
   public byte[] read(String path, int maxBytes) throws IOException {
@@ -43,10 +76,16 @@ public record NodeSource(String name, Endpoint endpoint, Network network) implem
   }
 
   private Response send(Request request) throws IOException {
+    CompletableFuture<Response> answer =
+        network.send(endpoint, request.untilStalled(received::addAndGet), SILENCE);
     try {
-      return network.send(endpoint, request, TIMEOUT).get();
+      return answer.get(LONGEST.toSeconds(), TimeUnit.SECONDS);
     } catch (InterruptedException e) {
+      answer.cancel(false);
       throw Waiting.interrupted();
+    } catch (TimeoutException e) {
+      answer.cancel(false);
+      throw new IOException(name + " sends too slowly", e);
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       throw new IOException("cannot reach " + name + ": " + cause.getMessage(), cause);

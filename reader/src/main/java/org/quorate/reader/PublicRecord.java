@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,6 +53,7 @@ public final class PublicRecord implements AutoCloseable {
   private final List<Standing> sources;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final DownloadWindow window = new DownloadWindow();
   private final AtomicLong usualNanos = new AtomicLong();
 
   private PublicRecord(List<? extends RecordSource> sources) {
@@ -91,11 +93,19 @@ public final class PublicRecord implements AutoCloseable {
       for (int replica = 1; replica <= definition.replicas().size(); replica++) {
         List<Endpoint> workers = Endpoints.workers(definition, replica);
         if (worker < workers.size()) {
-          sources.add(new NodeSource("replica " + replica, workers.get(worker), network));
+          sources.add(worker(replica, workers, worker, network));
         }
       }
     }
     return of(sources);
+  }
+
+  private static RecordSource worker(int replica, List<Endpoint> all, int index, Network network) {
+    return new NodeSource(
+        "replica " + replica,
+        all.get(index),
+        network,
+        bundle -> Endpoints.bundleOwner(replica, all.size(), bundle) == index);
   }
 
   public List<RecordSource> sources() {
@@ -124,7 +134,69 @@ public final class PublicRecord implements AutoCloseable {
     if (sources.size() == 1) {
       return askInTurn(question);
     }
-    List<Standing> untried = inTurn();
+    return hedged(
+        inTurn(),
+        source -> timed(source, question),
+        (_, answers) -> answers.poll(patienceNanos(), TimeUnit.NANOSECONDS),
+        new ArrayList<>());
+  }
+
+  /**
+   * As {@link #ask}, for a bundle, which may take seconds on a slow link. A second copy would only
+   * halve the speed there, so a source is late only if it falls silent or takes far longer than the
+   * others, and the first right answer stops the rest.
+   */
+  <T> T askForBundle(long bundle, Question<T> question) throws IOException {
+    if (localFolder().isPresent()) {
+      return askInTurn(question);
+    }
+    List<Standing> order = inTurn();
+    order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
+    List<Future<T>> asked = new ArrayList<>();
+    try (DownloadWindow.Slot slot = window.enter(bundle)) {
+      T answer =
+          sources.size() == 1
+              ? askInTurn(question)
+              : hedged(order, source -> judged(source, question), this::whileArriving, asked);
+      slot.measure();
+      return answer;
+    } catch (InterruptedException e) {
+      throw Waiting.interrupted();
+    } finally {
+      asked.forEach(loser -> loser.cancel(true));
+    }
+  }
+
+  private <T> @Nullable Future<T> whileArriving(RecordSource source, CompletionService<T> answers)
+      throws InterruptedException {
+    Optional<Duration> usual = window.usual();
+    long limit =
+        usual.map(one -> one.multipliedBy(LATE_FACTOR)).orElseGet(window::patience).toNanos();
+    long silence =
+        Math.clamp(usual.orElse(Duration.ZERO).toNanos(), patienceNanos(), MOST_PATIENCE.toNanos());
+    long began = System.nanoTime();
+    while (true) {
+      long before = source.bytesReceived();
+      Future<T> done = answers.poll(silence, TimeUnit.NANOSECONDS);
+      if (done != null || source.bytesReceived() == before || System.nanoTime() - began > limit) {
+        return done;
+      }
+    }
+  }
+
+  private interface Attempt<T> {
+    T at(Standing source) throws IOException;
+  }
+
+  /** Waits for any answer, and gives null once the source that was asked last is late. */
+  private interface Wait<T> {
+    @Nullable Future<T> on(RecordSource last, CompletionService<T> answers)
+        throws InterruptedException;
+  }
+
+  private <T> T hedged(
+      List<Standing> untried, Attempt<T> attempt, Wait<T> wait, List<Future<T>> asked)
+      throws IOException {
     CompletionService<T> answers = new ExecutorCompletionService<>(threads);
     IOException failure = null;
     for (int pending = 0; pending > 0 || !untried.isEmpty(); ) {
@@ -134,9 +206,9 @@ public final class PublicRecord implements AutoCloseable {
           done = answers.take();
         } else {
           Standing next = takeBest(untried);
-          Future<T> _ = answers.submit(() -> timed(next, question));
+          asked.add(answers.submit(() -> attempt.at(next)));
           pending++;
-          done = answers.poll(patienceNanos(), TimeUnit.NANOSECONDS);
+          done = wait.on(next.source, answers);
           if (done == null) {
             next.failed();
             continue;
@@ -206,7 +278,9 @@ public final class PublicRecord implements AutoCloseable {
       standing.succeeded();
       return answer;
     } catch (IOException e) {
-      standing.failed();
+      if (!Thread.currentThread().isInterrupted()) {
+        standing.failed();
+      }
       throw e;
     } catch (UncheckedIOException e) {
       standing.failed();

@@ -36,6 +36,16 @@ public interface RecordSource {
     }
   }
 
+  /** A count that grows while any answer from this source is arriving, if the source can tell. */
+  default long bytesReceived() {
+    return 0;
+  }
+
+  /** False if the source would itself have to fetch this full bundle from elsewhere. */
+  default boolean stores(long bundle) {
+    return true;
+  }
+
   /** The bytes, unless they are over the limit. */
   static byte[] bounded(String path, byte[] bytes, int maxBytes) throws BadRecordException {
     if (bytes.length > maxBytes) {

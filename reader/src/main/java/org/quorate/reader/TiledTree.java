@@ -2,6 +2,7 @@ package org.quorate.reader;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class TiledTree implements Tree {
   private record Cached(Tile tile, List<Hash> hashes) {}
 
   private final PublicRecord record;
+  private final Object upperTiles = new Object();
   private final long size;
   private final Map<Integer, List<Hash>> edge;
   private final AtomicReferenceArray<Cached> cache;
@@ -75,6 +77,16 @@ final class TiledTree implements Tree {
 
   /** One hash tile, at its width in this tree. */
   List<Hash> hashes(int level, long index) throws IOException {
+    if (level == 0) {
+      return cachedOrFetched(level, index);
+    }
+    // Every bundle under way needs the same upper tile, and one fetch serves them all.
+    synchronized (upperTiles) {
+      return cachedOrFetched(level, index);
+    }
+  }
+
+  private List<Hash> cachedOrFetched(int level, long index) throws IOException {
     Tile tile = Tile.at(level, index, size);
     List<Hash> partial = edge.get(level);
     if (!tile.isFull() && partial != null) {
@@ -104,7 +116,7 @@ final class TiledTree implements Tree {
   Entries bundle(long index) throws IOException {
     Tile tile = Tile.at(Tile.ENTRIES, index, size);
     Hash _ = rootOf(tile); // Fetched now, so that its failure is not blamed on a bundle.
-    return record.ask(source -> bundle(index, source));
+    return record.askForBundle(index, source -> bundle(index, source));
   }
 
   /** One bundle from one source. */
@@ -153,6 +165,7 @@ final class TiledTree implements Tree {
   /** Reads a tile, or the full one in its place: a server may drop partial tiles once it has it. */
   private static <T> List<T> read(RecordSource source, Tile tile, int maxBytes, Decoder<T> decoder)
       throws IOException {
+    AccessDeniedException denied = null;
     for (Tile candidate : tile.isFull() ? List.of(tile) : List.of(tile, tile.full())) {
       try {
         return decoder.decode(source.read(candidate.path(), maxBytes), candidate.width());
@@ -160,7 +173,12 @@ final class TiledTree implements Tree {
         throw new BadRecordException(tile.start(), candidate.path() + ": " + e.getMessage());
       } catch (NoSuchFileException e) {
         // Try the next, or report it below.
+      } catch (AccessDeniedException e) {
+        denied = e; // Some static hosts say this of a missing file, so it proves no fault.
       }
+    }
+    if (denied != null) {
+      throw new IOException(denied.getMessage(), denied);
     }
     throw new BadRecordException(tile.start(), tile.path() + " is missing from " + source);
   }

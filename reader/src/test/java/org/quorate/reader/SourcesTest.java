@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.tlog.SignedHead;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.ListenOptions;
@@ -70,6 +72,53 @@ class SourcesTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void aStaticHostThatRedirectsAndForbidsMissingFiles() throws IOException {
+    FakeReplica log = FakeReplica.honest(600);
+    SignedHead older = FakeReplica.honest(300).head;
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String[] parts = exchange.getRequestURI().getPath().split("/", 3);
+            if (!parts[1].equals("files")) {
+              String next = parts[1].equals("loop") ? "loop" : "files";
+              exchange.getResponseHeaders().set("Location", "/" + next + "/" + parts[2]);
+              exchange.sendResponseHeaders(308, -1);
+            } else if (parts[2].contains("001.p/") && !parts[2].startsWith("tile/1")) {
+              exchange.sendResponseHeaders(403, -1); // Dropped, since the full tile is there.
+            } else {
+              byte[] file =
+                  parts[2].equals("checkpoint") ? older.note() : log.read(parts[2], 1 << 20);
+              exchange.sendResponseHeaders(200, file.length);
+              exchange.getResponseBody().write(file);
+            }
+          }
+        });
+    server.start();
+    String host = "http://127.0.0.1:" + server.getAddress().getPort();
+    try (PublicRecord record = PublicRecord.at(host + "/moved");
+        PublicRecord loop = PublicRecord.at(host + "/loop")) {
+      CertifiedLog read =
+          new HeadTracker(record, FakeReplica.POLICY, new byte[0], _ -> {}).refresh();
+      assertArrayEquals(log.entry(299), read.entry(299));
+      assertThrows(IOException.class, () -> loop.read("checkpoint", 1));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aRedirectMayGoToHttpsAndNeverFromIt() throws IOException {
+    URI plain = URI.create("http://example.org/a");
+    URI secure = URI.create("https://example.org/a");
+    assertEquals(secure, WebSource.target(plain, secure.toString(), 1));
+    assertThrows(IOException.class, () -> WebSource.target(secure, plain.toString(), 1));
+    assertThrows(IOException.class, () -> WebSource.target(plain, "ftp://example.org/a", 1));
   }
 
   @Test

@@ -15,35 +15,52 @@ public final class EntryBundle {
   private EntryBundle() {}
 
   public static byte[] encode(List<byte[]> entries) {
-    int length = 0;
+
     for (byte[] entry : entries) {
       if (entry.length > MAX_ENTRY_BYTES) {
         throw new IllegalArgumentException(
             "an entry of " + entry.length + " bytes is over the limit of " + MAX_ENTRY_BYTES);
       }
-      length += Short.BYTES + entry.length;
     }
-    ByteBuffer out = ByteBuffer.allocate(length);
+    ByteBuffer out = ByteBuffer.allocate(encodedBytes(entries));
     entries.forEach(entry -> out.putShort((short) entry.length).put(entry));
     return out.array();
   }
 
+  /** The length of what {@link #encode} gives. */
+  public static int encodedBytes(List<byte[]> entries) {
+    return entries.stream().mapToInt(entry -> Short.BYTES + entry.length).sum();
+  }
+
   /** Reads exactly {@code width} entries; anything else is an IllegalArgumentException. */
   public static List<byte[]> decode(byte[] bundle, int width) {
+    List<byte[]> entries = decodeUpTo(bundle, width);
+    if (entries.size() < width) {
+      throw new IllegalArgumentException(
+          "the bundle ends after " + entries.size() + " of its " + width + " entries");
+    }
+    if (encodedBytes(entries) < bundle.length) {
+      throw new IllegalArgumentException("the bundle has bytes after its " + width + " entries");
+    }
+    return entries;
+  }
+
+  /** For a bundle that may be damaged: reads entries for as long as their lengths fit. */
+  public static List<byte[]> decodeAsFarAsPossible(byte[] bundle) {
+    return decodeUpTo(bundle, Tile.WIDTH);
+  }
+
+  private static List<byte[]> decodeUpTo(byte[] bundle, int width) {
     ByteBuffer in = ByteBuffer.wrap(bundle);
     List<byte[]> entries = new ArrayList<>();
-    while (entries.size() < width) {
-      int length = in.remaining() < Short.BYTES ? -1 : Short.toUnsignedInt(in.getShort());
-      if (length < 0 || length > in.remaining()) {
-        throw new IllegalArgumentException(
-            "the bundle ends after " + entries.size() + " of its " + width + " entries");
+    while (entries.size() < width && in.remaining() >= Short.BYTES) {
+      int length = Short.toUnsignedInt(in.getShort());
+      if (length > in.remaining()) {
+        break;
       }
       byte[] entry = new byte[length];
       in.get(entry);
       entries.add(entry);
-    }
-    if (in.hasRemaining()) {
-      throw new IllegalArgumentException("the bundle has bytes after its " + width + " entries");
     }
     return entries;
   }

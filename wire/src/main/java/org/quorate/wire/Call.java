@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request at a client, from its queueing to its answer. Confined to its link's loop. */
@@ -88,6 +89,10 @@ final class Call {
     } else if (body.chunks() >= MAX_CHUNKS) {
       fail("its answer comes in too many pieces", false);
     } else if (!ended) {
+      IntConsumer listener = request.progress();
+      if (listener != null) {
+        listener.accept(chunk.readableBytes());
+      }
       body.add(chunk);
     }
   }

@@ -78,6 +78,13 @@ final class Link {
   private void start(Call call) {
     if (call.request.patient()) {
       patient.add(call);
+      Futures.then(
+          call.result,
+          (_, _) -> {
+            if (call.result.isCancelled()) {
+              EventLoops.run(loop, () -> call.fail("it was cancelled", false));
+            }
+          });
     }
     call.watchTime();
     if (call.result.isDone()) {

@@ -2,11 +2,13 @@ package org.quorate.wire;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP request. Header names are in lower case, and the path has no query.
  *
- * @param patient see {@link #untilStalled}
+ * @param progress null unless the request is patient; see {@link #untilStalled}
  */
 public record Request(
     String method,
@@ -14,12 +16,12 @@ public record Request(
     byte[] body,
     Map<String, String> headers,
     Caller caller,
-    boolean patient) {
+    @Nullable IntConsumer progress) {
   private static final byte[] EMPTY = new byte[0];
 
   public Request(
       String method, String path, byte[] body, Map<String, String> headers, Caller caller) {
-    this(method, path, body, headers, caller, false);
+    this(method, path, body, headers, caller, null);
   }
 
   public static Request get(String path) {
@@ -33,11 +35,11 @@ public record Request(
   public Request withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
-    return new Request(method, path, body, more, caller, patient);
+    return new Request(method, path, body, more, caller, progress);
   }
 
   public Request withBody(byte[] other) {
-    return new Request(method, path, other, headers, caller, patient);
+    return new Request(method, path, other, headers, caller, progress);
   }
 
   /**
@@ -45,7 +47,19 @@ public record Request(
    * this answer, or of answers asked for earlier on the same connection.
    */
   public Request untilStalled() {
-    return new Request(method, path, body, headers, caller, true);
+    return untilStalled(_ -> {});
+  }
+
+  /**
+   * As {@link #untilStalled()}, and tells an event loop's listener the size of each piece of the
+   * answer. Cancelling such a request's future stops the transfer.
+   */
+  public Request untilStalled(IntConsumer listener) {
+    return new Request(method, path, body, headers, caller, listener);
+  }
+
+  boolean patient() {
+    return progress != null;
   }
 
   @Override
