@@ -3,7 +3,6 @@ package org.quorate.board;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.quorate.protocol.BallotVerifier;
@@ -55,33 +54,45 @@ final class Admission {
     this.verifier = new BallotVerifier(replica.manifest(), replica.election());
   }
 
+  /** Makes every check but that of a ballot's proofs. No replica acks an entry that fails it. */
+  Verdict screen(Candidate candidate) {
+    try {
+      return switch (candidate.item().kind()) {
+        case CLOSE -> judgeClose(candidate);
+        case OPENING -> judgeOpening(candidate);
+        case AMENDMENT, EXTENSION -> Verdict.invalid("an unknown kind of entry");
+        case BALLOT -> {
+          replica.member(candidate.item().key());
+          yield Verdict.ADMITTED;
+        }
+      };
+    } catch (IllegalArgumentException e) {
+      return Verdict.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Whether this worker has lately checked the proofs of this very ballot. */
+  boolean verified(Item ballot) {
+    return Arrays.equals(valid.get(ballot.key() % REMEMBERED), ballot.leafHash());
+  }
+
   /**
-   * One verdict each, with all the ballots verified together. An item that the log has already
-   * decided is admitted unchecked: ordering it again cannot change the log.
+   * One verdict each, with all the ballots verified together. A ballot that the log has already
+   * decided is admitted unverified: ordering it again cannot change the log.
    */
   List<Verdict> judge(List<Candidate> candidates) {
-    List<Verdict> verdicts =
-        new ArrayList<>(Collections.nCopies(candidates.size(), Verdict.ADMITTED));
+    List<Verdict> verdicts = new ArrayList<>();
     List<Integer> ballots = new ArrayList<>();
-    for (int i = 0; i < candidates.size(); i++) {
-      Candidate candidate = candidates.get(i);
+    for (Candidate candidate : candidates) {
       Item item = candidate.item();
-      try {
-        switch (item.kind()) {
-          case CLOSE -> verdicts.set(i, judgeClose(candidate));
-          case OPENING -> verdicts.set(i, judgeOpening(candidate));
-          case AMENDMENT, EXTENSION -> verdicts.set(i, Verdict.invalid("an unknown kind of entry"));
-          case BALLOT -> {
-            int member = replica.member(item.key());
-            if (!log.decided(item)
-                && !Arrays.equals(valid.get(member % REMEMBERED), item.leafHash())) {
-              ballots.add(i);
-            }
-          }
-        }
-      } catch (IllegalArgumentException e) {
-        verdicts.set(i, Verdict.invalid(String.valueOf(e.getMessage())));
+      Verdict screened = screen(candidate);
+      if (screened.admitted()
+          && item.kind() == Item.Kind.BALLOT
+          && !log.decided(item)
+          && !verified(item)) {
+        ballots.add(verdicts.size());
       }
+      verdicts.add(screened);
     }
     if (!ballots.isEmpty()) {
       var results = verifier.verify(ballots.stream().map(i -> candidates.get(i).entry()).toList());

@@ -2,14 +2,14 @@ package org.quorate.board;
 
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.quorate.board.Admission.Candidate;
 import org.quorate.board.Admission.Verdict;
 import org.quorate.reader.Proven;
+import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
 import org.quorate.wire.Batcher;
 import org.quorate.wire.Request;
@@ -17,8 +17,6 @@ import org.quorate.wire.Response;
 
 /** Takes entries from the public, and answers each with a receipt or a refusal. */
 final class Intake implements AutoCloseable {
-  /** Never reached: the spreader's room is the tighter bound. */
-  private static final int QUEUE = 4096;
 
   /** Connections past their allowance share this many verifications per {@link #SLOW_PERIOD}. */
   private static final int SLOW_QUEUE = 24;
@@ -26,14 +24,20 @@ final class Intake implements AutoCloseable {
   private static final Duration SLOW_PERIOD = Duration.ofMillis(100);
   private static final Duration RETRY = Duration.ofMillis(200);
 
+  private static final Response NOT_CURRENT =
+      Response.busy(RETRY, "no quorum confirms that this replica is up to date");
+
   private final Replica replica;
   private final LogIndex log;
-  private final Admission admission;
-  private final Spreader spreader;
+
+  private final VerifyQueue queue;
+  private final BatchSender sender;
+  private final EchoGuard echoGuard;
+  private final SharedCall<Long> confirmedSize;
   private final Waiters waiters;
   private final Archive archive;
   private final Standing standing = new Standing();
-  private final Batcher<Candidate, Verdict> main;
+
   private final Batcher<Candidate, Verdict> slow;
   private final Counter invalid;
 
@@ -41,20 +45,22 @@ final class Intake implements AutoCloseable {
       Replica replica,
       LogIndex log,
       Admission admission,
-      Spreader spreader,
+      VerifyQueue queue,
+      BatchSender sender,
+      Ordering ordering,
       Waiters waiters,
       Archive archive) {
     this.replica = replica;
     this.log = log;
-    this.admission = admission;
-    this.spreader = spreader;
+    this.queue = queue;
+    this.sender = sender;
     this.waiters = waiters;
     this.archive = archive;
     int perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
-    // More workers send less often each, so that certificates do not multiply with them.
-    int workers = replica.peers().workerCount(replica.peers().self());
-    Duration gather = replica.pace().multipliedBy(Math.ceilDiv(workers, 2));
-    main = new Batcher<>("verify", replica.threads(), perBatch, QUEUE, gather, this::admit);
+    echoGuard =
+        new EchoGuard(
+            replica.peers().self(), replica.peers().count(), replica.committee().faults());
+    confirmedSize = new SharedCall<>("confirm-size", ordering::confirmedSize);
     slow =
         new Batcher<>(
             "verify-slowly",
@@ -62,7 +68,7 @@ final class Intake implements AutoCloseable {
             perBatch,
             Math.min(SLOW_QUEUE, perBatch - 1),
             SLOW_PERIOD,
-            this::admit);
+            admission::judge);
     invalid = replica.metrics().counter("quorate.entries.invalid", "Entries refused as invalid");
   }
 
@@ -80,18 +86,53 @@ final class Intake implements AutoCloseable {
       return refuse(Verdict.invalid(String.valueOf(e.getMessage())));
     }
     Item item = candidate.item();
-    if (log.decided(item) || spreader.carries(item)) {
+    Standing.Account account = standing.of(request.caller().connection());
+    if (expected != Item.Kind.BALLOT || log.decided(item) || sender.carries(item)) {
+      return take(candidate, account);
+    }
+    Duration hold = echoGuard.hold(item, account.echoes, sender.usualCertifyMs());
+    return (hold.isZero() ? take(candidate, account) : takeAfter(hold, candidate, account))
+        .thenApply(
+            response -> {
+              if (response.status() == 200) {
+                echoGuard.decided(item, account.echoes);
+              }
+              return response;
+            });
+  }
+
+  private CompletableFuture<Response> takeAfter(
+      Duration hold, Candidate candidate, Standing.Account account) {
+    return waiters
+        .awaitAtMost(hold, () -> log.decidedAt(candidate.item()))
+        .thenCompose(_ -> take(candidate, account));
+  }
+
+  private CompletableFuture<Response> take(Candidate candidate, Standing.Account account) {
+    Item item = candidate.item();
+    if (log.decided(item) || sender.carries(item)) {
       return outcome(item);
     }
-    if (!spreader.hasRoom(main.size())) {
+    if (!sender.hasRoom(queue.ownWaiting())) {
       return Response.busy(RETRY, "this replica has more ballots than are being ordered").now();
     }
-    return verify(candidate, standing.of(request.caller().connection()))
+    return verify(candidate, account)
         .thenCompose(verdict -> verdict.admitted() ? outcome(item) : refuse(verdict));
+  }
+
+  void committed(Feed.Batch batch) {
+    echoGuard.committed(batch);
   }
 
   /** What the board holds for a member. */
   CompletableFuture<Response> member(int member) {
+    return log.decidedAt(member) == LogIndex.UNDECIDED
+        ? whenCurrent(() -> hint(member))
+        : hint(member);
+  }
+
+  /** What this worker holds for a member. Its "not voted" may be stale. */
+  CompletableFuture<Response> hint(int member) {
     return log.decidedAt(member) == LogIndex.UNDECIDED
         ? Response.text(404, "this member has not voted").now()
         : waiters
@@ -101,39 +142,45 @@ final class Intake implements AutoCloseable {
 
   CompletableFuture<Response> closeEntry() {
     return log.closePosition() == LogIndex.UNDECIDED
+        ? whenCurrent(this::ownCloseEntry)
+        : ownCloseEntry();
+  }
+
+  private CompletableFuture<Response> ownCloseEntry() {
+    return log.closePosition() == LogIndex.UNDECIDED
         ? Response.text(404, "the board is open").now()
         : waiters.await(log::closePosition).thenCompose(position -> prove(200, position));
   }
 
+  /**
+   * Answers once this worker holds every entry that anybody had a receipt for when it was asked.
+   */
+  private CompletableFuture<Response> whenCurrent(Supplier<CompletableFuture<Response>> answer) {
+    return confirmedSize
+        .call()
+        .thenCompose(size -> waiters.await(() -> size - 1))
+        .handle((_, failure) -> failure == null)
+        .thenCompose(current -> current ? answer.get() : NOT_CURRENT.now());
+  }
+
+  /**
+   * What passes the slow lane is remembered as valid, so the main queue does not verify it again.
+   */
   private CompletableFuture<Verdict> verify(Candidate candidate, Standing.Account account) {
     CompletableFuture<Verdict> verdict =
         account.enter()
-            ? main.submit(candidate).whenComplete((_, _) -> account.leave())
-            : slow.submit(candidate);
+            ? queue.submitOwn(candidate).whenComplete((_, _) -> account.leave())
+            : slow.submit(candidate)
+                .thenCompose(
+                    first ->
+                        first.admitted()
+                            ? queue.submitOwn(candidate)
+                            : CompletableFuture.completedFuture(first));
     return verdict.thenApply(
         judged -> {
           account.judged(judged.admitted());
           return judged;
         });
-  }
-
-  /** Ballots go off together. Anything else goes alone, as peers may not be ready to admit it. */
-  private List<Verdict> admit(List<Candidate> candidates) {
-    List<Verdict> verdicts = admission.judge(candidates);
-    List<Candidate> admitted =
-        IntStream.range(0, candidates.size())
-            .filter(i -> verdicts.get(i).admitted())
-            .mapToObj(candidates::get)
-            .toList();
-    spreader.spread(admitted.stream().filter(Intake::isBallot).toList());
-    admitted.stream()
-        .filter(other -> !isBallot(other))
-        .forEach(other -> spreader.spread(List.of(other)));
-    return verdicts;
-  }
-
-  private static boolean isBallot(Candidate candidate) {
-    return candidate.item().kind() == Item.Kind.BALLOT;
   }
 
   private CompletableFuture<Response> refuse(Verdict verdict) {
@@ -170,7 +217,7 @@ final class Intake implements AutoCloseable {
 
   @Override
   public void close() {
-    main.close();
+    confirmedSize.close();
     slow.close();
   }
 }

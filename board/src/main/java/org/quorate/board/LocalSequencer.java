@@ -25,8 +25,7 @@ import org.quorate.wire.Routes;
 
 /** Runs the sequencer in this process, and joins it to its peers and to the replica's workers. */
 final class LocalSequencer implements Ordering, AutoCloseable {
-  /** Consensus repeats what matters, so an older message is not worth holding. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(2);
 
   /** Time for the smallest answer on the slowest link. The asker sizes them to take a second. */
   private static final Duration STRETCH_TIMEOUT = Duration.ofSeconds(30);
@@ -36,6 +35,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final Peers peers;
   private final List<Endpoint> others;
   private final Sequencer sequencer;
+  private final SharedCall<Long> sizePoll;
 
   LocalSequencer(Replica replica, Path folder) throws IOException {
     peers = replica.peers();
@@ -56,18 +56,17 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 keys.log(),
                 keys.cosigner(),
                 replica.clock()),
-            Timing.DEFAULT.withPace(replica.pace()));
+            Timing.DEFAULT);
     sequencer = Sequencer.start(config, folder, this::send, this::sendStretches, replica.onFatal());
 
+    sizePoll = new SharedCall<>("poll-sizes", () -> pollSizes(replica.committee().quorum()));
     replica
         .metrics()
         .gauge("quorate.sequencer.round", "The consensus round", () -> sequencer.status().round());
   }
 
   private void send(int to, byte[] message) {
-    Futures.then(
-        peers.send(others.get(to - 1), Request.post(PeerProtocol.CONSENSUS, message), TIMEOUT),
-        (_, _) -> {});
+    peers.tell(others.get(to - 1), Request.post(PeerProtocol.CONSENSUS, message));
   }
 
   private void sendStretches(int to, byte[] message) {
@@ -75,7 +74,35 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     Futures.then(peers.send(others.get(to - 1), request, STRETCH_TIMEOUT), (_, _) -> {});
   }
 
+  private CompletableFuture<Long> pollSizes(int quorum) {
+    List<CompletableFuture<Long>> sizes =
+        IntStream.rangeClosed(1, peers.count()).mapToObj(this::sizeOf).toList();
+    return SizePoll.run(sizes, quorum, sequencer::committedSize);
+  }
+
+  private CompletableFuture<Long> sizeOf(int replica) {
+    return replica == peers.self()
+        ? CompletableFuture.completedFuture(sequencer.committedSize())
+        : peers
+            .send(others.get(replica - 1), Request.get(PeerProtocol.SIZE), SIZE_TIMEOUT)
+            .thenApply(reply -> PeerProtocol.decodeSize(RemoteSequencer.body(reply)));
+  }
+
+  private static Response size(long size) {
+    return Response.ok(PeerProtocol.encodeSize(size));
+  }
+
   void route(Routes routes) {
+    // Until it is ready, its disk may hold less than it once signed.
+    routes.get(
+        PeerProtocol.SIZE,
+        _ ->
+            (sequencer.status().ready()
+                    ? size(sequencer.committedSize())
+                    : Response.busy(Duration.ZERO))
+                .now());
+    routes.get(
+        PeerProtocol.CONFIRMED_SIZE, own(_ -> confirmedSize().thenApply(LocalSequencer::size)));
     routes.post(
         PeerProtocol.STRETCHES,
         request -> {
@@ -139,7 +166,13 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Long> confirmedSize() {
+    return sizePoll.call();
+  }
+
+  @Override
   public void close() {
+    sizePoll.close();
     sequencer.close();
   }
 }

@@ -14,4 +14,7 @@ interface Ordering {
   CompletableFuture<Feed> feed(long position, long headSize);
 
   CompletableFuture<Sequencer.Status> status();
+
+  /** A size of this replica's log that holds every entry with a receipt. See {@link SizePoll}. */
+  CompletableFuture<Long> confirmedSize();
 }

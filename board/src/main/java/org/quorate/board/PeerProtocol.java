@@ -4,11 +4,22 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Encoder;
 
 /** The routes of the mutual-TLS ports, and the framing of their lists. */
 public final class PeerProtocol {
-  /** Worker to worker: a {@link Batch}; the answer is the 64-byte ack. */
-  public static final String SPREAD = "/peer/1/spread";
+  /** Worker to worker: a {@link Batch} to store and verify; the answer is the 64-byte ack. */
+  public static final String VERIFY = "/peer/1/spread/verify";
+
+  /** The same for a batch whose ballots others verify. */
+  public static final String STORE = "/peer/1/spread/store";
+
+  /** Sequencer to sequencer: the answer is the size of its durable log, in 64 bits. */
+  static final String SIZE = "/peer/1/size";
+
+  /** Worker to its own sequencer: the answer is a size that covers every receipt so far. */
+  static final String CONFIRMED_SIZE = "/own/1/confirmed-size";
 
   /** Worker to worker: a list of digests; the answer lists those batches that it holds. */
   public static final String FETCH = "/peer/1/fetch";
@@ -31,6 +42,14 @@ public final class PeerProtocol {
   static final int MAX_FETCH = 256;
 
   private PeerProtocol() {}
+
+  static byte[] encodeSize(long size) {
+    return new Encoder().u64(size).toBytes();
+  }
+
+  static long decodeSize(byte[] body) {
+    return Decoder.whole(body, Decoder::u64);
+  }
 
   /** Each element after its 32-bit length. */
   public static byte[] join(List<byte[]> elements) {

@@ -2,7 +2,6 @@ package org.quorate.board;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.quorate.protocol.Definition;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Network;
@@ -93,14 +91,6 @@ final class Peers {
     return workers.get(replica - 1).get((lane + skip) % workerCount(replica));
   }
 
-  /** The first worker from the lane's own on that has not failed lately. */
-  Endpoint liveWorker(int replica, int lane) {
-    return IntStream.range(0, workerCount(replica))
-        .mapToObj(skip -> worker(replica, lane, skip))
-        .min(Comparator.comparing(this::shunned))
-        .orElseThrow();
-  }
-
   boolean shunned(Endpoint peer) {
     return health(peer).shunnedUntil - System.nanoTime() > 0;
   }
@@ -111,6 +101,15 @@ final class Peers {
 
   private Health health(Endpoint peer) {
     return health.computeIfAbsent(peer, _ -> new Health());
+  }
+
+  /** Sends a message that may be lost, and that has no answer. */
+  void tell(Endpoint to, Request request) {
+    network.tell(to, request);
+  }
+
+  void after(Duration delay, Runnable task) {
+    network.after(delay, task);
   }
 
   /** Sends within the bound on unanswered bytes, and shuns a peer that does not answer. */

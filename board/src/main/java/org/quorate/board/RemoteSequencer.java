@@ -6,7 +6,6 @@ import org.quorate.sequencer.Certificate;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Sequencer;
 import org.quorate.wire.Endpoint;
-import org.quorate.wire.Futures;
 import org.quorate.wire.Json;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
@@ -26,7 +25,12 @@ final class RemoteSequencer implements Ordering {
 
   @Override
   public void submit(Certificate certificate) {
-    Futures.then(call(Request.post(PeerProtocol.SUBMIT, certificate.encode())), (_, _) -> {});
+    peers.tell(sequencer, Request.post(PeerProtocol.SUBMIT, certificate.encode()));
+  }
+
+  @Override
+  public CompletableFuture<Long> confirmedSize() {
+    return call(Request.get(PeerProtocol.CONFIRMED_SIZE)).thenApply(PeerProtocol::decodeSize);
   }
 
   @Override
@@ -44,7 +48,7 @@ final class RemoteSequencer implements Ordering {
     return peers.send(sequencer, request, TIMEOUT).thenApply(RemoteSequencer::body);
   }
 
-  private static byte[] body(Response response) {
+  static byte[] body(Response response) {
     if (response.status() != 200) {
       throw new IllegalStateException("the sequencer answered " + response.status());
     }

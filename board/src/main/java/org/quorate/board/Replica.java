@@ -1,7 +1,6 @@
 package org.quorate.board;
 
 import java.time.Clock;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -9,18 +8,13 @@ import org.quorate.protocol.Manifest;
 import org.quorate.sequencer.Committee;
 import org.quorate.wire.Metrics;
 
-/**
- * What all the parts of a replica in one process share.
- *
- * @param pace under load, the least time between two batches and between two consensus rounds
- */
+/** What all the parts of a replica in one process share. */
 record Replica(
     ElectionFolder election,
     ReplicaKeyring keys,
     Committee committee,
     Peers peers,
     Clock clock,
-    Duration pace,
     int threads,
     Metrics metrics,
     Consumer<Throwable> onFatal) {

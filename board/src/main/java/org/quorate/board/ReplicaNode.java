@@ -3,7 +3,6 @@ package org.quorate.board;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -44,7 +43,6 @@ public final class ReplicaNode implements AutoCloseable {
   /**
    * How to run.
    *
-   * @param pace under load, the least time between batches and between consensus rounds
    * @param threads how many cores may verify ballots at once
    * @param onFatal called when the disk fails; nothing is confirmed afterwards
    */
@@ -55,14 +53,10 @@ public final class ReplicaNode implements AutoCloseable {
       Part part,
       Clock clock,
       @Nullable PublicCertificate certificate,
-      Duration pace,
       int threads,
       Consumer<Throwable> onFatal) {
 
-    public static final Duration DEFAULT_PACE =
-        Duration.ofMillis(Long.getLong("quorate.pace.ms", 10));
-
-    /** With the default pace and all cores; a disk failure ends the process. */
+    /** With all cores; a disk failure ends the process. */
     public Config(
         ElectionFolder election,
         ReplicaKeyring keys,
@@ -77,7 +71,6 @@ public final class ReplicaNode implements AutoCloseable {
           part,
           clock,
           certificate,
-          DEFAULT_PACE,
           Runtime.getRuntime().availableProcessors(),
           Fatal::stop);
     }
@@ -187,7 +180,6 @@ public final class ReplicaNode implements AutoCloseable {
         new Committee(config.election().manifest().id(), keys),
         new Peers(definition, config.keys().numberIn(definition), network),
         config.clock(),
-        config.pace(),
         config.threads(),
         new Metrics(),
         config.onFatal());

@@ -19,6 +19,7 @@ final class Standing {
 
   /** One connection's record. */
   static final class Account {
+    final Echoes echoes = new Echoes();
     private int allowance = INITIAL;
     private int queued;
 

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.consensus.Digest;
 import org.quorate.wire.Batcher;
 
 /** Syncs admitted batches, many to a sync, and only then signs for them. */
@@ -15,33 +18,49 @@ final class Vault implements AutoCloseable {
   /** Above what the bounds on own and on peers' batches let through at once. */
   private static final int CAPACITY = 1 << 14;
 
+  /** Under load, the least time between two syncs. A beat's batches then need two or three. */
+  private static final Duration BETWEEN_SYNCS =
+      Duration.ofNanos(1000 * Long.getLong("quorate.x.sync", 1500));
+
+  private record Job(Batch batch, boolean verified) {}
+
   private final Replica replica;
   private final BatchStore store;
-  private final Batcher<Batch, byte[]> writer;
+  private final Batcher<Job, byte[]> writer;
   private volatile boolean closed;
 
   Vault(Replica replica, BatchStore store) {
     this.replica = replica;
     this.store = store;
-    this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, Duration.ZERO, this::keepAll);
+    this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, BETWEEN_SYNCS, this::keepAll);
   }
 
   /** Completes with this replica's ack. If the disk fails, the node stops and no ack is made. */
-  CompletableFuture<byte[]> keep(Batch batch) {
-    return writer.submit(batch);
+  CompletableFuture<byte[]> storeAndSign(Batch batch, boolean verified) {
+    return writer.submit(new Job(batch, verified));
   }
 
-  /** Whether it is stored, and so was admitted here or certified. */
   boolean has(Batch batch) {
     return store.has(batch.digest());
   }
 
-  private List<byte[]> keepAll(List<Batch> batches) {
-    put(batches);
-    return Arrays.asList(
-        replica
-            .committee()
-            .signAcks(replica.keys().signing(), batches.stream().map(Batch::digest).toList()));
+  private List<byte[]> keepAll(List<Job> jobs) {
+    put(jobs.stream().map(Job::batch).toList());
+    Iterator<byte[]> verified = sign(jobs, true);
+    Iterator<byte[]> stored = sign(jobs, false);
+    return jobs.stream().map(job -> (job.verified() ? verified : stored).next()).toList();
+  }
+
+  private Iterator<byte[]> sign(List<Job> jobs, boolean verified) {
+    List<Digest> digests =
+        jobs.stream()
+            .filter(job -> job.verified() == verified)
+            .map(job -> job.batch().digest())
+            .toList();
+    return digests.isEmpty()
+        ? Collections.emptyIterator()
+        : Arrays.asList(replica.committee().signAcks(replica.keys().signing(), digests, verified))
+            .iterator();
   }
 
   /** Stores without signing, on the caller's thread. */

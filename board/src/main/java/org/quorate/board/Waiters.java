@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.quorate.tlog.SignedHead;
@@ -45,11 +46,19 @@ final class Waiters {
     return waiter.covered();
   }
 
+  /**
+   * Completes when {@link #await} would, or with {@link LogIndex#UNDECIDED} after the given time.
+   */
+  CompletableFuture<Long> awaitAtMost(Duration time, LongSupplier position) {
+    return await(position)
+        .completeOnTimeout(LogIndex.UNDECIDED, time.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   /** Call after each new head, and at least once a second, from one thread. */
   void wake() {
     for (var each = waiting.iterator(); each.hasNext(); ) {
       Waiter waiter = each.next();
-      if (settle(waiter)) {
+      if (waiter.covered().isDone() || settle(waiter)) {
         waited.record(Duration.ofNanos(System.nanoTime() - waiter.since()));
         each.remove();
         count.decrementAndGet();

@@ -17,6 +17,7 @@ import org.quorate.sequencer.Sequencer;
 import org.quorate.wire.Handler;
 import org.quorate.wire.Health;
 import org.quorate.wire.Metrics;
+import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 import org.quorate.wire.Routes;
 
@@ -24,6 +25,7 @@ import org.quorate.wire.Routes;
 final class Worker implements Closeable {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final String MEMBERS = "/members/";
+  private static final String HINTS = "/hints/";
 
   private final Replica replica;
   private final int index;
@@ -33,8 +35,10 @@ final class Worker implements Closeable {
   private final Vault vault;
   private final Quota quota;
   private final Admission admission;
-  private final Acknowledger acknowledger;
-  private final Spreader spreader;
+  private final Beat beat = new Beat();
+  private final VerifyQueue queue;
+  private final BatchReceiver receiver;
+  private final BatchSender sender;
   private final Archive archive;
   private final Waiters waiters;
   private final Intake intake;
@@ -55,12 +59,13 @@ final class Worker implements Closeable {
     vault = new Vault(replica, store);
     admission = new Admission(replica, log);
     quota = new Quota(peers.count(), System::nanoTime);
-    acknowledger = new Acknowledger(replica, admission, vault, quota);
-    spreader = new Spreader(replica, index, log, vault, ordering);
+    sender = new BatchSender(replica, index, log, vault, ordering);
+    queue = new VerifyQueue(replica.threads(), admission, beat, sender);
+    receiver = new BatchReceiver(peers, admission, queue, vault, quota);
     archive = new Archive(replica.manifest().encode(), log, store, fetcher);
     waiters = new Waiters(log, replica.metrics());
-    intake = new Intake(replica, log, admission, spreader, waiters, archive);
-    follower = new Follower(replica.manifest().policy(), ordering, log, waiters, this::credit);
+    intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, archive);
+    follower = new Follower(replica.manifest().policy(), ordering, log, waiters, this::committed);
     repair = new Repair(log, store, vault, fetcher, this::ownsLane);
   }
 
@@ -68,7 +73,9 @@ final class Worker implements Closeable {
     Metrics metrics = replica.metrics();
     metrics.gauge("quorate.log.size", "Committed entries", log.tree()::size);
     metrics.gauge(
-        "quorate.ballots.undecided", "Ballots taken here and not yet ordered", spreader::undecided);
+        "quorate.ballots.undecided", "Ballots taken here and not yet ordered", sender::undecided);
+    metrics.gauge(
+        "quorate.beat.ms", "The time between this worker's batches under load", beat::periodMs);
     metrics.gauge("quorate.receipts.awaited", "Requests that wait for a receipt", waiters::count);
     metrics.gauge(
         "quorate.batches.missing", "Committed batches still to be fetched", repair::behind);
@@ -78,7 +85,7 @@ final class Worker implements Closeable {
         Duration.ZERO,
         () -> {
           follower.step();
-          spreader.dropDecided();
+          sender.dropDecided();
         });
     background("tick", () -> {}, TICK, this::tick);
     background("repair", store::indexEarlierRuns, TICK, () -> repair.step(follower.ready()));
@@ -88,7 +95,8 @@ final class Worker implements Closeable {
     return lane % replica.peers().workerCount(replica.peers().self()) == index;
   }
 
-  private void credit(Feed.Batch batch) {
+  private void committed(Feed.Batch batch) {
+    intake.committed(batch);
     if (ownsLane(batch.lane()) || store.has(batch.digest())) {
       quota.earn(
           batch.origin(),
@@ -107,16 +115,19 @@ final class Worker implements Closeable {
   }
 
   private void tick() {
-    spreader.tick();
+    sender.tick(follower.ready());
+    beat.update(log.tree().size(), System.nanoTime(), sender.usualCertifyMs());
     if (log.closePosition() == LogIndex.UNDECIDED
         && !replica.clock().instant().isBefore(admission.boardCloses())) {
-      spreader.spread(List.of(Candidate.of(Close.scheduled().encode(replica.manifest()))));
+      sender.add(Candidate.of(Close.scheduled().encode(replica.manifest())));
+      sender.send();
     }
   }
 
   void routePeers(Routes routes) {
     routes
-        .post(PeerProtocol.SPREAD, acknowledger::receive)
+        .post(PeerProtocol.VERIFY, request -> receiver.receive(request, true))
+        .post(PeerProtocol.STORE, request -> receiver.receive(request, false))
         .post(PeerProtocol.FETCH, archive::batches);
   }
 
@@ -128,11 +139,8 @@ final class Worker implements Closeable {
             .post("/ballots", whenReady(request -> intake.post(Item.Kind.BALLOT, request)))
             .post("/close", whenReady(request -> intake.post(Item.Kind.CLOSE, request)))
             .post("/openings", whenReady(request -> intake.post(Item.Kind.OPENING, request)))
-            .get(
-                MEMBERS,
-                whenReady(
-                    request ->
-                        intake.member(replica.member(PathNumbers.after(MEMBERS, request, 1)[0]))))
+            .get(MEMBERS, whenReady(request -> intake.member(member(MEMBERS, request))))
+            .get(HINTS, whenReady(request -> intake.hint(member(HINTS, request))))
             .get("/close", whenReady(_ -> intake.closeEntry()))
             .get("/checkpoint", whenReady(_ -> record.checkpoint()))
             .get("/tile/", whenReady(record::tile))
@@ -145,6 +153,10 @@ final class Worker implements Closeable {
       routes.get("/" + name, _ -> Response.ofFile(replica.election().file(name)).now());
     }
     return routes;
+  }
+
+  private int member(String prefix, Request request) {
+    return replica.member(PathNumbers.after(prefix, request, 1)[0]);
   }
 
   private Handler whenReady(Handler handler) {
@@ -203,8 +215,8 @@ final class Worker implements Closeable {
   public void close() throws IOException {
     closed = true;
     intake.close();
-    acknowledger.close();
-    spreader.close();
+    queue.close();
+    sender.close();
     archive.close();
     vault.close();
     store.close();

@@ -206,7 +206,7 @@ class CastingTest {
   }
 
   private static int spread(Network from, Endpoint to, Batch batch) {
-    return from.send(to, Request.post(PeerProtocol.SPREAD, batch.encode()), TestBoard.PATIENCE)
+    return from.send(to, Request.post(PeerProtocol.VERIFY, batch.encode()), TestBoard.PATIENCE)
         .join()
         .status();
   }

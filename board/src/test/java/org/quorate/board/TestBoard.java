@@ -14,9 +14,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -32,8 +35,10 @@ import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.lab.LocalBooth;
 import org.quorate.reader.Endpoints;
 import org.quorate.tlog.Receipt;
+import org.quorate.wire.Endpoint;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
+import org.quorate.wire.Pin;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 
@@ -50,6 +55,12 @@ final class TestBoard implements AutoCloseable {
   final Manifest manifest;
   final HttpNetwork client = HttpNetwork.client(1);
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+
+  /** Replicas that no other replica can reach, and that can reach none. */
+  final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+
+  final AtomicLong entriesSpread = new AtomicLong();
+
   private final PortBlock ports = PortBlock.reserve();
   private final Path folder;
   private final int workers;
@@ -110,7 +121,9 @@ final class TestBoard implements AutoCloseable {
 
   void start(int replica, int part, Clock clock) throws IOException {
     var keys = election.replicaKeys(replica);
-    Network network = HttpNetwork.node(keys.tls(), 1);
+    Network network =
+        new WatchedNetwork(
+            HttpNetwork.node(keys.tls(), 1), to -> isCut(replica, to), entriesSpread);
     var config =
         new ReplicaNode.Config(
             election.folder(),
@@ -119,10 +132,15 @@ final class TestBoard implements AutoCloseable {
             part == SEQUENCER ? Part.SEQUENCER : Part.worker(part),
             clock,
             null,
-            ReplicaNode.Config.DEFAULT_PACE,
             2,
             fatal::add);
     running.put(data(replica, part), new Running(ReplicaNode.start(config, network), network));
+  }
+
+  private boolean isCut(int from, Endpoint to) {
+    return cutOff.stream()
+        .anyMatch(
+            r -> (r == from) != to.pin().equals(Pin.of(manifest.definition().replica(r).pin())));
   }
 
   Path data(int replica, int part) {

@@ -64,7 +64,6 @@ final class ReplicaCommand {
               only == null ? Part.WHOLE : only.part(),
               Clock.systemUTC(),
               node.publicCertificate(),
-              ReplicaNode.Config.DEFAULT_PACE,
               node.threads,
               Fatal::stop);
       return node.serve(keys.tls(), network -> ReplicaNode.start(config, network));

@@ -1,12 +1,14 @@
 package org.quorate.consensus;
 
-import java.util.Arrays;
 import org.quorate.consensus.Vote.Kind;
 
 /**
  * Decides when to give up on a round. Simplex is safe whenever a replica gives up, so nothing here
  * bears on safety. The clock of a round runs only while there is work, and the time-out grows only
  * when rounds end, so neither an idle day nor an outage leaves anything to undo.
+ *
+ * <p>A leader gets only a short <em>patience</em> to send a block that can be voted for. The full
+ * time-out is for the votes on such a block, which are not the leader's doing.
  */
 final class Pacemaker {
   /**
@@ -15,7 +17,11 @@ final class Pacemaker {
    */
   private static final int SLOWNESS_FACTOR = 6;
 
-  private static final int SAMPLES = 9;
+  /** The patience is this many times the usual wait for a proposal, or for its notarization. */
+  private static final int PATIENCE_FACTOR = 4;
+
+  /** The patience is at least this part of the least time-out. */
+  private static final int LEAST_PATIENCE_PART = 8;
 
   /** The time-out doubles at most this often, to about 7 minutes from the default. */
   private static final int MAX_DOUBLINGS = 10;
@@ -23,18 +29,14 @@ final class Pacemaker {
   /** A peer unheard for this many least time-outs is silent, however slow the rounds are. */
   private static final int MAX_SILENCE_FACTOR = 2;
 
-  /** A leader that talks and yet wastes turn after turn is passed over for up to 2^this waits. */
-  private static final int MAX_BENCH_DOUBLINGS = 6;
-
   private final int self;
   private final Membership members;
   private final Timing timing;
   private final Peers peers;
-  private final long[] durations = new long[SAMPLES];
-  private final int[] wastedTurns;
-  private final long[] benchedUntil;
-  private int sample;
-  private long usualTimeout;
+  private final Leaders leaders;
+  private final Median proposalWait;
+  private final Median voteWait;
+  private long lastNotarizedAt = -Timing.NEVER;
   private int timeoutsSinceCommit;
   private int skipsSinceWait;
   private long workSince = Timing.NEVER;
@@ -44,15 +46,23 @@ final class Pacemaker {
     this.members = members;
     this.timing = timing;
     this.peers = peers;
-    wastedTurns = new int[members.size() + 1];
-    benchedUntil = new long[members.size() + 1];
-    Arrays.fill(benchedUntil, -Timing.NEVER);
+    leaders = new Leaders(members, timing, peers);
+    proposalWait = new Median(members, timing.timeoutMs() / PATIENCE_FACTOR);
+    voteWait = new Median(members, 0);
   }
 
   /** Doubles after every f + 1 time-outs without a commit, since f may be the leaders' fault. */
   long timeout() {
     int doublings = Math.min(timeoutsSinceCommit / (members.faults() + 1), MAX_DOUBLINGS);
-    return Math.max(usualTimeout, timing.timeoutMs() << doublings);
+    return Math.max(SLOWNESS_FACTOR * voteWait.value(), timing.timeoutMs() << doublings);
+  }
+
+  /** Once more leaders have failed than can be faulty, it is the whole time-out. */
+  private long patience() {
+    long usual = PATIENCE_FACTOR * Math.max(proposalWait.value(), voteWait.value());
+    return timeoutsSinceCommit > members.faults()
+        ? timeout()
+        : Math.clamp(usual, timing.timeoutMs() / LEAST_PATIENCE_PART, timeout());
   }
 
   /** Returns the time from which a peer counts as silent. */
@@ -71,13 +81,21 @@ final class Pacemaker {
 
   /** Returns when a leader with nothing new stops expecting the last block's finalization. */
   long emptyBlockAt() {
-    return workSince + timeout() / 4;
+    return workSince + Math.min(timeout() / 4, patience() / 2);
   }
 
   /** Returns the time at which to nullify the round, as things stand. */
   long deadline(Round round, long now) {
+    leaders.expectVotesFrom(now - patience() / 3);
+    int leader = members.leader(round.number);
+    boolean passedOver = leader != self && (leaders.lags(leader) || leaders.isBenched(leader, now));
     if (!isWorking() && round.givenUpCount() == 0) {
-      return Timing.NEVER;
+      // Between two bursts of work there is time to get such a leader out of the way.
+      boolean betweenBursts = now - lastNotarizedAt < timing.beatMs();
+      return passedOver && betweenBursts && skipsSinceWait < members.size() ? now : Timing.NEVER;
+    }
+    if (round.proposal == null) {
+      round.awaitedSince = workSince;
     }
     long full = workSince + timeout();
     boolean cannotBeFinalized = round.givenUpCount() > members.faults();
@@ -88,13 +106,13 @@ final class Pacemaker {
     if (cannotBeFinalized || round.refused || cannotReachQuorum(round, now)) {
       return now;
     }
-    int leader = members.leader(round.number);
-    if (!isWorking() || leader == self || round.proposal != null) {
+    if (leader == self || round.vote(Kind.NOTARIZE, self) != null) {
       return full;
     }
-    return hasLeft(leader, round) || now < benchedUntil[leader]
-        ? now
-        : Math.min(full, silentAt(leader));
+    if (passedOver || (isWorking() && hasLeft(leader, round))) {
+      return now;
+    }
+    return isWorking() ? Math.min(workSince + patience(), silentAt(leader)) : full;
   }
 
   private boolean hasLeft(int peer, Round round) {
@@ -105,7 +123,9 @@ final class Pacemaker {
   private boolean cannotReachQuorum(Round round, long now) {
     int undecided = 0;
     for (int replica = 1; replica <= members.size(); replica++) {
-      boolean present = replica == self || (!hasLeft(replica, round) && now < silentAt(replica));
+      boolean present =
+          replica == self
+              || (!hasLeft(replica, round) && now < silentAt(replica) && !leaders.lags(replica));
       if (present && round.vote(Kind.NOTARIZE, replica) == null) {
         undecided++;
       }
@@ -115,43 +135,46 @@ final class Pacemaker {
 
   /** Notes that this replica nullifies its round, either at once or after waiting for it. */
   void gaveUp(Round round, long now) {
-    if (!isWorking() || now - workSince < timeout() / 2) {
+    int leader = members.leader(round.number);
+    if (round.refused) {
+      leaders.wastedTurn(leader, now);
+    }
+    if (!isWorking() || now - workSince < patience()) {
       skipsSinceWait++;
       return;
     }
     skipsSinceWait = 0;
-    int leader = members.leader(round.number);
     if (++timeoutsSinceCommit > members.faults()) {
       // More rounds have failed than there are faulty leaders, so the network is to blame.
-      Arrays.fill(wastedTurns, 0);
-      Arrays.fill(benchedUntil, now);
-    } else if (++wastedTurns[leader] > 1) {
-      int doublings = Math.min(wastedTurns[leader], MAX_BENCH_DOUBLINGS);
-      benchedUntil[leader] = now + (timing.timeoutMs() << doublings);
+      leaders.forgiveAll();
+    } else {
+      leaders.wastedTurn(leader, now);
     }
   }
 
-  /** Notes that a round's block is notarized, even late, which clears its leader's name. */
+  /** Notes that a round's block is notarized, and judges how soon its leader sent it. */
   void notarized(Round round, long now) {
-    int leader = members.leader(round.number);
-    wastedTurns[leader] = 0;
-    benchedUntil[leader] = now;
-    if (round.proposedAt <= now) {
-      noteDuration(Math.min(now - round.proposedAt, timeout()));
+    leaders.notarized(round.number, now);
+    lastNotarizedAt = now;
+    Block proposal = round.proposal;
+    if (proposal == null || round.proposedAt > now) {
+      return;
+    }
+    voteWait.add(Math.min(now - round.proposedAt, timeout()));
+    // An honest leader with nothing new waits before it proposes an empty block.
+    if (proposal.payload().length > 0) {
+      long waited = Math.clamp(round.proposedAt - round.awaitedSince, 0, timeout());
+      if (waited > patience() / 2) {
+        leaders.wastedTurn(members.leader(round.number), now);
+      } else {
+        leaders.usedTurn(members.leader(round.number));
+      }
+      proposalWait.add(waited);
     }
   }
 
   void committed() {
     timeoutsSinceCommit = 0;
     skipsSinceWait = 0;
-  }
-
-  /** Uses the median, which f slow leaders cannot move. */
-  private void noteDuration(long duration) {
-    durations[sample] = duration;
-    sample = (sample + 1) % SAMPLES;
-    long[] sorted = durations.clone();
-    Arrays.sort(sorted);
-    usualTimeout = SLOWNESS_FACTOR * sorted[SAMPLES / 2];
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Peers {
   private final Timing timing;
   private final long[] heardAt;
+  private final long[] votedThrough;
   private final boolean[] idle;
   private final long[] distrustedUntil;
   private final @Nullable Status[] statuses;
@@ -15,6 +16,7 @@ final class Peers {
     this.timing = timing;
     int slots = members.size() + 1;
     heardAt = new long[slots];
+    votedThrough = new long[slots];
     idle = new boolean[slots];
     distrustedUntil = new long[slots];
     statuses = new Status[slots];
@@ -27,9 +29,16 @@ final class Peers {
     if (message instanceof Status status) {
       statuses[peer] = status;
       idle[peer] = status.idle();
-    } else if (message instanceof Vote) {
+      votedThrough[peer] = Math.max(votedThrough[peer], status.round() - 1);
+    } else if (message instanceof Vote vote) {
       idle[peer] = false;
+      votedThrough[peer] = Math.max(votedThrough[peer], vote.subject().round());
     }
+  }
+
+  /** The latest round in which the peer has voted, or that it says it has left. */
+  long votedThrough(int peer) {
+    return votedThrough[peer];
   }
 
   /** Returns the time at which the peer counts as silent, unless it is heard before. */

@@ -17,6 +17,9 @@ final class Round {
   /** When the proposal came, if it came since this replica started. */
   long proposedAt = Timing.NEVER;
 
+  /** Since when this replica had been waiting for the proposal, if it was. */
+  long awaitedSince = Timing.NEVER;
+
   /** A block that a certificate or a certified child vouches for. */
   @Nullable Block fetched;
 

@@ -6,8 +6,14 @@ import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 
-/** A replica's signature on a batch's digest: it has checked the entries and synced them. */
-public record Ack(int replica, byte[] signature) {
+/**
+ * A replica's signature on a batch's digest: it has synced the entries, and checked all but the
+ * ballots' proofs. If {@code verified}, it has checked those too.
+ */
+public record Ack(int replica, boolean verified, byte[] signature) {
+  /** Added to the replica's number in an ack that is not verified. */
+  private static final int STORED_ONLY = 0x80;
+
   static final int BYTES = 1 + Signatures.BYTES;
 
   public Ack {
@@ -15,18 +21,24 @@ public record Ack(int replica, byte[] signature) {
     Decoder.require(signature.length == Signatures.BYTES, "a signature has 64 bytes");
   }
 
+  public Ack(int replica, byte[] signature) {
+    this(replica, true, signature);
+  }
+
   void write(Encoder out) {
-    out.u8(replica).fixed(signature);
+    out.u8(replica + (verified ? 0 : STORED_ONLY)).fixed(signature);
   }
 
   static Ack read(Decoder in) {
-    return new Ack(in.u8(), in.fixed(Signatures.BYTES));
+    int signer = in.u8();
+    return new Ack(signer % STORED_ONLY, signer < STORED_ONLY, in.fixed(Signatures.BYTES));
   }
 
   @Override
   public boolean equals(Object other) {
     return other instanceof Ack that
         && replica == that.replica
+        && verified == that.verified
         && Arrays.equals(signature, that.signature);
   }
 

@@ -24,6 +24,12 @@ public record Certificate(BatchHeader header, List<Ack> acks) {
     return acks.stream().map(Ack::replica).toList();
   }
 
+  /** Whether a quorum has acked, and more than f have verified: so an honest replica has. */
+  boolean hasEnoughAcks(Membership members) {
+    return members.isQuorum(signers())
+        && acks.stream().filter(Ack::verified).count() > members.faults();
+  }
+
   public byte[] encode() {
     Encoder out = new Encoder();
     write(out);

@@ -2,6 +2,7 @@ package org.quorate.sequencer;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Encoder;
@@ -16,7 +17,11 @@ import org.quorate.group.VerifyingKey;
 /** The replicas' Schnorr keys. Every ack and vote is bound to one election. Thread-safe. */
 public final class Committee {
   private static final String ACK = "quorate/batch-ack/1";
+  private static final String STORED = "quorate/batch-stored/1";
   private static final String VOTE = "quorate/vote/1";
+
+  /** About a millisecond of checking. */
+  private static final int CLAIMS_PER_THREAD = 160;
 
   private final byte[] electionId;
   private final List<VerifyingKey> keys;
@@ -49,13 +54,19 @@ public final class Committee {
     return key.sign(ACK, bind(batch.bytes()));
   }
 
-  public byte[][] signAcks(SigningKey key, List<Digest> batches) {
-    return key.signAll(ACK, batches.stream().map(batch -> bind(batch.bytes())).toList());
+  public byte[][] signAcks(SigningKey key, List<Digest> batches, boolean verified) {
+    return key.signAll(
+        verified ? ACK : STORED, batches.stream().map(batch -> bind(batch.bytes())).toList());
   }
 
-  /** Returns what must hold for the ack to be valid. Throws if its signer is not a member. */
-  public Schnorr.Claim ackClaim(Digest batch, Ack ack) {
-    return new Schnorr.Claim(key(ack.replica()), ACK, bind(batch.bytes()), ack.signature());
+  /** Tells for each ack whether it is valid. Throws if a signer is not a member. */
+  public boolean[] checkAcks(Digest batch, List<Ack> acks) {
+    return Schnorr.verifyAll(acks.stream().map(ack -> ackClaim(batch, ack)).toList());
+  }
+
+  private Schnorr.Claim ackClaim(Digest batch, Ack ack) {
+    return new Schnorr.Claim(
+        key(ack.replica()), ack.verified() ? ACK : STORED, bind(batch.bytes()), ack.signature());
   }
 
   /** Tells whether the certificate holds valid acks only, from a quorum. */
@@ -70,12 +81,21 @@ public final class Committee {
   public boolean verifiesAll(List<Certificate> certificates) {
     List<Schnorr.Claim> claims = new ArrayList<>();
     for (Certificate certificate : certificates) {
-      if (!members.contains(certificate.header().origin())
-          || !members.isQuorum(certificate.signers())) {
+      if (!members.contains(certificate.header().origin()) || !certificate.hasEnoughAcks(members)) {
         return false;
       }
       certificate.acks().forEach(ack -> claims.add(ackClaim(certificate.digest(), ack)));
     }
+    // Many workers make many certificates, and the voting thread must not check them all alone.
+    return IntStream.range(0, Math.ceilDiv(claims.size(), CLAIMS_PER_THREAD))
+        .parallel()
+        .map(part -> part * CLAIMS_PER_THREAD)
+        .allMatch(
+            from ->
+                allHold(claims.subList(from, Math.min(claims.size(), from + CLAIMS_PER_THREAD))));
+  }
+
+  private static boolean allHold(List<Schnorr.Claim> claims) {
     MultiScalar sum = new MultiScalar();
     for (Schnorr.Equation equation : Schnorr.prepareAll(claims)) {
       if (equation == null) {

@@ -62,6 +62,7 @@ final class Core implements AutoCloseable {
   private final long onceCommitted;
   private boolean poolIsStale;
   private long now;
+  private volatile long committedSize;
 
   /** Replays the disk. */
   Core(Setup setup, Disk disk) {
@@ -105,8 +106,8 @@ final class Core implements AutoCloseable {
   }
 
   /**
-   * Acts on all that has come since the last turn. Nothing leaves before the syncs, so a crash at
-   * any point loses only what nobody has been told.
+   * Acts on all that has come since the last turn. Nothing that this replica signs leaves before
+   * the syncs, so a crash at any point loses only what nobody can hold against it.
    *
    * @return when to turn again at the latest
    */
@@ -119,16 +120,20 @@ final class Core implements AutoCloseable {
     }
     gossip.checkIfDue(now);
     Effects effects = simplex.step(now);
+    sendProposals(effects, outbox);
 
     journal.append(effects.journal());
     if (effects.mustSync()) {
       journal.sync();
     }
     chain.sync();
+    committedSize = ledger.size();
     joining.update(simplex.hasCommitted() || onceCommitted > 0, simplex.isReady());
 
     Mailbag mail = new Mailbag();
-    effects.sends().forEach(send -> mail.add(send.to(), send.message()));
+    effects.sends().stream()
+        .filter(send -> !(send.message() instanceof Block))
+        .forEach(send -> mail.add(send.to(), send.message()));
     long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
     dropCommitted();
     long gossipAt = gossip.spread(now, mail);
@@ -137,6 +142,20 @@ final class Core implements AutoCloseable {
     journal.compactIfLarge(simplex::snapshot);
     chain.compactIfDue();
     return Math.min(effects.wakeAt(), Math.min(headsAt, gossipAt));
+  }
+
+  /** A proposal need not wait for the disk: after a crash this replica abstains from its round. */
+  private static void sendProposals(Effects effects, Outbox outbox) {
+    Mailbag proposals = new Mailbag();
+    effects.sends().stream()
+        .filter(send -> send.message() instanceof Block)
+        .forEach(send -> proposals.add(send.to(), send.message()));
+    proposals.sendAll(outbox);
+  }
+
+  /** Any thread may ask. */
+  long committedSize() {
+    return committedSize;
   }
 
   View view() {
@@ -221,7 +240,6 @@ final class Core implements AutoCloseable {
 
     @Override
     public byte[] propose(List<Block> uncommitted) {
-      gossip.checkQueued(now);
       dropCommitted();
       Set<Digest> ordered = new HashSet<>();
       for (Block block : uncommitted) {

@@ -3,15 +3,20 @@ package org.quorate.sequencer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Timing;
 
 /**
- * The door to the pool. It checks certificates in batches, spreads those of this replica's workers,
- * and spreads again any that stay uncommitted, so that every leader comes to hold them.
+ * Checks certificates before they enter the pool. It spreads those of this replica's workers at
+ * once, and spreads again any that stay uncommitted, so that every leader comes to hold them.
+ *
+ * <p>Under load certificates come in bursts, since workers send their batches on one beat. A burst
+ * enters the pool whole, when it has ended. So it costs one batched check and one round.
  */
 final class Gossip {
   /** The most bytes from one sender in one batch of checks; the sender resends the rest. */
@@ -23,6 +28,12 @@ final class Gossip {
   /** How long a forger's gossip is ignored, which bounds the checking that it can cause. */
   private static final long DISTRUST_MS = 10_000;
 
+  /** A burst has ended when nothing has come for this long. */
+  private static final long QUIET_MS = Long.getLong("quorate.x.quiet", 2);
+
+  /** A certificate that comes this long after the last check is alone, and does not wait. */
+  private static final long LONE_MS = 50;
+
   private final int self;
   private final int[] others;
   private final Membership members;
@@ -31,10 +42,14 @@ final class Gossip {
   private final Ledger ledger;
   private final Pool pool;
   private final Map<Certificate, Integer> unchecked = new LinkedHashMap<>();
+  private final List<Certificate> own = new ArrayList<>();
+  private final Set<Certificate> ownChecked = new LinkedHashSet<>();
   private final List<Certificate> unspread = new ArrayList<>();
   private final int[] uncheckedBytes;
   private final long[] distrustedUntil;
-  private long checkAt = -Timing.NEVER;
+  private long checkedAt = -Timing.NEVER;
+  private long firstArrival = Timing.NEVER;
+  private long lastArrival;
   private long resendAt = -Timing.NEVER;
 
   Gossip(Core.Setup setup, Ledger ledger, Pool pool) {
@@ -57,20 +72,35 @@ final class Gossip {
         && members.contains(certificate.header().origin())
         && ledger.wants(certificate.header())
         && pool.wants(certificate)
-        && unchecked.putIfAbsent(certificate, from) == null) {
+        && (from == self
+            ? own.add(certificate)
+            : unchecked.putIfAbsent(certificate, from) == null)) {
       uncheckedBytes[from] += certificate.encodedBytes();
+      firstArrival = Math.min(firstArrival, now);
+      lastArrival = now;
     }
   }
 
-  /** Checks what is queued, unless that was done just now: checks are cheaper in bulk. */
+  /** Checks the certificates of this replica's workers, and the others if their burst has ended. */
   void checkIfDue(long now) {
-    if (now >= checkAt) {
-      checkQueued(now);
+    if (!own.isEmpty()) {
+      if (!checker.test(own)) {
+        own.removeIf(certificate -> !checker.test(List.of(certificate)));
+      }
+      unspread.addAll(own);
+      ownChecked.addAll(own);
+      own.clear();
+    }
+    if (now >= checkAt()) {
+      check(List.of(), now);
     }
   }
 
-  void checkQueued(long now) {
-    check(List.of(), now);
+  private long checkAt() {
+    if (firstArrival == Timing.NEVER || firstArrival - checkedAt >= LONE_MS) {
+      return firstArrival;
+    }
+    return Math.min(lastArrival + QUIET_MS + 1, firstArrival + timing.paceMs());
   }
 
   /** Tells whether all of a leader's certificates are valid. Checks those not seen before. */
@@ -78,7 +108,8 @@ final class Gossip {
     if (!proposed.stream().allMatch(one -> members.contains(one.header().origin()))) {
       return false;
     }
-    List<Certificate> unknown = proposed.stream().filter(one -> !pool.holds(one)).toList();
+    List<Certificate> unknown =
+        proposed.stream().filter(one -> !pool.holds(one) && !ownChecked.contains(one)).toList();
     if (!check(unknown, now)) {
       return false;
     }
@@ -90,23 +121,21 @@ final class Gossip {
   private boolean check(List<Certificate> extra, long now) {
     extra.forEach(unchecked::remove);
     Arrays.fill(uncheckedBytes, 0);
+    checkedAt = now;
+    firstArrival = Timing.NEVER;
+    ownChecked.forEach(certificate -> keep(certificate, now));
+    ownChecked.clear();
     List<Certificate> all = new ArrayList<>(unchecked.keySet());
     all.addAll(extra);
     if (all.isEmpty()) {
       return true;
     }
-    checkAt = now + timing.paceMs() / 2;
+
     boolean allValid = checker.test(all);
     if (!allValid) {
       dropForgers(now);
     }
-    unchecked.forEach(
-        (certificate, from) -> {
-          keep(certificate, now);
-          if (from == self) {
-            unspread.add(certificate);
-          }
-        });
+    unchecked.keySet().forEach(certificate -> keep(certificate, now));
     unchecked.clear();
     return allValid || checker.test(extra);
   }
@@ -126,9 +155,6 @@ final class Gossip {
         distrustedUntil[peer] = now + DISTRUST_MS;
       }
     }
-    unchecked
-        .entrySet()
-        .removeIf(entry -> entry.getValue() == self && !checker.test(List.of(entry.getKey())));
   }
 
   private void keep(Certificate certificate, long now) {
@@ -151,7 +177,6 @@ final class Gossip {
       unspread.forEach(certificate -> mail.add(peer, certificate));
     }
     unspread.clear();
-    return Math.min(
-        unchecked.isEmpty() ? Timing.NEVER : checkAt, pool.isEmpty() ? Timing.NEVER : resendAt);
+    return Math.min(checkAt(), pool.isEmpty() ? Timing.NEVER : resendAt);
   }
 }

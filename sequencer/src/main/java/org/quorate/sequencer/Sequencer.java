@@ -165,6 +165,11 @@ public final class Sequencer implements AutoCloseable {
     return feeds.poll(fromPosition, knownHeadSize);
   }
 
+  /** The size of the durable log. Unlike the status, it grows before a head is signed. */
+  public long committedSize() {
+    return core.committedSize();
+  }
+
   public Status status() {
     Core.View view = feeds.view();
     return new Status(view.round(), members.leader(view.round()), view.size(), view.ready());

@@ -84,7 +84,7 @@ final class Chaos {
     world.runFor(faultsMs);
 
     heal();
-    world.submit(world.anyUsable(), LocalBoard.ballots(1000, 1001));
+    world.post(world.anyUsable(), LocalBoard.ballots(1000, 1001));
     long limit = liars.isEmpty() ? HEALED_LIMIT_MS : HEALED_LIMIT_WITH_LIARS_MS;
     long healedMs =
         world.runUntil(world::isDone, limit + (longGrace ? 2 * LONG_GRACE.toMillis() : 0));
@@ -112,13 +112,16 @@ final class Chaos {
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
         items.add(item(Item.Kind.BALLOT, 2000 + random.nextInt(members)));
       }
-      world.at(time, () -> world.submit(anyNode(), items));
+      world.at(time, () -> world.post(anyNode(), items));
+    }
+    for (int liar : liars.keySet()) {
+      world.at(random.nextInt(faultsMs), world.replica(liar).workers::sendInvalid);
     }
     if (random.nextInt(5) == 0) {
       for (int count = 0; count < 12; count++) {
         Item item = count < 2 ? item(Item.Kind.CLOSE, 0) : item(Item.Kind.OPENING, 1 + count / 8);
         int time = random.nextInt(faultsMs / 2, faultsMs);
-        world.at(time, () -> world.submit(anyNode(), List.of(item)));
+        world.at(time, () -> world.post(anyNode(), List.of(item)));
       }
     }
   }
@@ -153,6 +156,8 @@ final class Chaos {
       case 5 -> {
         node.clockRate = oneOf(0.3, 0.9, 1.0, 1.1, 3.0, 10.0);
         node.slownessMs = oneOf(1, 10, 100);
+        node.lateMs = oneOf(0, 0, 30, 300);
+        node.workers.silentWorker = oneOf(-1, 0, 1);
       }
       case 6 -> node.pausedUntil = Math.min(faultsMs, world.now + random.nextInt(2000));
       case 7 -> bounce(node, random.nextBoolean());
@@ -235,6 +240,7 @@ final class Chaos {
       node.side = 0;
       node.clockRate = Math.clamp(node.clockRate, 0.9, 1.1);
       node.slownessMs = 1;
+      node.lateMs = 0;
       node.disk.failAfter(-1);
       node.start();
     }

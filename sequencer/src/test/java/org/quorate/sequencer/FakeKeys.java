@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.consensus.Digest;
 import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
@@ -31,11 +32,23 @@ record FakeKeys(int self) implements Signatures, Heads {
         IntStream.rangeClosed(1, signers).mapToObj(r -> new Ack(r, signature(r, digest))).toList());
   }
 
+  static Ack ack(int replica, Digest batch, boolean verified) {
+    byte[] statement = verified ? batch.bytes() : new Encoder().u8(1).digest(batch).toBytes();
+    return new Ack(replica, verified, signature(replica, statement));
+  }
+
+  static boolean[] checkAcks(Digest batch, List<Ack> acks) {
+    boolean[] valid = new boolean[acks.size()];
+    for (int i = 0; i < valid.length; i++) {
+      valid[i] = acks.get(i).equals(ack(acks.get(i).replica(), batch, acks.get(i).verified()));
+    }
+    return valid;
+  }
+
   static boolean isValid(Membership members, Certificate certificate) {
-    byte[] digest = certificate.digest().bytes();
-    return members.isQuorum(certificate.signers())
+    return certificate.hasEnoughAcks(members)
         && certificate.acks().stream()
-            .allMatch(ack -> holds(ack.replica(), digest, ack.signature()));
+            .allMatch(ack -> ack.equals(ack(ack.replica(), certificate.digest(), ack.verified())));
   }
 
   /** Returns the replica that a signature claims to be from. */

@@ -44,6 +44,18 @@ enum PlantedBug {
   SIGNS_HEADS_UNSYNCED("sequencer", "ChainStore", "log.sync();", ""),
   SIGNS_HEADS_BEFORE_CATCHING_UP("sequencer", "Core", "simplex.isReady() ? heads", "true ? heads"),
   COUNTS_FORGED_HEADS("sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
+  TOO_FEW_VERIFIERS(
+      "sequencer", "Certificate", "count() > members.faults()", "count() >= members.faults()"),
+
+  SKIPS_THE_PROOFS("sequencer", "BatchAcker", "verify ? verify(batch)", "false ? verify(batch)"),
+  SIGNS_AS_VERIFIER_UNASKED(
+      "sequencer", "BatchAcker", "storeAndSign(batch, verify)", "storeAndSign(batch, true)"),
+  COUNTS_FORGED_ACKS("sequencer", "BatchCertifier", "if (!valid[i])", "if (false)"),
+  ASKS_TOO_FEW_TO_VERIFY(
+      "sequencer",
+      "BatchCertifier",
+      "boolean verify = verifiers <= members.faults()",
+      "boolean verify = flight.asks.isEmpty()"),
   ACCEPTS_FORGED_CERTIFICATES("sequencer", "Gossip", "if (!check(unknown, now))", "if (false)"),
   LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
   IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != checksum(record)", "false");

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.Signatures;
@@ -35,6 +36,7 @@ final class SimChecker {
   private final Membership members;
   private final int liars;
   private final Set<Item> certified = new HashSet<>();
+  private final Map<Digest, Set<Integer>> holders = new HashMap<>();
   private final List<Item> log = new ArrayList<>();
   private final Set<Item> logged = new HashSet<>();
   private final Set<Integer> voted = new HashSet<>();
@@ -65,6 +67,18 @@ final class SimChecker {
 
   long size() {
     return tree.size();
+  }
+
+  void stored(int honestReplica, Digest batch) {
+    holders.computeIfAbsent(batch, _ -> new HashSet<>()).add(honestReplica);
+  }
+
+  /** Judges a certificate that a worker has gathered. */
+  void gathered(Certificate certificate) {
+    check(
+        holders.getOrDefault(certificate.digest(), Set.of()).size() >= members.quorum() - liars,
+        "a batch is certified before enough honest replicas have stored it");
+    certified(certificate);
   }
 
   void certified(Certificate certificate) {

@@ -5,6 +5,7 @@ import static org.quorate.sequencer.SimChecker.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.quorate.consensus.Block;
 import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.Simplex;
@@ -18,10 +19,12 @@ final class SimNode {
 
   private record Letter(int from, Envelope envelope) {}
 
-  private record Sent(int to, byte[] bytes, Predicate<byte[]> inJournal, boolean chainSynced) {}
+  private record Sent(
+      int to, byte[] bytes, Predicate<byte[]> inJournal, boolean chainSynced, long reportedSize) {}
 
   final int replica;
   final SimLiar lie;
+  final SimWorkers workers;
   SimDisk disk = new SimDisk();
 
   /** Nodes on different sides of a partition cannot hear each other. */
@@ -32,6 +35,9 @@ final class SimNode {
 
   /** The longest that a turn waits after its cause. */
   int slownessMs = 1;
+
+  /** How late everything is that it sends. */
+  int lateMs;
 
   /** Whether it is down for good. */
   boolean dead;
@@ -61,6 +67,7 @@ final class SimNode {
     this.world = world;
     this.replica = replica;
     this.lie = lie;
+    workers = new SimWorkers(world, this);
   }
 
   boolean isUp() {
@@ -109,6 +116,7 @@ final class SimNode {
     clock = world.random.nextInt(1_000_000);
     clockReadAt = world.now;
     lastRoundVotedBeforeStart = lastRoundVoted;
+    workers.restart();
     certifiedAtStart = world.checker.largestCertified;
     view = new Core.View(0, 1, 0, new byte[0], false, false);
     observe();
@@ -229,7 +237,13 @@ final class SimNode {
     List<Sent> sent = new ArrayList<>();
     Outbox outbox =
         (to, bytes) ->
-            sent.add(new Sent(to, bytes, disk.durableNow("journal"), disk.isSynced("chain")));
+            sent.add(
+                new Sent(
+                    to,
+                    bytes,
+                    disk.durableNow("journal"),
+                    disk.isSynced("chain"),
+                    core.committedSize()));
     boolean failed = false;
     try {
       submitted.forEach(certificate -> core.submit(certificate, now));
@@ -242,13 +256,19 @@ final class SimNode {
     } catch (SimDisk.Failure e) {
       failed = true;
     }
-    if (!failed || !sent.isEmpty()) {
+    if (!failed || sent.stream().anyMatch(one -> !isProposal(one))) {
       observe();
     }
     sent.forEach(this::send);
     if (failed) {
       failed();
     }
+  }
+
+  /** A proposal leaves before the turn's syncs, and shows nothing of the log. */
+  private static boolean isProposal(Sent sent) {
+    List<Message> messages = Envelope.decode(sent.bytes()).consensus();
+    return !messages.isEmpty() && messages.stream().allMatch(Block.class::isInstance);
   }
 
   private void failed() {
@@ -312,6 +332,7 @@ final class SimNode {
     }
     for (HeadVote vote : envelope.heads()) {
       check(view.ready() && sent.chainSynced(), "a head is signed too soon");
+      check(vote.size() <= sent.reportedSize(), "it would report less than it has signed");
       world.checker.signedHead(replica, vote.size(), vote.signature());
     }
   }

@@ -107,7 +107,28 @@ final class Simulation {
     return now - start;
   }
 
-  /** Acts as a worker: submits a certificate, and again every second until the log settles it. */
+  /** Acts as voters: posts to a node's workers, and again every second until the log settles it. */
+  void post(SimNode first, List<Item> items) {
+    unsettled.add(new Certificate(new BatchHeader(first.replica, 0, items), List.of()));
+    repost(first, items);
+  }
+
+  private void repost(SimNode node, List<Item> items) {
+    if (!items.stream().allMatch(checker::isSettled)) {
+      node.workers.send(items);
+      after(1000, () -> repost(anyUsable(), items));
+    }
+  }
+
+  /** Carries something between workers, as the network now is. */
+  void carry(SimNode from, SimNode to, Runnable arrival) {
+    boolean open = to.side == from.side || (oneWay && to.side < from.side);
+    if (open && random.nextDouble() >= loss) {
+      after((long) delayMs + from.lateMs + random.nextInt(jitterMs + 1), arrival);
+    }
+  }
+
+  /** Skips the workers: submits a certificate, and again every second until the log settles it. */
   void submit(SimNode first, List<Item> items) {
     BatchHeader header = new BatchHeader(first.replica, 0, items);
     Certificate certificate = FakeKeys.certify(header, members.quorum());
@@ -162,7 +183,7 @@ final class Simulation {
               trace = trace * 31 + now * to + envelope.consensus().size();
               node.deliver(from.replica, envelope);
             };
-        after((long) delayMs + random.nextInt(jitterMs + 1), delivery);
+        after((long) delayMs + from.lateMs + random.nextInt(jitterMs + 1), delivery);
         if (random.nextDouble() < stragglers) {
           after(1L + random.nextInt(3000), delivery);
         }

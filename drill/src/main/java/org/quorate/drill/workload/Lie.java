@@ -11,7 +11,10 @@ public enum Lie {
   STALL(Role.AUTHORITY),
   EQUIVOCATE(Role.REPLICA),
   CENSOR(Role.REPLICA),
-  WITHHOLD(Role.REPLICA);
+  WITHHOLD(Role.REPLICA),
+  ECHO(Role.REPLICA),
+  BAD_PARENT(Role.REPLICA),
+  SLOW_LEADER(Role.REPLICA);
 
   private final Role role;
 
