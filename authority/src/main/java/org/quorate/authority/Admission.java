@@ -53,7 +53,7 @@ final class Admission {
     if (!isLate()) {
       lateSince = now;
     }
-    delay = now - queuedAt;
+    delay = Math.max(0, now - queuedAt);
     if (isShedding(now)) {
       window = Math.max(MIN_WINDOW, isLate() ? window / WINDOW_STEP : window * WINDOW_STEP);
     }
@@ -80,6 +80,11 @@ final class Admission {
     }
     lastShed = now;
     return false;
+  }
+
+  /** Whether opens are being refused, and the next one would be too. */
+  synchronized boolean isFull() {
+    return isShedding(uptime.getAsLong()) && unfinishedOpens >= window;
   }
 
   /** How long the latest batch waited; zero when idle. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Parameters;
+import org.quorate.reader.BallotPoster;
 import org.quorate.reader.BoardWatch;
 import org.quorate.reader.ElectionRepair;
 import org.quorate.reader.Endpoints;
@@ -215,13 +218,13 @@ public final class AuthorityNode implements AutoCloseable {
   private void serve(String address, Archive archive, BoardWatch board, ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
-    int server = self.listing().servers().indexOf(address);
-    Booth booth = server < 0 ? null : startBooth(server, routes, metrics);
+    CastingServer casting =
+        self.listing().servers().contains(address) ? startCasting(routes, metrics) : null;
     Supplier<Health> outside = Surroundings.of(address, config.certificate(), board, metrics);
     Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
     if (address.equals(self.listing().counter())) {
-      Counter counter = own(newCounter(archive, backlog -> allowance(booth, backlog)));
+      Counter counter = own(newCounter(archive, backlog -> allowance(casting, backlog)));
       counter.addTo(routes, metrics, around);
       counter.start();
       counting = () -> counter.status().health();
@@ -231,49 +234,52 @@ public final class AuthorityNode implements AutoCloseable {
     }
     HaltGate gate = new HaltGate(counting);
     Supplier<Health> health =
-        () -> (booth == null ? counting.get() : gate.health()).and(around.get());
+        () -> (casting == null ? counting.get() : gate.health()).and(around.get());
+    Parameters parameters = self.parameters();
+    int longest = Math.max(BoothRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
-        new ListenOptions(
-            address,
-            self.keys().tls(),
-            BoothRequest.maxBytes(self.parameters()),
-            null,
-            config.certificate());
+        new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
+            .withKnownPeers(CastingServer.peerKeys(self.definition()))
+            .withCrowding(() -> casting != null && casting.isCrowded());
     own(
         network.listen(
             options, gate.around(routes.observed(metrics, self.manifest().idHex(), health))));
   }
 
-  private Booth startBooth(int server, Routes routes, Metrics metrics) {
-    Booth booth =
-        own(
-            new Booth(
-                self,
-                server,
-                hours,
-                config.threads(),
-                SessionTable.capacityForHeap(),
-                () -> System.nanoTime() - startedAt,
-                metrics));
-    booth.addTo(routes);
-    doChores(booth, new CloseWatch(self, network, hours));
-    return booth;
+  private CastingServer startCasting(Routes routes, Metrics metrics) {
+    LongSupplier uptime = () -> System.nanoTime() - startedAt;
+    Peers peers = new Peers(self, network, uptime);
+    int sessions = SessionTable.capacityForHeap();
+    CastingServer casting =
+        own(new CastingServer(self, hours, peers, config.threads(), sessions, uptime, metrics));
+    BallotPoster poster = new BallotPoster(self.manifest(), network);
+    casting.addTo(routes, new BoardRelay(poster::post, poster::lookUp));
+    doChores(casting, new CloseWatch(self, network, hours));
+    watch(peers);
+    return casting;
   }
 
-  private void doChores(Booth booth, CloseWatch watch) {
+  private void watch(Peers peers) {
     if (!closed) {
-      booth.expire();
+      peers.watch();
+      network.after(Peers.WATCH_EVERY, () -> watch(peers));
+    }
+  }
+
+  private void doChores(CastingServer casting, CloseWatch watch) {
+    if (!closed) {
+      casting.expire();
       watch.poll();
-      network.after(CHORES_EVERY, () -> doChores(booth, watch));
+      network.after(CHORES_EVERY, () -> doChores(casting, watch));
     }
   }
 
   /** How many ranges the counter may work on at once, given the voters who share its process. */
-  private int allowance(@Nullable Booth booth, long backlog) {
-    if (booth == null || hours.phase() != Hours.Phase.OPEN) {
+  private int allowance(@Nullable CastingServer casting, long backlog) {
+    if (casting == null || hours.phase() != Hours.Phase.OPEN) {
       return Integer.MAX_VALUE;
     }
-    return booth.delay().compareTo(VOTERS_FIRST) > 0 ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
+    return casting.delay().compareTo(VOTERS_FIRST) > 0 ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
   }
 
   private Counter newCounter(Archive archive, LongToIntFunction allowance) {

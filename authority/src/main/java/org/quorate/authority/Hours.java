@@ -35,6 +35,10 @@ final class Hours {
     return now.isBefore(closes.plus(definition.grace())) ? Phase.GRACE : Phase.CLOSED;
   }
 
+  Instant closes() {
+    return closes;
+  }
+
   Duration untilOpening() {
     return Duration.between(clock.instant(), definition.opens());
   }

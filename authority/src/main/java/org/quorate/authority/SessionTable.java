@@ -1,35 +1,51 @@
 package org.quorate.authority;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.SealerSession;
 
 /**
- * Each member's one live session, and the nonce that opened it. Thread-safe and bounded: when it is
- * full the oldest session ends, and forgetting a member never lets her old open be replayed.
+ * The live sessions, which belong to no connection. A member may have a few, and one too many ends
+ * her earliest by her own stamps. So an open that is replayed or held back ends none that she began
+ * after it. Thread-safe and bounded: when the table is full, its oldest session ends.
  */
 final class SessionTable {
   /** Time for a member to read every question between open and commit. */
   static final Duration LIFETIME = Duration.ofMinutes(30);
 
-  /** Heap allowed for per member remembered, several times what a session takes. */
-  private static final long HEAP_BYTES_PER_MEMBER = 8 * 1024;
+  static final int PER_MEMBER = 4;
 
-  private static final int MAX_CAPACITY = 1_000_000;
+  /**
+   * Heap allowed for a session. It takes under a third of this, and most of it after its commit.
+   */
+  private static final long HEAP_BYTES_PER_SESSION = 2 * 1024;
 
-  private record Live(long tick, SealerSession session) {}
+  private static final int MAX_CAPACITY = 2_000_000;
 
-  // Both maps are in order of insertion, oldest first.
-  private final LinkedHashMap<Integer, Live> live = new LinkedHashMap<>();
-  private final LinkedHashMap<Integer, Long> finishedTicks = new LinkedHashMap<>();
+  private static final class Live {
+    final long stamp;
+    final long opened;
+    final SealerSession session;
+    boolean lookedUp;
 
-  /** The newest tick of any member forgotten. It stands in for the last tick of all of them. */
-  private long forgottenTick;
+    Live(long stamp, long opened, SealerSession session) {
+      this.stamp = stamp;
+      this.opened = opened;
+      this.session = session;
+    }
+  }
 
+  private final LinkedHashSet<Live> byAge = new LinkedHashSet<>();
+  private final Map<Integer, List<Live>> byMember = new HashMap<>();
   private final int capacity;
   private final LongSupplier uptime;
 
@@ -39,95 +55,105 @@ final class SessionTable {
   }
 
   static int capacityForHeap() {
-    return (int) Math.min(MAX_CAPACITY, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MEMBER);
+    return (int) Math.min(MAX_CAPACITY, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SESSION);
   }
 
-  /** Whether a nonce is newer than every one that this member has used. */
-  synchronized boolean isFresh(int member, long tick) {
-    Live current = live.get(member);
-    long last = current != null ? current.tick() : finishedTicks.getOrDefault(member, 0L);
-    return tick > Math.max(last, forgottenTick);
+  /** False for a copy of a live session's open, and for one that would displace a later one. */
+  synchronized boolean isFresh(int member, long stamp) {
+    List<Live> hers = of(member);
+    boolean room = hers.size() < PER_MEMBER;
+    for (Live live : hers) {
+      if (live.stamp == stamp) {
+        return false;
+      }
+      room |= live.stamp < stamp;
+    }
+    return room;
   }
 
-  /** Makes this the member's session and ends her last, unless the nonce is no longer fresh. */
-  synchronized boolean install(long tick, SealerSession session) {
+  /** Adds a session, or ends it if its open is no longer fresh. */
+  synchronized boolean install(long stamp, SealerSession session) {
     int member = session.member();
-    if (!isFresh(member, tick)) {
+    if (!isFresh(member, stamp)) {
       session.end();
       return false;
     }
-    finishedTicks.remove(member);
-    Live replaced = live.remove(member);
-    if (replaced != null) {
-      replaced.session().end();
+    if (of(member).size() == PER_MEMBER) {
+      end(Collections.min(of(member), Comparator.comparingLong(live -> live.stamp)));
+    } else if (byAge.size() == capacity) {
+      end(byAge.getFirst());
     }
-    live.put(member, new Live(tick, session));
-    if (live.size() + finishedTicks.size() > capacity) {
-      // Forgetting a finished member costs others a fresh nonce at worst, so she goes first.
-      if (finishedTicks.isEmpty()) {
-        forgetOldestSession();
-      } else {
-        forgetOldestTick();
-      }
-    }
+    Live live = new Live(stamp, uptime.getAsLong(), session);
+    byAge.add(live);
+    byMember.computeIfAbsent(member, _ -> new ArrayList<>(1)).add(live);
     return true;
   }
 
-  /** The member's live session, if it has this id. */
+  /** The member's live session with this id. */
   synchronized @Nullable SealerSession find(int member, byte[] id) {
-    Live current = live.get(member);
-    return current != null
-            && !olderThan(current.tick(), LIFETIME)
-            && Arrays.equals(current.session().id(), id)
-        ? current.session()
-        : null;
+    for (Live live : of(member)) {
+      if (!isExpired(live) && Arrays.equals(live.session.id(), id)) {
+        return live.session;
+      }
+    }
+    return null;
   }
 
-  /** Frees a session if it has ended, keeping only its nonce's tick. */
+  /** True once for each session: a look-up is relayed only for a member who has just opened one. */
+  synchronized boolean spendLookUp(int member) {
+    for (Live live : of(member)) {
+      if (!live.lookedUp) {
+        live.lookedUp = true;
+        return true;
+      }
+    }
+    return false;
+  }
+
   synchronized void releaseIfEnded(SealerSession session) {
-    Live current = live.get(session.member());
-    if (current != null && current.session().equals(session) && session.ended()) {
-      live.remove(session.member());
-      finishedTicks.put(session.member(), current.tick());
+    for (Live live : of(session.member())) {
+      if (live.session.equals(session) && session.ended()) {
+        end(live);
+        return;
+      }
     }
   }
 
-  /** Erases expired sessions and forgets expired nonces. */
   synchronized void expire() {
-    while (!live.isEmpty() && olderThan(live.firstEntry().getValue().tick(), LIFETIME)) {
-      forgetOldestSession();
-    }
-    while (!finishedTicks.isEmpty()
-        && olderThan(finishedTicks.firstEntry().getValue(), Nonces.LIFETIME)) {
-      forgetOldestTick();
+    while (!byAge.isEmpty() && isExpired(byAge.getFirst())) {
+      end(byAge.getFirst());
     }
   }
 
   synchronized void endAll() {
-    while (!live.isEmpty()) {
-      forgetOldestSession();
+    while (!byAge.isEmpty()) {
+      end(byAge.getFirst());
     }
   }
 
   synchronized int liveSessions() {
-    return live.size();
+    return byAge.size();
   }
 
-  synchronized int membersRemembered() {
-    return live.size() + finishedTicks.size();
+  synchronized int members() {
+    return byMember.size();
   }
 
-  private boolean olderThan(long tick, Duration age) {
-    return uptime.getAsLong() - tick >= age.toNanos();
+  private List<Live> of(int member) {
+    return byMember.getOrDefault(member, List.of());
   }
 
-  private void forgetOldestSession() {
-    Map.Entry<Integer, Live> oldest = live.pollFirstEntry();
-    oldest.getValue().session().end();
-    forgottenTick = Math.max(forgottenTick, oldest.getValue().tick());
+  private boolean isExpired(Live live) {
+    return uptime.getAsLong() - live.opened >= LIFETIME.toNanos();
   }
 
-  private void forgetOldestTick() {
-    forgottenTick = Math.max(forgottenTick, finishedTicks.pollFirstEntry().getValue());
+  private void end(Live live) {
+    live.session.end();
+    byAge.remove(live);
+    List<Live> hers = of(live.session.member());
+    hers.remove(live);
+    if (hers.isEmpty()) {
+      byMember.remove(live.session.member());
+    }
   }
 }

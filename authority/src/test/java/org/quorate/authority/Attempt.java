@@ -5,7 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
+import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.Parameters;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
 import org.quorate.wire.Response;
@@ -17,19 +26,27 @@ final class Attempt {
     Response post(int authority, String path, byte[] body);
   }
 
+  private static final AtomicLong STAMPS = new AtomicLong();
+
   private final Voter voter;
   private final VoterSession session;
   private final Wire wire;
-  private List<byte[]> maskRequests = List.of();
+  private final Parameters parameters;
 
   Attempt(Fixture fixture, int member, int sealer, Wire wire) {
     this.voter = new Voter(fixture.manifest);
     this.session = voter.begin(fixture.key(member), sealer);
     this.wire = wire;
+    this.parameters = fixture.manifest.parameters();
   }
 
-  byte[] openRequest(byte[] nonce) {
-    return only(voter.open(in(nonce)));
+  /** Each open has a later stamp than all before it. */
+  byte[] openRequest() {
+    return openRequest(OpenRequest.plain(STAMPS.incrementAndGet(), session.sealer()));
+  }
+
+  byte[] openRequest(OpenRequest request) {
+    return only(voter.open(in(request)));
   }
 
   /** Sends a request to the sealer, which must accept it. */
@@ -37,18 +54,43 @@ final class Attempt {
     return accepted(wire.post(session.sealer(), path, request));
   }
 
-  List<byte[]> maskRequests(byte[] openReply) {
-    maskRequests = only(voter.requestMasks(in(openReply)));
-    return maskRequests;
+  /** Takes the reply to her open, and makes a mask request for every authority. */
+  List<byte[]> maskRequests(byte[] opened) {
+    var _ =
+        only(
+            voter.takeOpen(
+                in(Delivery.decode(parameters, BoothRequest.Step.OPEN, opened).openReply())));
+    return List.copyOf(only(voter.requestMasks(in(MaskOrder.plain(session.missing())))).values());
   }
 
-  /** Gathers every mask and makes the commit. */
-  byte[] commitRequest(byte[] openReply) {
+  /** The note in the reply to a plain mask request. */
+  static MaskNote noteIn(Parameters parameters, byte[] reply) {
+    Delivery delivery = Delivery.decode(parameters, BoothRequest.Step.MASK, reply);
+    return MaskNote.decode(parameters, delivery.notes().firstEntry().getValue());
+  }
+
+  /** Gathers every mask directly, and makes the commit. */
+  byte[] commitRequest(byte[] opened) {
     Map<Integer, byte[]> masks = new HashMap<>();
-    for (byte[] request : maskRequests(openReply)) {
+    for (byte[] request : maskRequests(opened)) {
       int authority = masks.size() + 1;
-      masks.put(authority, accepted(wire.post(authority, "/mask", request)));
+      masks.put(
+          authority, noteIn(parameters, accepted(wire.post(authority, "/mask", request))).mask());
     }
+    return commitRequest(masks);
+  }
+
+  /** Takes the reply to an open that ordered wrapped masks, and gives the notes that open. */
+  Map<Integer, MaskNote> unwrap(UnwrapKey key, byte[] opened) {
+    Delivery delivery = Delivery.decode(parameters, BoothRequest.Step.OPEN, opened);
+    var _ = only(voter.takeOpen(in(delivery.openReply())));
+    Map<Integer, MaskNote> notes = new TreeMap<>();
+    only(voter.unwrap(in(new Voter.Wrapped(key, delivery.notes()))))
+        .forEach((j, note) -> notes.put(j, MaskNote.decode(parameters, note)));
+    return notes;
+  }
+
+  byte[] commitRequest(Map<Integer, byte[]> masks) {
     assertEquals(List.of(), only(voter.takeMasks(in(masks))));
     return only(voter.commit(in(Fixture.answers(session.member()))));
   }

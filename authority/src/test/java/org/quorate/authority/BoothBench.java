@@ -5,15 +5,20 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.lab.LocalAuthority;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Request;
@@ -54,16 +59,13 @@ final class BoothBench {
     BoothBench bench = new BoothBench(new Fixture(Path.of(args[0]), MEMBERS));
     Hours hours = new Hours(bench.fixture.definition, new TestClock(Fixture.OPENS));
     long start = System.nanoTime();
-    try (Booth booth =
-        new Booth(
-            bench.fixture.authority(1),
-            0,
-            hours,
-            1,
-            MEMBERS,
-            () -> System.nanoTime() - start,
-            new Metrics())) {
-      booth.addTo(bench.routes);
+    Authority self = bench.fixture.authority(1);
+    LongSupplier uptime = () -> System.nanoTime() - start;
+    try (MemoryNetwork nobody = new MemoryNetwork();
+        CastingServer server =
+            new CastingServer(
+                self, hours, new Peers(self, nobody, uptime), 1, MEMBERS, uptime, new Metrics())) {
+      server.addTo(bench.routes, new BoardRelay((_, _) -> Lane.FULL.now(), _ -> Lane.FULL.now()));
       for (String phase : List.of(args).subList(1, args.length)) {
         int x = phase.indexOf('x');
         bench.run(Integer.parseInt(phase, 0, x, 10), Integer.parseInt(phase.substring(x + 1)));
@@ -98,7 +100,7 @@ final class BoothBench {
 
   private void vote(int member) {
     Attempt voter = new Attempt(fixture, member, 1, this::post);
-    byte[] open = voter.openRequest(routes.handle(Request.get("/nonce")).join().body());
+    byte[] open = voter.openRequest();
     for (int refusals = 0; ; refusals++) {
       long start = System.nanoTime();
       Response reply = send("/open", open).join();
@@ -114,7 +116,9 @@ final class BoothBench {
 
   private Response post(int authority, String path, byte[] body) {
     if (authority != 1) {
-      return Response.ok(others.get(authority - 1).masks(List.of(body)).getFirst());
+      byte[] mask = others.get(authority - 1).masks(List.of(body)).getFirst();
+      var note = Map.of(authority, new MaskNote(MaskNote.NO_PASS, List.of(), mask).encode());
+      return Response.ok(new Delivery(new byte[0], new TreeMap<>(note), new byte[0]).encode());
     }
     // The other six stand for the voters who chose other sealers, so they come at other moments.
     for (int i = 0; i < 6 && path.equals("/mask"); i++) {
@@ -138,7 +142,7 @@ final class BoothBench {
 
   private static long boothCpuNanos() {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith("booth"))
+        .filter(thread -> thread.getName().startsWith("cast"))
         .mapToLong(t -> ManagementFactory.getThreadMXBean().getThreadCpuTime(t.threadId()))
         .sum();
   }

@@ -17,22 +17,6 @@ class LimitsTest {
   }
 
   @Test
-  void noncesIncreaseExpireAndBelongToOneProcess() {
-    Nonces nonces = new Nonces(uptime::get);
-    byte[] first = nonces.issue();
-    byte[] second = nonces.issue();
-    assertTrue(nonces.tickOf(first).getAsLong() < nonces.tickOf(second).getAsLong());
-    assertTrue(new Nonces(uptime::get).tickOf(first).isEmpty());
-    for (int i = 0; i < first.length; i++) {
-      byte[] changed = first.clone();
-      changed[i] ^= 1;
-      assertTrue(nonces.tickOf(changed).isEmpty());
-    }
-    pass(Nonces.LIFETIME.plusMillis(1));
-    assertTrue(nonces.tickOf(second).isEmpty());
-  }
-
-  @Test
   void aRateLimitGivesItsBurstThenItsRateAndForgetsIdleKeys() {
     RateLimit limit = new RateLimit(10, 5, uptime::get);
     assertEquals(5, IntStream.range(0, 100).filter(_ -> limit.take(1)).count());

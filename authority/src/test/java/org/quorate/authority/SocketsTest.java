@@ -72,7 +72,7 @@ class SocketsTest {
     for (int member = 0; member < 14; member++) {
       int sealer = 1 + member % 7;
       Attempt voter = attempt(member, sealer);
-      board.append(voter.finishFrom(voter.ask("/open", openRequest(voter, member, sealer))));
+      board.append(voter.finishFrom(voter.ask("/open", voter.openRequest())));
     }
     board.append(fixture.officersClose());
 
@@ -86,9 +86,7 @@ class SocketsTest {
     Endpoint server = Endpoints.server(fixture.definition, 7, 15);
     eventually(
         "the server learning of the close",
-        () ->
-            send(server, Request.post("/open", openRequest(attempt(15, 7), 15, 7))).status()
-                == 410);
+        () -> send(server, Request.post("/open", attempt(15, 7).openRequest())).status() == 410);
   }
 
   @Test
@@ -110,7 +108,7 @@ class SocketsTest {
     assertThrows(IOException.class, () -> start(config(1, "data")));
     Endpoint server = Endpoints.server(fixture.definition, 1, 0);
     assertEquals(413, send(server, Request.post("/mask", new byte[20_000])).status());
-    assertEquals(200, send(server, Request.get("/nonce")).status());
+    assertEquals(200, send(server, Request.get("/ready")).status());
   }
 
   private Attempt attempt(int member, int sealer) {
@@ -120,11 +118,6 @@ class SocketsTest {
         sealer,
         (to, path, body) ->
             send(Endpoints.server(fixture.definition, to, member), Request.post(path, body)));
-  }
-
-  private byte[] openRequest(Attempt voter, int member, int sealer) {
-    Endpoint server = Endpoints.server(fixture.definition, sealer, member);
-    return voter.openRequest(send(server, Request.get("/nonce")).body());
   }
 
   private Outcome result(Endpoint counter) {

@@ -21,16 +21,6 @@ record NetworkBooth(ElectionFolder election, Network network, int member) implem
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   @Override
-  public byte[] nonce(int sealer) {
-    byte[] nonce = send(sealer, Request.get("/nonce"));
-    if (nonce.length == 0) {
-      throw new IllegalStateException(
-          "authority " + sealer + " does not answer: choose another with --sealer");
-    }
-    return nonce;
-  }
-
-  @Override
   public byte[] ask(BoothRequest.Step step, int authority, byte[] request) {
     return send(authority, Request.post("/" + step.name().toLowerCase(Locale.ROOT), request));
   }

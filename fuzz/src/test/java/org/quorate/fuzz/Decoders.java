@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,20 +41,29 @@ import org.quorate.protocol.Close;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.MaskRequest;
 import org.quorate.protocol.OpenReply;
+import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.Parameters;
 import org.quorate.protocol.PrivateSums;
 import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.RelayFrame;
 import org.quorate.protocol.RollProof;
 import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Sealer;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.WrapKey;
 import org.quorate.protocol.lab.LocalAuthority;
 import org.quorate.protocol.lab.Rehearsal;
 import org.quorate.reader.Proven;
@@ -194,9 +204,13 @@ final class Decoders {
             .mapToObj(j -> new LocalAuthority(manifest, j, election, election.secrets(j), random))
             .toList();
     LocalAuthority sealer = authorities.getFirst();
-    byte[] open = step(voter::open, session, new byte[BoothRequest.NONCE_BYTES]);
+    WrapKey key = UnwrapKey.draw(1, random).getFirst().wrapKey();
+    MaskOrder all = new MaskOrder(List.of(1, 2, 3), key);
+    byte[] open = step(voter::open, session, new OpenRequest(7, MaskNote.NO_PASS, all));
     Sealer.Opened opened = sealer.open(List.of(open)).getFirst();
-    List<byte[]> asks = step(voter::requestMasks, session, opened.reply().encode());
+    byte[] id = step(voter::takeOpen, session, opened.reply().encode());
+    List<byte[]> asks =
+        List.copyOf(step(voter::requestMasks, session, MaskOrder.plain(all.wanted())).values());
     byte[] mask = new byte[0];
     for (int j = 1; j <= 3; j++) {
       mask = authorities.get(j - 1).masks(List.of(asks.get(j - 1))).getFirst();
@@ -218,6 +232,33 @@ final class Decoders {
     add("mask", asks.getFirst(), request);
     add("commit", commit, request);
     add("respond", respond, request);
+    add(
+        "open-order",
+        open,
+        input -> OpenRequest.of(parameters, BoothRequest.decode(parameters, input)));
+    add(
+        "mask-order",
+        asks.getFirst(),
+        input -> MaskRequest.of(parameters, BoothRequest.decode(parameters, input)));
+    RelayFrame frame = new RelayFrame(2, List.of(new MaskJob(2, 2, id, key)));
+    List<byte[]> wrapped = sealer.notes(frame.jobs());
+    canonical(
+        "relay-frame", frame, RelayFrame::encode, input -> RelayFrame.decode(parameters, input));
+    canonical(
+        "relay-reply",
+        wrapped,
+        RelayFrame::encodeReply,
+        input -> frame.decodeReply(parameters, input));
+    canonical(
+        "mask-note",
+        new MaskNote(MaskNote.NO_PASS, List.of(1, 3), mask),
+        MaskNote::encode,
+        input -> MaskNote.decode(parameters, input));
+    canonical(
+        "delivery",
+        new Delivery(opened.reply().encode(), new TreeMap<>(Map.of(1, mask, 3, mask)), new byte[3]),
+        Delivery::encode,
+        input -> Delivery.decode(parameters, BoothRequest.Step.OPEN, input));
     canonical(
         "open-reply",
         opened.reply(),

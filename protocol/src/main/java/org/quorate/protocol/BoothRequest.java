@@ -4,12 +4,11 @@ package org.quorate.protocol;
  * A voter's request to an authority, signed whole with her credential. It names its recipient, step
  * and session, so it is of no use anywhere else. Decoding does not authenticate it.
  *
- * @param session the session id E; for {@link Step#OPEN}, the sealer's nonce
- * @param body empty for open, the sealer's number for a mask, and otherwise a commit or a response
+ * @param session the session id E; for {@link Step#OPEN}, her stamp and pass
+ * @param body an order, a {@link MaskRequest}, a commit or a response
  */
 public record BoothRequest(
     Step step, int recipient, int member, byte[] session, byte[] body, byte[] signature) {
-  public static final int NONCE_BYTES = 32;
 
   /** The steps that pass through the booth. */
   public enum Step {
@@ -47,7 +46,8 @@ public record BoothRequest(
   /** The size of the longest request. */
   public static int maxBytes(Parameters parameters) {
     int frame = Sizes.HEADER + 2 + Integer.BYTES + Sizes.POINT + Sizes.SIGNATURE;
-    return frame + Math.max(CommitRequest.maxBytes(parameters), RespondRequest.bytes(parameters));
+    int proof = Math.max(CommitRequest.maxBytes(parameters), RespondRequest.bytes(parameters));
+    return frame + Math.max(proof, MaskRequest.maxBytes(parameters));
   }
 
   public byte[] encode() {

@@ -20,6 +20,10 @@ enum Format {
   MASK_REPLY(0x22, "mask reply", 256),
   COMMIT_REPLY(0x23, "commit reply", 192),
   SEAL_REPLY(0x24, "seal reply", 1024),
+  DELIVERY(0x25, "delivery", 512),
+  OPEN_DELIVERY(0x26, "delivery", 1024),
+  RELAY_FRAME(0x27, "relay frame", 8192),
+  RELAY_REPLY(0x28, "reply to a relay frame", 8192),
   AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
   PUBLIC_SUMS(0x31, "public sums", 1024),
   PRIVATE_SUMS(0x32, "private sums", 192);

@@ -1,18 +1,24 @@
 package org.quorate.protocol;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 
 /**
- * Step 2, on an authority's side. It keeps no state: every request gets a new mask, and a ballot
- * names all that is needed to derive its mask again.
+ * Step 2, on an authority's side. It keeps no state: every job gets a new mask, and a ballot names
+ * all that is needed to derive its mask again.
  */
 public final class MaskIssuer {
-  private record Asked(SessionName name, Point session) {}
+  /** {@code points} holds E, and then F if the note is to be wrapped. */
+  private record Asked(MaskJob job, List<Point> points) {}
 
-  private record Drawn(SessionName name, byte[] serial, Mask mask, Scalar sigma) {}
+  private record Drawn(
+      MaskJob job, byte[] serial, Mask mask, Scalar sigma, Wrapping.@Nullable Context wrapping) {}
 
   private record Committed(Drawn drawn, byte[] commitment) {}
 
@@ -26,57 +32,74 @@ public final class MaskIssuer {
     this.secrets = secrets.requireOf(manifest.definition(), authority);
   }
 
-  public List<Result<MaskReply>> issue(List<Authentic> requests) {
-    return Batch.of(requests)
-        .each(this::name)
-        .decode(name -> List.of(name.id()), MaskIssuer::asked)
-        .together(this::sharedSecrets, this::draw)
+  /**
+   * An encoded note for each job, wrapped if the job has a key. {@code note} says what is in it.
+   */
+  public List<Result<byte[]>> issue(
+      List<MaskJob> jobs, BiFunction<MaskJob, MaskReply, MaskNote> note) {
+    return Batch.of(jobs)
+        .decode(MaskIssuer::points, MaskIssuer::asked)
+        .pooled(Asked::points, this::sharedSecrets, this::draw)
         .combine(
             (drawn, sums) ->
                 manifest.generators().com(sums.get(), drawn.mask.values(), drawn.mask.blinding()),
             (drawn, points) -> new Committed(drawn, points.getFirst().encode()))
-        .together(this::sign, MaskIssuer::reply)
+        .together(
+            this::sign,
+            (committed, signature) -> {
+              Drawn drawn = committed.drawn;
+              byte[] plain = note.apply(drawn.job, reply(committed, signature)).encode();
+              return drawn.wrapping == null
+                  ? plain
+                  : Wrapping.wrap(drawn.wrapping, drawn.serial, plain);
+            })
         .results();
   }
 
-  private SessionName name(Authentic authentic) {
-    BoothRequest request = authentic.expect(BoothRequest.Step.MASK, authority);
-    int sealer = Reader.field("mask request", request.body(), Reader::u8);
-    return new SessionName(
-        request.member(), manifest.parameters().checkAuthority(sealer), request.session());
+  /** What lets a member open a session at this authority in the grace period. */
+  public byte[] pass(int member) {
+    Writer input = Label.PASS.begin().raw(manifest.idBytes()).raw(secrets.seed()).u32(member);
+    return Arrays.copyOf(Hashes.hash(input), MaskNote.PASS_BYTES);
   }
 
-  private static Asked asked(SessionName name, List<Point> session) {
-    if (session.getFirst().isIdentity()) {
-      throw Refusal.MALFORMED.because("the session id is the identity");
+  private static List<byte[]> points(MaskJob job) {
+    WrapKey key = job.key();
+    return key == null ? List.of(job.session()) : List.of(job.session(), key.group());
+  }
+
+  private static Asked asked(MaskJob job, List<Point> points) {
+    if (points.stream().anyMatch(Point::isIdentity)) {
+      throw Refusal.MALFORMED.because("the session id or the voter's key is the identity");
     }
-    return new Asked(name, session.getFirst());
+    return new Asked(job, points);
   }
 
-  private List<Point> sharedSecrets(List<Asked> all) {
-    Point[] shared =
-        Point.multiplyAll(
-            secrets.session(), all.stream().map(Asked::session).toArray(Point[]::new));
+  private List<Point> sharedSecrets(List<Point> all) {
+    Point[] shared = Point.multiplyAll(secrets.session(), all.toArray(Point[]::new));
     Point.encodeAll(shared);
     return List.of(shared);
   }
 
-  private Drawn draw(Asked asked, Point shared) {
+  private Drawn draw(Asked asked, List<Point> shared) {
+    SessionName name = asked.job.name();
+    WrapKey key = asked.job.key();
     byte[] serial = Entropy.bytes(Sizes.SERIAL);
     return new Drawn(
-        asked.name,
+        asked.job,
         serial,
-        Mask.fresh(manifest, secrets, asked.name, serial),
-        Mask.sigma(manifest, asked.name, authority, serial, shared));
+        Mask.fresh(manifest, secrets, name, serial),
+        Mask.sigma(manifest, name, authority, serial, shared.getFirst()),
+        key == null
+            ? null
+            : new Wrapping.Context(manifest, name, authority, key, shared.getLast()));
   }
 
   private List<byte[]> sign(List<Committed> all) {
-    List<byte[]> statements =
-        all.stream()
-            .map(
-                c ->
-                    Slot.statement(manifest, c.drawn.name, authority, c.drawn.serial, c.commitment))
-            .toList();
+    List<byte[]> statements = new ArrayList<>(all.size());
+    for (Committed c : all) {
+      statements.add(
+          Slot.statement(manifest, c.drawn.job.name(), authority, c.drawn.serial, c.commitment));
+    }
     return List.of(secrets.signing().signAll(Label.SLOT.text(), statements));
   }
 

@@ -18,7 +18,7 @@ import org.quorate.protocol.SealerSession.BeforeResponse;
  * Steps 1, 3 and 4 on the sealer's side: it re-randomises a voter's shares and proof without
  * learning her answers. A malformed or misdirected request leaves its session as it was.
  *
- * <p>The caller keeps the sessions, and sees to it that an open request's nonce is accepted once.
+ * <p>The caller keeps the sessions, and gets the masks that an open request orders.
  */
 public final class Sealer {
   /** A new session, and the reply that tells the voter of it. */
@@ -99,7 +99,6 @@ public final class Sealer {
 
   private Drawn draw(Authentic authentic) {
     BoothRequest request = authentic.expect(Step.OPEN, authority);
-    Sizes.require(request.body(), 0, "an open request's body");
     Scalar k;
     do {
       k = Scalar.random(random);

@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.protocol.VoterSession.AskedToOpen;
@@ -22,6 +23,9 @@ import org.quorate.protocol.VoterSession.Gathering;
 public final class Voter {
   /** One session's input to a step. */
   public record In<T>(VoterSession session, T value) {}
+
+  /** Wrapped notes, by the authority that each claims to be from. */
+  public record Wrapped(UnwrapKey key, Map<Integer, byte[]> notes) {}
 
   private record Opened(VoterSession session, OpenReply reply) {}
 
@@ -45,28 +49,21 @@ public final class Voter {
     return new VoterSession(manifest.parameters(), key, sealer, random);
   }
 
-  /** Step 1: from the sealer's nonce to the open request. */
-  public List<Step<byte[]>> open(List<In<byte[]>> nonces) {
+  /** Step 1: the signed open request. */
+  public List<Step<byte[]>> open(List<In<OpenRequest>> requests) {
     Batch<Signed.Draft> drafts =
-        Batch.of(nonces)
+        Batch.of(requests)
             .each(
                 in -> {
-                  VoterSession session = in.session;
-                  var _ = session.take(Begun.class);
-                  Sizes.require(in.value, BoothRequest.NONCE_BYTES, "the sealer's nonce");
-                  session.advance(new AskedToOpen());
-                  return BoothRequest.draft(
-                      session.key(),
-                      BoothRequest.Step.OPEN,
-                      session.sealer(),
-                      in.value,
-                      new byte[0]);
+                  var _ = in.session.take(Begun.class);
+                  in.session.advance(new AskedToOpen());
+                  return in.value.draft(in.session.key(), in.session.sealer());
                 });
-    return blamingSealer(nonces, sign(drafts, Label.REQUEST));
+    return steps(requests, sign(drafts, Label.REQUEST), Voter::nobody);
   }
 
-  /** Step 2: from the open reply to a mask request for each authority, in order. */
-  public List<Step<List<byte[]>>> requestMasks(List<In<byte[]>> openReplies) {
+  /** Step 1: takes the open reply, and gives the session id E. */
+  public List<Step<byte[]>> takeOpen(List<In<byte[]>> openReplies) {
     return blamingSealer(
         openReplies,
         Batch.of(openReplies)
@@ -75,11 +72,33 @@ public final class Voter {
                   var _ = in.session.take(AskedToOpen.class);
                   return new Opened(in.session, OpenReply.decode(manifest.parameters(), in.value));
                 })
-            .decode(Voter::points, this::maskRequests)
+            .decode(Voter::points, Voter::gather));
+  }
+
+  /** Step 2: a signed mask request for each order, by recipient. It may be called again. */
+  public List<Step<Map<Integer, byte[]>>> requestMasks(List<In<Map<Integer, MaskOrder>>> orders) {
+    return steps(
+        orders,
+        Batch.of(orders)
+            .each(Voter::maskRequests)
             .pooled(
-                drafts -> drafts,
+                drafts -> List.copyOf(drafts.values()),
                 drafts -> Signed.all(manifest, Label.REQUEST, drafts),
-                (_, signed) -> signed));
+                (drafts, signed) -> byAuthority(drafts.keySet(), signed)),
+        Voter::nobody);
+  }
+
+  /**
+   * Step 2: opens wrapped notes, by authority. One that does not open is left out and blames
+   * nobody, since either its author or its carrier may have spoiled it.
+   */
+  public List<Step<Map<Integer, byte[]>>> unwrap(List<In<Wrapped>> deliveries) {
+    return steps(
+        deliveries,
+        Batch.of(deliveries)
+            .each(Voter::wrappedNotes)
+            .pooled(notes -> notes, notes -> UnwrapKey.unwrap(manifest, notes), Voter::thatOpened),
+        Voter::nobody);
   }
 
   /**
@@ -87,7 +106,7 @@ public final class Voter {
    * arrive. The value blames each authority whose reply was refused; the session goes on.
    */
   public List<Step<List<Blame>>> takeMasks(List<In<Map<Integer, byte[]>>> replies) {
-    return steps(replies, filler.fresh(replies), (_, _) -> List.of());
+    return steps(replies, filler.fresh(replies), Voter::nobody);
   }
 
   /**
@@ -104,7 +123,7 @@ public final class Voter {
 
   /** Step 3: from her answers to the commit request. Every slot must be filled. */
   public List<Step<byte[]>> commit(List<In<boolean[]>> answers) {
-    return steps(answers, sign(prover.commit(answers), Label.REQUEST), (_, _) -> List.of());
+    return steps(answers, sign(prover.commit(answers), Label.REQUEST), Voter::nobody);
   }
 
   /** Step 4: from the commit reply to the respond request, or to blame if k was revealed. */
@@ -134,18 +153,55 @@ public final class Voter {
     return points;
   }
 
-  private List<Signed.Draft> maskRequests(Opened opened, List<Point> points) {
+  private static byte[] gather(Opened opened, List<Point> points) {
     if (points.getLast().isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
     }
     VoterSession session = opened.session;
     SessionName name = new SessionName(session.member(), session.sealer(), opened.reply.session());
     session.advance(new Gathering(name, points.subList(0, points.size() - 1)));
-    byte[] body = {(byte) session.sealer()};
-    return IntStream.rangeClosed(1, manifest.parameters().authorities())
-        .mapToObj(
-            j -> BoothRequest.draft(session.key(), BoothRequest.Step.MASK, j, name.id(), body))
-        .toList();
+    return name.id().clone();
+  }
+
+  private static Map<Integer, Signed.Draft> maskRequests(In<Map<Integer, MaskOrder>> in) {
+    SessionName name = in.session.peek(Gathering.class).name();
+    Map<Integer, Signed.Draft> drafts = new TreeMap<>();
+    in.value.forEach(
+        (j, order) -> {
+          byte[] body = new MaskRequest(name.sealer(), order).encode();
+          drafts.put(
+              j, BoothRequest.draft(in.session.key(), BoothRequest.Step.MASK, j, name.id(), body));
+        });
+    return drafts;
+  }
+
+  private static Map<Integer, byte[]> byAuthority(Set<Integer> authorities, List<byte[]> values) {
+    Map<Integer, byte[]> joined = new TreeMap<>();
+    authorities.forEach(j -> joined.put(j, values.get(joined.size())));
+    return joined;
+  }
+
+  private static List<UnwrapKey.Wrapped> wrappedNotes(In<Wrapped> in) {
+    SessionName name = in.session.peek(Gathering.class).name();
+    List<UnwrapKey.Wrapped> notes = new ArrayList<>();
+    in.value.notes.forEach(
+        (j, note) -> notes.add(new UnwrapKey.Wrapped(in.value.key, name, j, note)));
+    return notes;
+  }
+
+  private static Map<Integer, byte[]> thatOpened(
+      List<UnwrapKey.Wrapped> notes, List<Result<byte[]>> results) {
+    Map<Integer, byte[]> opened = new TreeMap<>();
+    for (int i = 0; i < notes.size(); i++) {
+      if (results.get(i).ok()) {
+        opened.put(notes.get(i).authority(), results.get(i).value());
+      }
+    }
+    return opened;
+  }
+
+  private static List<Blame> nobody(VoterSession session, String cause) {
+    return List.of();
   }
 
   private Batch<byte[]> sign(Batch<Signed.Draft> drafts, Label label) {

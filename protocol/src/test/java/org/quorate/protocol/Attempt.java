@@ -33,9 +33,11 @@ final class Attempt {
     voter = new Voter(manifest);
     session = voter.begin(key, SEALER);
     sealer = new Sealer(manifest, SEALER, election.secrets(SEALER));
-    openRequest = step(voter::open, new byte[BoothRequest.NONCE_BYTES]).value();
+    openRequest = step(voter::open, OpenRequest.plain(1, SEALER)).value();
     opened = sealer.open(List.of(authentic(SEALER, openRequest).value())).getFirst().value();
-    maskRequests = step(voter::requestMasks, opened.reply().encode()).value();
+    var _ = step(voter::takeOpen, opened.reply().encode()).value();
+    maskRequests =
+        List.copyOf(step(voter::requestMasks, MaskOrder.plain(session.missing())).value().values());
   }
 
   <I, O> Step<O> step(Function<List<Voter.In<I>>, List<Step<O>>> step, I value) {
@@ -53,10 +55,17 @@ final class Attempt {
   }
 
   MaskReply mask(int authority) {
+    BoothRequest request = authentic(authority, maskRequests.get(authority - 1)).value().request();
+    byte[] note =
+        note(authority, MaskRequest.of(manifest.parameters(), request).job(request)).value();
+    return MaskReply.decode(
+        manifest.parameters(), MaskNote.decode(manifest.parameters(), note).mask());
+  }
+
+  Result<byte[]> note(int authority, MaskJob job) {
     return new MaskIssuer(manifest, authority, election.secrets(authority))
-        .issue(List.of(authentic(authority, maskRequests.get(authority - 1)).value()))
-        .getFirst()
-        .value();
+        .issue(List.of(job), (_, mask) -> MaskNote.of(mask))
+        .getFirst();
   }
 
   List<Blame> take(int authority, MaskReply reply) {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.protocol.Fixtures.ELECTION;
 import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
@@ -164,12 +163,7 @@ class SealerTest {
   @Test
   void noMaskIsIssuedForTheIdentity() {
     Attempt attempt = new Attempt(1);
-    Signed.Draft draft =
-        BoothRequest.draft(
-            attempt.key, BoothRequest.Step.MASK, 3, Point.IDENTITY.encode(), new byte[] {2});
-    byte[] request = Signed.all(MANIFEST, Label.REQUEST, List.of(draft)).getFirst();
-    MaskIssuer issuer = new MaskIssuer(MANIFEST, 3, ELECTION.secrets(3));
-    assertFalse(issuer.issue(List.of(attempt.authentic(3, request).value())).getFirst().ok());
+    assertFalse(attempt.note(3, new MaskJob(1, 2, Point.IDENTITY.encode(), null)).ok());
   }
 
   @Test

@@ -136,10 +136,14 @@ class VoterTest {
             new OpenReply(new byte[32], honest.blinders()),
             new OpenReply(honest.session(), blinders))) {
       VoterSession session = voter.begin(ELECTION.key(1), Attempt.SEALER);
-      assertTrue(voter.open(List.of(new Voter.In<>(session, new byte[32]))).getFirst().ok());
+      assertTrue(
+          voter
+              .open(List.of(new Voter.In<>(session, OpenRequest.plain(1, Attempt.SEALER))))
+              .getFirst()
+              .ok());
       assertEquals(
           SEALER_ALONE,
-          blamed(voter.requestMasks(List.of(new Voter.In<>(session, reply.encode()))).getFirst()));
+          blamed(voter.takeOpen(List.of(new Voter.In<>(session, reply.encode()))).getFirst()));
     }
   }
 

@@ -2,54 +2,67 @@ package org.quorate.voter;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.quorate.protocol.Credential;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Parameters;
 import org.quorate.voter.Counters.Event;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Request;
 
-/** One member's way through the booth: attempts within rounds, for as long as it takes. */
+/** One member's way to a ballot: round after round of attempts, for as long as it takes. */
 final class BallotMaker {
   private final Parts parts;
-  private final Window.Pass pass;
-  private final MemberKey key;
-  private final Suspicions suspicions;
-  private final SealerSearch search;
+  private final Member member;
+  private final Consumer<Verdict> onVoted;
+  private final AtomicBoolean lookedUp = new AtomicBoolean();
 
-  /** Waits until this process has the CPU for another voter. */
-  BallotMaker(Parts parts, Credential credential) throws InterruptedException {
+  /**
+   * Waits until this process has the CPU for another voter.
+   *
+   * @param onVoted is told if a look-up finds her earlier ballot while she reads
+   */
+  BallotMaker(
+      Parts parts,
+      Credential credential,
+      Intent intent,
+      Observer observer,
+      Consumer<Verdict> onVoted)
+      throws InterruptedException {
     this.parts = parts;
+    this.onVoted = onVoted;
     long began = System.nanoTime();
-    this.key = parts.curve().admit(credential);
+    member = new Member(parts, parts.curve().admit(credential), intent, observer);
     parts.counters().time(Event.ENTER_US, began);
-    this.pass = parts.booth().pass();
-    Parameters parameters = parts.manifest().parameters();
-    this.suspicions = new Suspicions(parameters.authorities(), parameters.maxStandby());
-    this.search = new SealerSearch(parts, key, suspicions, pass);
   }
 
   /** Returns the first ballot that she finishes, so she never holds two. */
-  Prepared make(Future<boolean[]> answers, Observer observer) throws InterruptedException {
+  Prepared make() throws InterruptedException {
     long began = System.nanoTime();
-    for (int round = 1; ; round++) {
-      Optional<byte[]> ballot = round(answers);
-      if (ballot.isPresent()) {
+    for (int failures = 1; ; failures++) {
+      Round round = new Round(parts, member, this::lookUp);
+      Optional<Attempt.Made> made = run(round);
+      if (made.isPresent()) {
         parts.rounds().succeeded();
-        return new Prepared.Ballot(ballot.get());
+        if (parts.setting().relay()) {
+          parts.posting().mayRelay(made.get());
+        }
+        return new Prepared.Ballot(made.get().ballot());
       }
       parts.counters().count(Event.ROUNDS_FAILED);
       long now = System.nanoTime();
-      long resume = now + Timing.afterFailure(round, Duration.ZERO, now - began);
+      long resume = now + Timing.afterFailure(failures, Duration.ZERO, now - began);
       // Authorities refuse or vanish after the close, and only the board can prove that.
-      Optional<Verdict> verdict = parts.board().glance(key.member());
+      Optional<Verdict> verdict =
+          round.delay() == Observer.Delay.AUTHORITIES_BUSY && failures == 1
+              ? Optional.empty()
+              : parts.board().glance(member.index());
       if (verdict.isPresent()) {
         parts.rounds().succeeded();
         return new Prepared.Refused(verdict.get());
       }
-      observer.delayed(search.takeDelay());
-      suspicions.newRound();
+      member.observer.delayed(round.delay());
+      member.suspicions.newRound();
       TimeUnit.NANOSECONDS.sleep(resume - System.nanoTime());
       for (int looks = 1; !parts.rounds().trySpend(); looks++) {
         parts.counters().count(Event.RETRIES_HELD);
@@ -58,37 +71,41 @@ final class BallotMaker {
     }
   }
 
-  void abandon() throws InterruptedException {
+  private Optional<Attempt.Made> run(Round round) throws InterruptedException {
     try {
-      Optional<SealerSearch.Opened> opened = search.open();
-      if (opened.isPresent()) {
-        new Attempt(parts, suspicions, pass, opened.get())
-            .abandon(ThreadLocalRandom.current().nextBoolean());
+      Optional<Attempt.Made> made = round.run();
+      if (made.isEmpty()) {
+        member.place.leaveUnserved();
       }
+      return made;
     } finally {
-      pass.leave();
+      member.place.leave();
     }
   }
 
-  private Optional<SealerSearch.Opened> open() throws InterruptedException {
-    long began = System.nanoTime();
-    Optional<SealerSearch.Opened> opened = search.open();
-    parts.counters().time(Event.OPEN_US, began);
-    return opened;
+  /** Spares a member at home the questions if she has voted. Nothing waits for this. */
+  private void lookUp(Endpoint sealer) {
+    if (!parts.setting().home() || member.intent.isCast() || lookedUp.getAndSet(true)) {
+      return;
+    }
+    int index = member.index();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            (parts.setting().relay() ? throughSealer(sealer, index) : parts.board().glance(index))
+                .ifPresent(onVoted);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
   }
 
-  private Optional<byte[]> round(Future<boolean[]> answers) throws InterruptedException {
-    try {
-      for (var opened = open(); opened.isPresent(); opened = open()) {
-        Optional<byte[]> ballot = new Attempt(parts, suspicions, pass, opened.get()).run(answers);
-        if (ballot.isPresent()) {
-          return ballot;
-        }
-      }
-      pass.leaveUnserved();
-      return Optional.empty();
-    } finally {
-      pass.leave();
-    }
+  private Optional<Verdict> throughSealer(Endpoint sealer, int index) {
+    return parts
+        .servers()
+        .send(sealer, Request.get("/members/" + index), SessionTiming.REQUEST)
+        .handle((reply, _) -> Optional.ofNullable(reply))
+        .join()
+        .flatMap(reply -> parts.board().proven(index, null, reply));
   }
 }

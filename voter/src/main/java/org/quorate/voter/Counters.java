@@ -12,7 +12,11 @@ import java.util.concurrent.atomic.LongAdder;
 final class Counters {
   enum Event {
     OPENS,
+    SEALER_HEDGES,
     BUSY_SEALERS,
+    DIRECT_MASKS,
+    DIRECT_POSTS,
+    BAD_NOTES,
     RESTARTS,
     ROUNDS_FAILED,
     LIES_CAUGHT,

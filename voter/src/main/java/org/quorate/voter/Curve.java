@@ -10,11 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.quorate.group.Entropy;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.Voter.In;
 import org.quorate.protocol.VoterSession;
@@ -40,7 +44,7 @@ final class Curve implements AutoCloseable {
   private record Job(Function<List<Object>, List<Object>> step, Object input) {}
 
   /** One batch-shaped function, with a single-item face. */
-  final class Operation<I, O> {
+  private final class Operation<I, O> {
     private final Function<List<Object>, List<Object>> step;
 
     @SuppressWarnings("unchecked") // Jobs with this step are made only by submit, below.
@@ -54,18 +58,34 @@ final class Curve implements AutoCloseable {
     }
   }
 
+  /** A step of {@link Voter}, for one session. */
+  final class SessionStep<I, O> {
+    private final Operation<In<I>, Step<O>> operation;
+
+    private SessionStep(Function<List<In<I>>, List<Step<O>>> work) {
+      operation = new Operation<>(work);
+    }
+
+    Step<O> run(VoterSession session, I input) throws InterruptedException {
+      return Futures.await(operation.submit(new In<>(session, input)));
+    }
+  }
+
   private final Voter voter;
   private final RandomGenerator choices;
   private final Semaphore entrance;
   private final Batcher<Job, Object> batcher;
   private final Operation<Credential, MemberKey> derive;
-  final Operation<In<byte[]>, Step<byte[]>> open;
-  final Operation<In<byte[]>, Step<List<byte[]>>> requestMasks;
-  final Operation<In<Map<Integer, byte[]>>, Step<List<Blame>>> takeMasks;
-  final Operation<In<byte[]>, Step<List<Integer>>> takeStandby;
-  final Operation<In<boolean[]>, Step<byte[]>> commit;
-  final Operation<In<byte[]>, Step<byte[]>> respond;
-  final Operation<In<byte[]>, Step<byte[]>> finish;
+  private final Operation<Boolean, UnwrapKey> drawKeys;
+  final SessionStep<OpenRequest, byte[]> open;
+  final SessionStep<byte[], byte[]> takeOpen;
+  final SessionStep<Map<Integer, MaskOrder>, Map<Integer, byte[]>> requestMasks;
+  final SessionStep<Voter.Wrapped, Map<Integer, byte[]>> unwrap;
+  final SessionStep<Map<Integer, byte[]>, List<Blame>> takeMasks;
+  final SessionStep<byte[], List<Integer>> takeStandby;
+  final SessionStep<boolean[], byte[]> commit;
+  final SessionStep<byte[], byte[]> respond;
+  final SessionStep<byte[], byte[]> finish;
 
   Curve(Manifest manifest, int threads, RandomGenerator choices) {
     this.choices = choices;
@@ -77,13 +97,16 @@ final class Curve implements AutoCloseable {
                 "voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work)
             .elastic();
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
-    open = new Operation<>(voter::open);
-    requestMasks = new Operation<>(voter::requestMasks);
-    takeMasks = new Operation<>(voter::takeMasks);
-    takeStandby = new Operation<>(voter::takeStandby);
-    commit = new Operation<>(voter::commit);
-    respond = new Operation<>(voter::respond);
-    finish = new Operation<>(voter::finish);
+    open = new SessionStep<>(voter::open);
+    drawKeys = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
+    takeOpen = new SessionStep<>(voter::takeOpen);
+    unwrap = new SessionStep<>(voter::unwrap);
+    requestMasks = new SessionStep<>(voter::requestMasks);
+    takeMasks = new SessionStep<>(voter::takeMasks);
+    takeStandby = new SessionStep<>(voter::takeStandby);
+    commit = new SessionStep<>(voter::commit);
+    respond = new SessionStep<>(voter::respond);
+    finish = new SessionStep<>(voter::finish);
   }
 
   /** Waits for her turn, first come first served, and derives her key. */
@@ -94,6 +117,10 @@ final class Curve implements AutoCloseable {
     } finally {
       entrance.release();
     }
+  }
+
+  UnwrapKey drawKey() throws InterruptedException {
+    return Futures.await(drawKeys.submit(true));
   }
 
   VoterSession begin(MemberKey key, int sealer) {

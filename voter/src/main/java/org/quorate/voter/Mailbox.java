@@ -23,7 +23,7 @@ final class Mailbox<T> {
   private int expected;
 
   @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are delivered as a letter.
-  void expect(int from, CompletableFuture<T> reply) {
+  void expect(int from, CompletableFuture<? extends T> reply) {
     expected++;
     reply.whenComplete(
         (value, failure) -> {
@@ -39,9 +39,9 @@ final class Mailbox<T> {
     return expected;
   }
 
-  /** Sleeps until every expected letter is here or the deadline passes, waking only once. */
-  void awaitAll(long deadline) throws InterruptedException {
-    await(expected, deadline);
+  /** How many letters are here to be read. */
+  int unread() {
+    return unread.get();
   }
 
   /** The next letter, or null if none has come by the deadline. */
@@ -55,7 +55,8 @@ final class Mailbox<T> {
     return letter;
   }
 
-  private void await(int count, long deadline) throws InterruptedException {
+  /** Sleeps until so many letters are here or the deadline passes, waking only once. */
+  void await(int count, long deadline) throws InterruptedException {
     wanted = count;
     try {
       while (true) {

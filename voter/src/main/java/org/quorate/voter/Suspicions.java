@@ -2,21 +2,21 @@ package org.quorate.voter;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import org.quorate.group.Entropy;
+import java.util.concurrent.ThreadLocalRandom;
 import org.quorate.protocol.Blame;
 
 /**
- * What one member has seen of the authorities. It is never shared between members: a standby slot
- * weakens her ballot's secrecy, so only her own observation may cause one.
+ * What one member has seen of the authorities. It is never shared between members, since a standby
+ * slot weakens her ballot's secrecy. Her attempts share it, from their own threads.
  *
  * <p>Failures last for a round, since they may be her own network's. Verified lies outlast it.
  */
 final class Suspicions {
-
   /** The most by which rounds stretch time-outs, so that recovery after an outage stays quick. */
   private static final int MAX_PATIENCE = 4;
 
@@ -24,66 +24,90 @@ final class Suspicions {
   private final int maxStandby;
   private final Set<Integer> liedInMask = new HashSet<>();
   private final Set<Integer> liedAsSealer = new HashSet<>();
-  private final Set<Integer> failedMask = new HashSet<>();
+  private final Map<Integer, Long> maskFailedAt = new HashMap<>();
   private final Set<Integer> failedAsSealer = new HashSet<>();
-  private int patience = 1;
+  private boolean tooFewMasks;
+  private volatile int round;
 
   Suspicions(int authorities, int maxStandby) {
     this.authorities = authorities;
     this.maxStandby = maxStandby;
   }
 
-  void caught(List<Blame> lies) {
+  /** True if she had not known one of these to give wrong masks. */
+  synchronized boolean caught(List<Blame> lies) {
+    boolean news = false;
     for (Blame lie : lies) {
       if (lie.role() == Blame.Role.MASK) {
-        liedInMask.add(lie.authority());
+        news |= liedInMask.add(lie.authority());
       } else if (lie.role() == Blame.Role.SEALER) {
         liedAsSealer.add(lie.authority());
       }
     }
+    return news;
   }
 
-  void maskFailed(int authority) {
-    failedMask.add(authority);
+  synchronized boolean liedInMask(int authority) {
+    return liedInMask.contains(authority);
   }
 
-  void sealerFailed(int authority) {
+  /** She asked an authority herself, at all its servers, and got no mask. */
+  synchronized void maskFailed(int authority) {
+    maskFailedAt.put(authority, System.nanoTime());
+  }
+
+  /** The authorities that failed her so recently that she need not ask them again. */
+  synchronized List<Integer> justSilent() {
+    long now = System.nanoTime();
+    return maskFailedAt.entrySet().stream()
+        .filter(failure -> now - failure.getValue() <= SessionTiming.SILENCE_STANDS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  synchronized void sealerFailed(int authority) {
     failedAsSealer.add(authority);
   }
 
-  /** The authorities whose slots will not be fresh. */
-  Set<Integer> standby() {
-    Set<Integer> standby = new TreeSet<>(liedInMask);
-    standby.addAll(failedMask);
-    return standby;
-  }
-
-  boolean tooManyOnStandby() {
-    return standby().size() > maxStandby;
+  /** Ends the round: no sealer can make up for the masks that she lacks. */
+  synchronized void tooFewMasks() {
+    tooFewMasks = true;
   }
 
   /** The sealers still worth trying, in random order. Empty when the round is over. */
-  List<Integer> sealers() {
+  synchronized List<Integer> sealers() {
     List<Integer> sealers = new ArrayList<>(authorities);
-    Set<Integer> standby = standby();
-    for (int j = 1; j <= authorities && standby.size() <= maxStandby; j++) {
-      if (!standby.contains(j) && !liedAsSealer.contains(j) && !failedAsSealer.contains(j)) {
+    for (int j = 1; j <= authorities && !tooFewMasks && liedInMask.size() <= maxStandby; j++) {
+      if (!liedInMask.contains(j) && !liedAsSealer.contains(j) && !failedAsSealer.contains(j)) {
         sealers.add(j);
       }
     }
-    Collections.shuffle(sealers, Entropy.secure());
+    Collections.shuffle(sealers, ThreadLocalRandom.current());
+    // One that gave her no mask may have come back since, but it is the last that she tries.
+    sealers.sort(
+        (a, b) -> Boolean.compare(maskFailedAt.containsKey(a), maskFailedAt.containsKey(b)));
     return sealers;
+  }
+
+  /** Rounds so far, from 0. */
+  int round() {
+    return round;
+  }
+
+  boolean isFirstRound() {
+    return round == 0;
   }
 
   /** The factor on every time-out in this round. */
   int patience() {
-    return patience;
+    return Math.min(MAX_PATIENCE, 1 << Math.min(round, MAX_PATIENCE));
   }
 
-  void newRound() {
-    failedMask.clear();
+  synchronized void newRound() {
+    maskFailedAt.clear();
     failedAsSealer.clear();
-    patience = Math.min(2 * patience, MAX_PATIENCE);
+    tooFewMasks = false;
+    round = round + 1;
     if (sealers().isEmpty()) {
       // The lies alone rule out casting. Her only hope is that a liar has been repaired.
       liedInMask.clear();

@@ -3,24 +3,15 @@ package org.quorate.voter;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Every wait of the client, in nanoseconds. journal/retries-and-hedging.md gives the reasoning. */
+/**
+ * The pauses between tries, and the waits for the board, in nanoseconds.
+ * journal/retries-and-hedging.md gives the reasoning.
+ */
 final class Timing {
   private static final long MS = 1_000_000;
 
-  /** Silence after which she also opens at another sealer: three stalling ones cost under 1 s. */
-  static final long NEXT_SEALER = 300 * MS;
-
-  /** The least that she waits for the last masks once she has enough; above the healthy p99. */
-  static final long LAST_MASKS = 400 * MS;
-
-  /** The least that she waits for a commit or respond reply; giving up wastes the session. */
-  static final long SEALER_REPLY = 700 * MS;
-
   /** An authority stalls only if it takes this many times as long as the others just took. */
   static final int SLOWNESS_FACTOR = 4;
-
-  /** How long a request to an authority may take when she has nothing to compare it with. */
-  static final long AUTHORITY_REQUEST = 4_000 * MS;
 
   /** Masks that take longer than this were queued somewhere: it is beyond any round trip. */
   static final long CONGESTED = 400 * MS;
@@ -48,24 +39,6 @@ final class Timing {
   private static final long MAX_HINT = 2_000 * MS;
 
   private Timing() {}
-
-  /** How long she waits for the last masks, once enough to cast with have come in {@code pace}. */
-  static long forLastMasks(long pace, int patience) {
-    return bounded(Math.max(LAST_MASKS * patience, SLOWNESS_FACTOR * pace), pace);
-  }
-
-  /** How long she waits for a commit or respond reply, after masks that took {@code pace}. */
-  static long forSealer(long pace, int patience) {
-    return bounded((SEALER_REPLY + 2 * SLOWNESS_FACTOR * pace) * patience, pace);
-  }
-
-  /**
-   * Masks that met a restart overstate how slow things are, and a stalling authority costs her the
-   * whole wait. Twice their time is still allowed, so that a very slow link gets through.
-   */
-  private static long bounded(long wait, long pace) {
-    return Math.min(wait, Math.max(MAX_SILENCE, 2 * pace));
-  }
 
   /** The pause after this many failures in a row, from 1: up to 100, 200, 400 ... 2,000 ms. */
   static long afterFailure(int failures, Duration hint) {

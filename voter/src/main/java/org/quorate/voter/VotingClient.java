@@ -1,6 +1,7 @@
 package org.quorate.voter;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,7 +9,9 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Credential;
@@ -20,9 +23,9 @@ import org.quorate.wire.Network;
  * The members' side of an election, for one member or for thousands at once.
  *
  * <p>No method blocks unless it says so, and no voter gives up by herself: her future completes
- * with a proven outcome, or is cancelled, which stops her. Each runs on her own virtual thread.
- * Voters share connections, CPU, verified heads and measures of load, but never what they saw of an
- * authority's conduct.
+ * with a proven outcome, or is cancelled, which stops her. Each runs on her own virtual thread. A
+ * new client is a booth, whose voters share connections, CPU, verified heads and measures of load.
+ * {@link #atHome} gives a member her own.
  */
 public final class VotingClient implements AutoCloseable {
   private final Parts parts;
@@ -45,12 +48,7 @@ public final class VotingClient implements AutoCloseable {
    */
   public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
     this(
-        assemble(
-            manifest,
-            network,
-            new Curve(manifest, threads, choices),
-            new Counters(),
-            new ForkWatch(manifest, network)),
+        Parts.ofBooth(manifest, network, new Curve(manifest, threads, choices)),
         ConcurrentHashMap.newKeySet(),
         new AtomicBoolean());
   }
@@ -61,33 +59,36 @@ public final class VotingClient implements AutoCloseable {
     this.closed = closed;
   }
 
-  private static Parts assemble(
-      Manifest manifest, Network network, Curve curve, Counters counters, ForkWatch forks) {
-    Board board = new Board(manifest, network, forks, counters);
-    Booth booth = new Booth(manifest.definition(), network);
-    return new Parts(
-        manifest,
-        curve,
-        booth,
-        board,
-        new Pace(Timing.NEXT_SEALER),
-        new RetryBudget(System::nanoTime),
-        counters);
-  }
-
   /** This same client, with its voters' requests going through other connections. */
   public VotingClient over(Network other) {
     return new VotingClient(parts.over(other), running, closed);
   }
 
-  /**
-   * A client for one member on her own device. It shares no connection, nonce or measure of load.
-   */
+  /** As {@link #atHome(Network, Route, Duration)}, through her sealer and on a quick link. */
   public VotingClient atHome(Network own) {
-    return new VotingClient(
-        assemble(parts.manifest(), own, parts.curve(), parts.counters(), parts.board().forks()),
-        running,
-        closed);
+    return atHome(own, Route.RELAY, Duration.ZERO);
+  }
+
+  /**
+   * A client for one member on her own device, which sends what the voting page sends. It is cheap
+   * to make. It shares this client's arithmetic and totals, and no connection or measure of load.
+   *
+   * @param roundTrip what she knows of her link beforehand
+   */
+  public VotingClient atHome(Network own, Route route, Duration roundTrip) {
+    long known = Math.min(roundTrip.toNanos(), SessionTiming.LONGEST_ROUND_TRIP);
+    Setting home = new Setting(true, route == Route.RELAY, known);
+    return new VotingClient(parts.apart(own, home), running, closed);
+  }
+
+  /** A member arrives. Her session opens and her masks are gathered while she reads. */
+  public Visit arrive(Credential credential, Observer observer) {
+    Intent intent = new Intent();
+    return new Visit(
+        intent,
+        this::checked,
+        make(credential, intent, observer),
+        ballot -> start(() -> postFirst(credential.member(), ballot, anyReplica())));
   }
 
   /**
@@ -102,38 +103,39 @@ public final class VotingClient implements AutoCloseable {
   public CompletableFuture<Verdict> vote(
       Credential credential, boolean[] answers, int replica, SaveHook save) {
     checkReplica(replica);
-    var given = CompletableFuture.completedFuture(checked(answers));
+    Intent intent = Intent.toCast(checked(answers));
     return start(
         () ->
-            switch (maker(credential).make(given, Observer.NONE)) {
+            switch (new BallotMaker(parts, credential, intent, Observer.NONE, _ -> {}).make()) {
               case Prepared.Refused(Verdict verdict) -> verdict;
               case Prepared.Ballot(byte[] ballot) -> {
                 Futures.await(save.save(ballot.clone()));
-                long began = System.nanoTime();
-                Board board = parts.board();
-                Verdict verdict =
-                    board.post(credential.member(), ballot, board.firstChoice(replica));
-                parts.counters().time(Counters.Event.POST_US, began);
-                yield verdict;
+                yield postFirst(credential.member(), ballot, replica);
               }
             });
   }
 
-  /** Makes a ballot without posting it. The board is asked about her only if the booth fails. */
+  /** Makes a ballot without posting it. The board is asked about her only if authorities fail. */
   public CompletableFuture<Prepared> prepare(Credential credential, boolean[] answers) {
-    return prepare(credential, CompletableFuture.completedFuture(checked(answers)), Observer.NONE);
+    return make(credential, Intent.toCast(checked(answers)), Observer.NONE);
   }
 
   /** Opens her session and takes her masks now, and finishes the ballot when the answers come. */
   public CompletableFuture<Prepared> prepare(
       Credential credential, CompletableFuture<boolean[]> answers, Observer observer) {
-    return start(() -> maker(credential).make(answers.thenApply(this::checked), observer));
+    Visit visit = arrive(credential, observer);
+    var _ =
+        answers.thenAccept(
+            given -> {
+              var _ = visit.seal(given);
+            });
+    return visit.prepared();
   }
 
   /** Posts these bytes, which may be anything, until the verdict is final. */
   public CompletableFuture<Verdict> post(int member, byte[] ballot, int replica) {
     checkReplica(replica);
-    return start(() -> parts.board().post(member, ballot, replica));
+    return start(() -> parts.posting().post(member, ballot, replica));
   }
 
   /** For drills: as {@link #post}, by a member who never reads the first reply. */
@@ -141,6 +143,10 @@ public final class VotingClient implements AutoCloseable {
     checkReplica(replica);
     return start(
         () -> {
+          Optional<Verdict> earlier = parts.posting().earlier(member, ballot, replica);
+          if (earlier.isPresent()) {
+            return earlier.get();
+          }
           parts.board().postUnheard(member, ballot, replica);
           return parts.board().post(member, ballot, replica);
         });
@@ -148,11 +154,18 @@ public final class VotingClient implements AutoCloseable {
 
   /** For drills: opens a session, takes masks, commits half of the time, and walks away. */
   public CompletableFuture<Void> abandon(Credential credential) {
-    return start(
-        () -> {
-          maker(credential).abandon();
-          return null;
-        });
+    Intent intent = new Intent();
+    if (ThreadLocalRandom.current().nextBoolean()) {
+      intent.review(parts.manifest().parameters().layout().unmarked());
+    }
+    CompletableFuture<Prepared> made =
+        make(credential, intent, _ -> intent.awaited().complete(true));
+    return CompletableFuture.anyOf(made, intent.awaited()).thenRun(() -> made.cancel(false));
+  }
+
+  /** Completes when this client at home has no request left that could follow a receipt. */
+  public CompletableFuture<?> quiet() {
+    return parts.posting().compared();
   }
 
   /** Already voted, or closed; empty when f + 1 replicas have no ballot of hers and are open. */
@@ -190,17 +203,23 @@ public final class VotingClient implements AutoCloseable {
     parts.curve().close();
   }
 
-  private BallotMaker maker(Credential credential) throws InterruptedException {
-    return new BallotMaker(parts, credential);
+  private CompletableFuture<Prepared> make(
+      Credential credential, Intent intent, Observer observer) {
+    CompletableFuture<Prepared> result = new CompletableFuture<>();
+    Consumer<Verdict> onVoted = earlier -> result.complete(new Prepared.Refused(earlier));
+    return start(
+        result, () -> new BallotMaker(parts, credential, intent, observer, onVoted).make());
+  }
+
+  private Verdict postFirst(int member, byte[] ballot, int preferred) throws InterruptedException {
+    long began = System.nanoTime();
+    Verdict verdict = parts.posting().post(member, ballot, parts.board().firstChoice(preferred));
+    parts.counters().time(Counters.Event.POST_US, began);
+    return verdict;
   }
 
   private boolean[] checked(boolean[] answers) {
-    int questions = parts.manifest().parameters().questions();
-    if (answers.length != questions) {
-      throw new IllegalArgumentException(
-          "the election has " + questions + " questions, but got " + answers.length + " answers");
-    }
-    return answers.clone();
+    return parts.manifest().parameters().layout().check(answers.clone());
   }
 
   private void checkReplica(int replica) {
@@ -210,10 +229,14 @@ public final class VotingClient implements AutoCloseable {
     }
   }
 
+  private <T> CompletableFuture<T> start(Callable<T> voter) {
+    return start(new CompletableFuture<>(), voter);
+  }
+
+  /** Runs a voter on her own thread, which stops if anything else completes her result. */
   // The callback only cleans up, and futures are told apart by identity.
   @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
-  private <T> CompletableFuture<T> start(Callable<T> voter) {
-    CompletableFuture<T> result = new CompletableFuture<>();
+  private <T> CompletableFuture<T> start(CompletableFuture<T> result, Callable<T> voter) {
     running.add(result);
     Thread thread =
         Thread.ofVirtual()
@@ -226,9 +249,9 @@ public final class VotingClient implements AutoCloseable {
                   }
                 });
     result.whenComplete(
-        (_, failure) -> {
+        (_, _) -> {
           running.remove(result);
-          if (failure != null) {
+          if (!thread.equals(Thread.currentThread())) {
             thread.interrupt();
           }
         });

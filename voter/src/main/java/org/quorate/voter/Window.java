@@ -1,6 +1,7 @@
 package org.quorate.voter;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Limits how many voters are between an open and their masks on one booth's connections, so that a
@@ -36,13 +37,13 @@ final class Window {
 
   /** One voter's hold on a place. Entering or leaving twice in a row does nothing. */
   final class Pass {
-    private boolean inside;
+    private final AtomicBoolean inside = new AtomicBoolean();
 
     void enter() throws InterruptedException {
-      if (!inside) {
+      if (!inside.get()) {
         places.acquire();
-        inside = true;
         entered();
+        inside.set(true);
       }
     }
 
@@ -60,8 +61,7 @@ final class Window {
     }
 
     private void leave(int change) {
-      if (inside) {
-        inside = false;
+      if (inside.getAndSet(false)) {
         places.add(1 + left(change));
       }
     }

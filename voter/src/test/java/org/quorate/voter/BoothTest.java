@@ -8,9 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,8 +27,11 @@ import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
 import org.quorate.protocol.Parameters;
+import org.quorate.protocol.RelayFrame;
 import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Slot;
 import org.quorate.voter.FakeCluster.Call;
@@ -48,7 +52,7 @@ class BoothTest extends ClientFixture {
     SAYS_CLOSED,
     SAYS_BUSY_FOR_A_DAY,
     FORGETS_SESSIONS,
-    REFUSES_NONCES
+    CALLS_OPENS_STALE
   }
 
   @ParameterizedTest
@@ -65,7 +69,7 @@ class BoothTest extends ClientFixture {
     cluster.conduct =
         (call, honest) ->
             call.toAuthority()
-                    && !call.is("/nonce")
+                    && !call.is("/ready")
                     && triples.get(memberOf(call)).contains(call.node())
                 ? misbehave(fault, call, honest)
                 : honest.get().now();
@@ -92,7 +96,7 @@ class BoothTest extends ClientFixture {
     // Each delay is past the least wait for the last masks, and past that for a sealer's reply.
     cluster.conduct =
         (call, honest) -> {
-          long millis = call.is("/nonce") || !call.toAuthority() ? 0 : 750 + 100L * call.node();
+          long millis = !call.toAuthority() ? 0 : 750 + 100L * call.node();
           return CompletableFuture.supplyAsync(
               honest, CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
         };
@@ -114,7 +118,7 @@ class BoothTest extends ClientFixture {
         };
     CompletableFuture<Verdict> vote = vote(0);
     four.await();
-    Thread.sleep(Duration.ofNanos(3 * Timing.NEXT_SEALER));
+    Thread.sleep(Duration.ofMillis(900));
     release.complete(null);
     assertInstanceOf(Verdict.Receipt.class, vote.join());
     assertEquals(4, client.counters().get("opens"));
@@ -122,12 +126,12 @@ class BoothTest extends ClientFixture {
 
   @Test
   void hedgesWaitLongerOnlyWhileMostExchangesAreSlow() {
-    Pace pace = new Pace(Timing.NEXT_SEALER);
+    Pace pace = new Pace(SessionTiming.NEXT_SERVER);
     long second = Duration.ofSeconds(1).toNanos();
     for (int i = 0; i < 700; i++) {
       pace.took(i % 7 < 3 ? 60 * second : second / 100);
     }
-    assertEquals(Timing.NEXT_SEALER, pace.silence());
+    assertEquals(SessionTiming.NEXT_SERVER, pace.silence());
     for (int i = 0; i < 100; i++) {
       pace.took(second);
     }
@@ -135,7 +139,7 @@ class BoothTest extends ClientFixture {
     for (int i = 0; i < 100; i++) {
       pace.took(second / 100);
     }
-    assertEquals(Timing.NEXT_SEALER, pace.silence());
+    assertEquals(SessionTiming.NEXT_SERVER, pace.silence());
   }
 
   @Test
@@ -143,27 +147,11 @@ class BoothTest extends ClientFixture {
     Set<String> shed = ConcurrentHashMap.newKeySet();
     cluster.conduct =
         (call, honest) ->
-            call.toAuthority()
-                    && !call.is("/nonce")
-                    && !call.is("/open")
-                    && shed.add(call.node() + call.request().path())
+            call.toAuthority() && !call.is("/open") && shed.add(call.node() + call.request().path())
                 ? Response.busy(Duration.ofMillis(5)).now()
                 : honest.get().now();
     assertEquals(7, slots(cast(0).ballot(), Slot.Kind.FRESH).size());
     assertEquals(0, client.counters().get("restarts"));
-  }
-
-  @Test
-  void aRefusedNonceIsReplacedByTheOneInTheRefusal() {
-    byte[] fresh = new byte[BoothRequest.NONCE_BYTES];
-    fresh[0] = 1;
-    cluster.conduct =
-        (call, honest) ->
-            call.is("/open") && !Arrays.equals(fresh, decode(call).session())
-                ? Response.bytes(409, fresh).now()
-                : honest.get().now();
-    cast(0);
-    assertEquals(0, client.counters().get("rounds_failed"));
   }
 
   @ParameterizedTest
@@ -258,17 +246,21 @@ class BoothTest extends ClientFixture {
       case SAYS_BUSY_FOR_A_DAY -> Response.busy(Duration.ofDays(1)).now();
       case FORGETS_SESSIONS ->
           (call.is("/commit") ? Response.text(404, "expired") : honest.get()).now();
-      case REFUSES_NONCES ->
-          (call.is("/open") ? Response.bytes(409, new byte[32]) : honest.get()).now();
+      case CALLS_OPENS_STALE ->
+          (call.is("/open") ? Response.text(409, "stale") : honest.get()).now();
     };
   }
 
   private Response badMaskAndWrongK(Call call, Response honest) {
-    if (call.is("/mask")) {
-      MaskReply r = MaskReply.decode(parameters, honest.body());
+    if (call.is("/mask") || call.is("/open")) {
+      Delivery delivery = Delivery.decode(parameters, decode(call).step(), honest.body());
+      byte[] mask = MaskNote.decode(parameters, delivery.notes().get(call.node())).mask();
+      MaskReply r = MaskReply.decode(parameters, mask);
       Scalar rho = r.rho().add(Scalar.ONE);
+      var bad =
+          MaskNote.of(new MaskReply(r.serial(), r.mask(), rho, r.commitment(), r.signature()));
       return Response.ok(
-          new MaskReply(r.serial(), r.mask(), rho, r.commitment(), r.signature()).encode());
+          delivery.withNotes(new TreeMap<>(Map.of(call.node(), bad.encode()))).encode());
     }
     return call.is("/commit") ? Response.ok(new CommitReply.Mismatch(Scalar.ONE).encode()) : honest;
   }
@@ -289,7 +281,9 @@ class BoothTest extends ClientFixture {
   }
 
   private int memberOf(Call call) {
-    return decode(call).member();
+    return call.is("/relay")
+        ? RelayFrame.decode(parameters, call.request().body()).jobs().getFirst().member()
+        : decode(call).member();
   }
 
   private Set<Integer> slots(byte[] ballot, Slot.Kind kind) {

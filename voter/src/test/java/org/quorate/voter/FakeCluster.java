@@ -7,8 +7,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.quorate.protocol.MaskReply;
 import org.quorate.wire.Cancel;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Handler;
@@ -24,7 +27,7 @@ public final class FakeCluster implements Network {
   /** A request to an authority or a replica, numbered from 1. */
   public record Call(boolean toAuthority, int node, Request request) {
     public boolean is(String path) {
-      return request.path().startsWith(path);
+      return request.path().replaceFirst("^/ahead", "").startsWith(path);
     }
   }
 
@@ -39,12 +42,19 @@ public final class FakeCluster implements Network {
   public final FakeBoard board;
   public final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   public volatile Conduct conduct = HONEST;
+
+  /** Whom each authority finds silent. */
+  volatile IntFunction<List<Integer>> reports = _ -> List.of();
+
+  /** What each authority hands out in place of an honest mask. */
+  volatile BiFunction<Integer, MaskReply, MaskReply> masks = (_, honest) -> honest;
+
   private final List<FakeAuthority> authorities;
 
   public FakeCluster(TestElection election) {
     board = new FakeBoard(election);
     authorities =
-        IntStream.rangeClosed(1, 7).mapToObj(j -> new FakeAuthority(election, j)).toList();
+        IntStream.rangeClosed(1, 7).mapToObj(j -> new FakeAuthority(election, this, j)).toList();
   }
 
   public static CompletableFuture<Response> dead() {

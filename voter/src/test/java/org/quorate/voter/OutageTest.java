@@ -39,15 +39,12 @@ class OutageTest extends ClientFixture {
 
   @Test
   void patienceNeverStretchesTheWaitForAStallingAuthorityPastTheLongestSilence() {
-    assertEquals(4 * Timing.SEALER_REPLY, Timing.forSealer(0, 4));
-    assertEquals(4 * Timing.LAST_MASKS, Timing.forLastMasks(0, 4));
-    assertEquals(Timing.MAX_SILENCE, Timing.forSealer(SECOND, 4));
-    assertEquals(Timing.MAX_SILENCE, Timing.forLastMasks(3 * SECOND, 4));
+    assertEquals(4 * SessionTiming.LAST_MASKS, SessionTiming.forLastMasks(0, 4));
+    assertEquals(SessionTiming.LONGEST_WAIT, SessionTiming.forLastMasks(3 * SECOND, 4));
   }
 
   @Test
   void aVerySlowLinkStillGetsTwiceWhatItsMasksTook() {
-    assertEquals(30 * SECOND, Timing.forSealer(15 * SECOND, 4));
-    assertEquals(30 * SECOND, Timing.forLastMasks(15 * SECOND, 4));
+    assertEquals(30 * SECOND, SessionTiming.forLastMasks(15 * SECOND, 4));
   }
 }

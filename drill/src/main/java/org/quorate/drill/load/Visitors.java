@@ -3,7 +3,6 @@ package org.quorate.drill.load;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -30,6 +29,9 @@ final class Visitors {
    * new ballot each time. Within this long of making one, she posts that one again.
    */
   private static final int REPEAT_BALLOT_MS = 1000;
+
+  /** She looks over her answers for this long before Cast, or a quarter of her time if less. */
+  private static final long REVIEW_MICROS = 5_000_000;
 
   private record RepeatBallot(int madeMs, CompletableFuture<Prepared> ballot) {}
 
@@ -116,7 +118,7 @@ final class Visitors {
     }
 
     CompletableFuture<Void> vote() {
-      if (workload.voters() == Workload.Voters.BOOTH && workload.readingS() == 0) {
+      if (workload.readingS() == 0) {
         return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
       }
       return begin(Kind.FIRST, answers).endWith(readAndCast().thenCompose(b -> post(b, replica)));
@@ -184,17 +186,13 @@ final class Visitors {
 
     /** Begins her session as she arrives, and has her ballot once she has pressed Cast. */
     private CompletableFuture<Prepared> readAndCast() {
-      CompletableFuture<boolean[]> cast =
-          clock.at(arrival.castMicros()).thenApply(_ -> bits(answers));
-      CompletableFuture<Optional<Verdict>> lookUp =
-          workload.voters() == Workload.Voters.HOME
-              ? client.lookUp(member, replica)
-              : CompletableFuture.completedFuture(Optional.empty());
-      return lookUp.thenCompose(
-          found ->
-              found.isPresent()
-                  ? CompletableFuture.<Prepared>completedFuture(new Prepared.Refused(found.get()))
-                  : client.prepare(credential, cast, Observer.NONE));
+      var visit = client.arrive(credential, Observer.NONE);
+      long reading = arrival.castMicros() - arrival.atMicros();
+      if (reading > 0) {
+        long review = arrival.castMicros() - Math.min(REVIEW_MICROS, reading / 4);
+        var _ = clock.at(review).thenRun(() -> visit.review(bits(answers)));
+      }
+      return clock.at(arrival.castMicros()).thenCompose(_ -> visit.seal(bits(answers)));
     }
 
     private Pending begin(Kind kind, String chosen) {

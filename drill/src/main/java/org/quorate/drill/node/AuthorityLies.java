@@ -2,15 +2,18 @@ package org.quorate.drill.node;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.quorate.drill.workload.Lie;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.Parameters;
@@ -26,10 +29,29 @@ final class AuthorityLies {
   private AuthorityLies() {}
 
   static Map<Lie, Meddler> of(Manifest manifest, AuthoritySecrets secrets) {
+    int number = numberOf(manifest, secrets);
     return Map.of(
-        Lie.BAD_MASK, new BadMask(manifest.parameters()),
-        Lie.WRONG_SUM, new WrongSum(manifest, secrets),
-        Lie.STALL, new Stall());
+        Lie.BAD_MASK,
+        new BadMask(
+            manifest.parameters(),
+            new ForgedNotes(manifest, number, secrets, AuthorityLies::spoiled)),
+        Lie.WRONG_SUM,
+        new WrongSum(manifest, secrets),
+        Lie.STALL,
+        new Stall());
+  }
+
+  private static int numberOf(Manifest manifest, AuthoritySecrets secrets) {
+    byte[] key = secrets.publicKeys().signing();
+    return IntStream.rangeClosed(1, manifest.parameters().authorities())
+        .filter(j -> Arrays.equals(manifest.definition().authority(j).keys().signing(), key))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static MaskNote spoiled(MaskReply m) {
+    return MaskNote.of(
+        new MaskReply(m.serial(), plusOne(m.mask()), m.rho(), m.commitment(), m.signature()));
   }
 
   private static List<Scalar> plusOne(List<Scalar> values) {
@@ -42,27 +64,22 @@ final class AuthorityLies {
    * Hands out masks that do not match their signed commitments. As a sealer it spoils every
    * session: half with a false claim that the masks are wrong, and half at the very last step.
    */
-  private record BadMask(Parameters parameters) implements Meddler {
+  private record BadMask(Parameters parameters, ForgedNotes notes) implements Meddler {
     @Override
     public CompletableFuture<Response> incoming(Request request, Handler honest) {
-      return honest
-          .handle(request)
-          .thenApply(reply -> reply.status() == 200 ? spoil(request.path(), reply) : reply);
+      return notes
+          .incoming(request, honest)
+          .thenApply(
+              reply -> reply.status() == 200 ? spoil(ForgedNotes.step(request), reply) : reply);
     }
 
-    private Response spoil(String path, Response reply) {
-      return switch (path) {
-        case "/mask" -> {
-          MaskReply m = MaskReply.decode(parameters, reply.body());
-          yield Response.ok(
-              new MaskReply(m.serial(), plusOne(m.mask()), m.rho(), m.commitment(), m.signature())
-                  .encode());
-        }
-        case "/commit" ->
+    private Response spoil(String step, Response reply) {
+      return switch (step) {
+        case "commit" ->
             ThreadLocalRandom.current().nextBoolean()
                 ? Response.ok(new CommitReply.Mismatch(Scalar.random()).encode())
                 : reply;
-        case "/respond" -> {
+        case "respond" -> {
           SealReply s = SealReply.decode(parameters, reply.body());
           yield Response.ok(
               new SealReply(s.responses(), s.u(), s.tau(), plusOne(s.delta()), s.seal()).encode());

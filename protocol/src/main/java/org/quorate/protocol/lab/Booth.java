@@ -5,9 +5,6 @@ import org.quorate.protocol.BoothRequest;
 
 /** All that one voter's program can reach. It may be real servers, or a forger playing them. */
 public interface Booth {
-  /** Returns the sealer's nonce. */
-  byte[] nonce(int sealer);
-
   /** Returns an authority's reply, or no bytes if it gave none. */
   byte[] ask(BoothRequest.Step step, int authority, byte[] request);
 

@@ -21,11 +21,16 @@ import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Challenge;
 import org.quorate.protocol.Choices;
 import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
 import org.quorate.protocol.Parameters;
 import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Sharing;
+import org.quorate.protocol.UnwrapKey;
+import org.quorate.protocol.Wrapping;
 import org.quorate.protocol.lab.Program.Plan;
 import org.quorate.protocol.lab.Program.Shown;
 import org.quorate.protocol.lab.Transcript.Exchange;
@@ -51,11 +56,13 @@ public final class Forger {
   private final Parameters parameters;
   private final boolean[] claimed;
   private final List<Scalar> difference;
+  private final UnwrapKey unwrapKey;
 
   private Forger(Setup setup, boolean[] real, boolean[] claimed) {
     this.setup = setup;
     this.claimed = claimed;
     manifest = setup.manifest();
+    unwrapKey = Recorder.unwrapKey(setup);
     parameters = manifest.parameters();
     difference = manifest.sharing().pack(Sharing.minus(Sharing.bits(real), Sharing.bits(claimed)));
   }
@@ -67,7 +74,7 @@ public final class Forger {
    */
   public static Optional<Transcript> forge(Transcript real, boolean[] claimed) {
     Forger forger = new Forger(real.setup(), real.answers(), claimed);
-    Shown shown = real.shown();
+    Shown shown = new Recorder(real.setup(), Playback.of(real)).gather();
     Plan used = Recorder.plan(real.setup(), shown);
     return forger
         .draw(shown, used.standby(forger.parameters), plan -> plan.picks().equals(used.picks()))
@@ -164,16 +171,33 @@ public final class Forger {
       BoothRequest request = real.request(exchange);
       replies.add(
           switch (request.step()) {
-            case OPEN -> exchange.reply();
-            case MASK ->
-                exchange.reply().length == 0
-                    ? exchange.reply()
-                    : Objects.requireNonNull(masks.get(request.recipient())).next();
+            case OPEN, MASK -> rewrapped(ballot, request.step(), exchange.reply(), masks);
             case COMMIT -> commitReply;
             case RESPOND -> sealReply;
           });
     }
     return Recorder.record(setup, claimed, new Playback(real, replies));
+  }
+
+  /** A delivery with the next forged masks in it. She has the keys, so she wraps them herself. */
+  private byte[] rewrapped(
+      Ballot ballot, BoothRequest.Step step, byte[] reply, Map<Integer, Iterator<byte[]>> masks) {
+    if (reply.length == 0) {
+      return reply;
+    }
+    Delivery real = Delivery.decode(parameters, step, reply);
+    MaskJob session = new MaskJob(ballot.member(), ballot.sealer(), ballot.session(), null);
+    SortedMap<Integer, byte[]> notes = new TreeMap<>();
+    real.notes()
+        .forEach(
+            (j, wrapped) -> {
+              Wrapping wrapping = unwrapKey.wrapping(manifest, session, j, wrapped);
+              MaskNote note = MaskNote.decode(parameters, wrapping.unwrap(wrapped));
+              byte[] mask = Objects.requireNonNull(masks.get(j)).next();
+              notes.put(
+                  j, wrapping.wrapInstead(new MaskNote(note.pass(), note.silent(), mask).encode()));
+            });
+    return real.withNotes(notes).encode();
   }
 
   /** N = u H - c sum w_j R_j, for the residues of the forged masks. */

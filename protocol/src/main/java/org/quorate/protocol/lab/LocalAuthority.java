@@ -9,6 +9,10 @@ import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskIssuer;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskRequest;
+import org.quorate.protocol.Parameters;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.Sealer;
@@ -41,8 +45,21 @@ public final class LocalAuthority {
     return values(sealer.open(authenticate(requests)));
   }
 
+  /** The encoded mask reply to each mask request, as she would find it in her note. */
   public List<byte[]> masks(List<byte[]> requests) {
-    return issuer.issue(authenticate(requests)).stream().map(r -> r.value().encode()).toList();
+    Parameters parameters = manifest.parameters();
+    List<MaskJob> jobs = new ArrayList<>();
+    for (Authentic each : authenticate(requests)) {
+      BoothRequest request = each.request();
+      int sealer = MaskRequest.of(parameters, request).sealer();
+      jobs.add(new MaskJob(request.member(), sealer, request.session(), null));
+    }
+    return notes(jobs).stream().map(note -> MaskNote.decode(parameters, note).mask()).toList();
+  }
+
+  /** A note for each job, wrapped if the job has a key. */
+  public List<byte[]> notes(List<MaskJob> jobs) {
+    return values(issuer.issue(jobs, (_, mask) -> MaskNote.of(mask)));
   }
 
   public List<byte[]> commit(List<SealerSession> sessions, List<byte[]> requests) {
@@ -61,7 +78,7 @@ public final class LocalAuthority {
     return calls;
   }
 
-  private List<Authentic> authenticate(List<byte[]> requests) {
+  List<Authentic> authenticate(List<byte[]> requests) {
     return values(
         authenticator.authenticate(
             requests.stream().map(r -> BoothRequest.decode(manifest.parameters(), r)).toList()));

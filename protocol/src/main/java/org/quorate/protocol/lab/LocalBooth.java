@@ -1,9 +1,11 @@
 package org.quorate.protocol.lab;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -11,9 +13,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Sealer;
 import org.quorate.protocol.SealerSession;
@@ -90,12 +93,14 @@ public final class LocalBooth {
     LocalAuthority sealer = authorities.get(chosen - 1);
     Voters voters = new Voters(keys.stream().map(key -> voter.begin(key, chosen)).toList(), meter);
 
-    List<byte[]> nonces = keys.stream().map(_ -> new byte[BoothRequest.NONCE_BYTES]).toList();
-    List<byte[]> opens = voters.step(voter::open, nonces);
+    List<byte[]> opens =
+        voters.step(voter::open, Collections.nCopies(keys.size(), OpenRequest.plain(1, chosen)));
     List<Sealer.Opened> opened = meter.run(Party.SEALER, () -> sealer.open(opens));
     List<SealerSession> sessions = opened.stream().map(Sealer.Opened::session).toList();
-    List<List<byte[]>> maskRequests =
-        voters.step(voter::requestMasks, opened.stream().map(o -> o.reply().encode()).toList());
+    var _ = voters.step(voter::takeOpen, opened.stream().map(o -> o.reply().encode()).toList());
+    List<Map<Integer, byte[]>> maskRequests =
+        voters.step(
+            voter::requestMasks, Collections.nCopies(keys.size(), MaskOrder.plain(present)));
     var _ = voters.step(voter::takeMasks, masks(present, maskRequests, meter));
     if (!outage.absent.isEmpty()) {
       voters.sessions.forEach(session -> session.wantStandby(outage.absent));
@@ -112,11 +117,11 @@ public final class LocalBooth {
   }
 
   private List<Map<Integer, byte[]>> masks(
-      List<Integer> present, List<List<byte[]>> requests, Meter meter) {
+      List<Integer> present, List<Map<Integer, byte[]>> requests, Meter meter) {
     List<Map<Integer, byte[]>> replies = new ArrayList<>();
     requests.forEach(_ -> replies.add(new HashMap<>()));
     for (int j : present) {
-      List<byte[]> own = requests.stream().map(all -> all.get(j - 1)).toList();
+      List<byte[]> own = requests.stream().map(all -> Objects.requireNonNull(all.get(j))).toList();
       List<byte[]> masks = meter.run(Party.MASK, () -> authorities.get(j - 1).masks(own));
       for (int i = 0; i < masks.size(); i++) {
         replies.get(i).put(j, masks.get(i));

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.quorate.protocol.BoothRequest;
 
-/** A booth that gives prepared replies in order, with a transcript's nonce and standby proofs. */
+/** A booth that gives prepared replies in order, with a transcript's standby proofs. */
 final class Playback implements Booth {
   private final Transcript transcript;
   private final Iterator<byte[]> replies;
@@ -19,11 +19,6 @@ final class Playback implements Booth {
   static Playback of(Transcript transcript) {
     return new Playback(
         transcript, transcript.exchanges().stream().map(Transcript.Exchange::reply).toList());
-  }
-
-  @Override
-  public byte[] nonce(int sealer) {
-    return transcript.request(transcript.first(BoothRequest.Step.OPEN)).session();
   }
 
   @Override

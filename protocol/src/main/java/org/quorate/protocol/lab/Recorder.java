@@ -3,15 +3,22 @@ package org.quorate.protocol.lab;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.Parameters;
+import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
 import org.quorate.protocol.lab.Program.Plan;
@@ -20,8 +27,9 @@ import org.quorate.protocol.lab.Transcript.Exchange;
 import org.quorate.protocol.lab.Transcript.Setup;
 
 /**
- * Runs a program through one session of the real {@link Voter}, with all its checks, and keeps what
- * an ordinary client forgets. The same replies always give the same requests, but for signatures.
+ * Runs a program through one relayed session of the real {@link Voter}, with all its checks, and
+ * keeps what an ordinary client forgets. The same replies always give the same requests, but for
+ * signatures.
  */
 public final class Recorder {
   private final Setup setup;
@@ -30,6 +38,8 @@ public final class Recorder {
   private final VoterSession session;
   private final HashStream choices = new HashStream();
   private final List<Exchange> exchanges = new ArrayList<>();
+  private final UnwrapKey unwrapKey;
+  private byte[] relayedProofs = new byte[0];
   private byte[] standbyProofs = new byte[0];
 
   Recorder(Setup setup, Booth booth) {
@@ -37,6 +47,7 @@ public final class Recorder {
     this.booth = booth;
     voter = new Voter(setup.manifest());
     session = voter.begin(key(setup), setup.sealer(), choices);
+    unwrapKey = unwrapKey(setup);
   }
 
   /**
@@ -58,25 +69,57 @@ public final class Recorder {
     return MemberKey.derive(setup.manifest(), List.of(setup.credential())).getFirst();
   }
 
-  /** Steps 1 and 2. */
+  /** The program's keys for its masks. They come from the seed, so the coercer knows them too. */
+  static UnwrapKey unwrapKey(Setup setup) {
+    return UnwrapKey.draw(1, HashStream.of(setup.seed()).absorb(new byte[] {'F'})).getFirst();
+  }
+
+  /** Steps 1 and 2: through the sealer, and directly where it delivers nothing. */
   Shown gather() {
-    byte[] open = step(voter::open, booth.nonce(setup.sealer())).value();
-    byte[] openReply = askSealer(BoothRequest.Step.OPEN, open);
-    List<byte[]> requests = step(voter::requestMasks, openReply).value();
+    Parameters parameters = setup.manifest().parameters();
     SortedMap<Integer, List<byte[]>> offers = new TreeMap<>();
-    for (int j = 1; j <= requests.size(); j++) {
-      for (int i = 0; i < setup.program().masksEach(); i++) {
-        byte[] reply = ask(BoothRequest.Step.MASK, j, requests.get(j - 1));
-        if (reply.length == 0) {
-          break;
-        }
-        offers.computeIfAbsent(j, _ -> new ArrayList<>()).add(reply);
-      }
+    OpenRequest open =
+        new OpenRequest(1, MaskNote.NO_PASS, order(Program.others(parameters, Set.of())));
+    byte[] reply = askSealer(BoothRequest.Step.OPEN, step(voter::open, open).value());
+    Delivery first = Delivery.decode(parameters, BoothRequest.Step.OPEN, reply);
+    var _ = step(voter::takeOpen, first.openReply()).value();
+    relayedProofs = first.standby();
+    take(first, offers);
+    for (int j : Program.others(parameters, offers.keySet())) {
+      askForMasks(j, Set.of(j), offers);
     }
-    if (requests.size() - offers.size() > setup.manifest().parameters().maxStandby()) {
+    if (parameters.authorities() - offers.size() > parameters.maxStandby()) {
       throw new IllegalArgumentException("too few authorities answer to make a ballot");
     }
-    return new Shown(openReply, offers);
+    for (int i = 1; i < setup.program().masksEach(); i++) {
+      askForMasks(setup.sealer(), offers.keySet(), offers);
+    }
+    return new Shown(first.openReply(), offers);
+  }
+
+  private MaskOrder order(Set<Integer> wanted) {
+    return new MaskOrder(List.copyOf(wanted), unwrapKey.wrapKey());
+  }
+
+  private void askForMasks(int to, Set<Integer> wanted, Map<Integer, List<byte[]>> offers) {
+    byte[] request = step(voter::requestMasks, Map.of(to, order(wanted))).value().get(to);
+    byte[] reply = ask(BoothRequest.Step.MASK, to, Objects.requireNonNull(request));
+    if (reply.length > 0) {
+      take(Delivery.decode(setup.manifest().parameters(), BoothRequest.Step.MASK, reply), offers);
+    }
+  }
+
+  private void take(Delivery delivery, Map<Integer, List<byte[]>> offers) {
+    Map<Integer, byte[]> notes =
+        step(voter::unwrap, new Voter.Wrapped(unwrapKey, delivery.notes())).value();
+    if (notes.size() < delivery.notes().size()) {
+      throw new IllegalArgumentException("a wrapped note does not open");
+    }
+    notes.forEach(
+        (j, note) ->
+            offers
+                .computeIfAbsent(j, _ -> new ArrayList<>())
+                .add(MaskNote.decode(setup.manifest().parameters(), note).mask()));
   }
 
   /** Step 3. Returns the sealer's reply. */
@@ -89,11 +132,23 @@ public final class Recorder {
     Set<Integer> standby = plan.standby(parameters);
     if (!standby.isEmpty()) {
       session.wantStandby(standby);
-      standbyProofs = booth.standby(session.member(), standby);
-      var _ = step(voter::takeStandby, standbyProofs).value();
+      if (!proves(relayedProofs, standby)) {
+        standbyProofs = booth.standby(session.member(), standby);
+      }
+      var _ =
+          step(voter::takeStandby, standbyProofs.length > 0 ? standbyProofs : relayedProofs)
+              .value();
     }
     choices.absorb(plan.seed());
     return askSealer(BoothRequest.Step.COMMIT, step(voter::commit, answers).value());
+  }
+
+  private static boolean proves(byte[] proofs, Set<Integer> authorities) {
+    return proofs.length > 0
+        && StandbyProofs.decode(proofs).items().stream()
+            .map(StandbyProofs.Item::authority)
+            .toList()
+            .containsAll(authorities);
   }
 
   /** Step 4, up to the request. */

@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.BoothRequest.Step;
 import org.quorate.protocol.Credential;
@@ -19,14 +17,14 @@ import org.quorate.protocol.Manifest;
  * Everything that a voter's side held in one session: her credential, her program and its seed,
  * every message both ways, and the ballot.
  *
- * @param standby the replica's standby proofs, or no bytes if every slot is fresh
+ * @param standby the replica's standby proofs, or no bytes if she asked for none
  */
 public record Transcript(
     Setup setup, boolean[] answers, List<Exchange> exchanges, byte[] standby, byte[] ballot) {
   /** Several times what the greediest program records. */
   public static final int MAX_BYTES = 16 << 20;
 
-  private static final String FORMAT = "quorate-transcript-1";
+  private static final String FORMAT = "quorate-transcript-2";
 
   /** What is fixed before a session, and known to a coercer who supplied the program. */
   public record Setup(
@@ -103,17 +101,6 @@ public record Transcript(
         .filter(exchange -> request(exchange).step() == step)
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("the transcript lacks the step " + step));
-  }
-
-  Program.Shown shown() {
-    SortedMap<Integer, List<byte[]>> offers = new TreeMap<>();
-    for (Exchange exchange : exchanges) {
-      BoothRequest request = request(exchange);
-      if (request.step() == Step.MASK && exchange.reply.length > 0) {
-        offers.computeIfAbsent(request.recipient(), _ -> new ArrayList<>()).add(exchange.reply);
-      }
-    }
-    return new Program.Shown(first(Step.OPEN).reply, offers);
   }
 
   private static String line(String name, byte[] value) {

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +30,9 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Delivery;
 import org.quorate.protocol.FirstMove;
+import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
 import org.quorate.wire.Caller;
 import org.quorate.wire.Metrics;
@@ -36,16 +40,17 @@ import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 import org.quorate.wire.Routes;
 
-/** Seven booths, with time in the test's hands. Authority 1 is the sealer. */
-class BoothTest {
+/** Seven servers, with time in the test's hands. Authority 1 is the sealer. */
+class CastingServerTest {
   private static final int CAPACITY = 16;
   private static Fixture fixture;
 
   private final TestClock clock = new TestClock(Fixture.OPENS);
   private final AtomicLong uptime = new AtomicLong();
   private final Hours hours = new Hours(fixture.definition, clock);
-  private final List<Booth> booths = new ArrayList<>();
+  private final List<CastingServer> servers = new ArrayList<>();
   private final List<Routes> routes = new ArrayList<>();
+  private final MemoryNetwork nobody = new MemoryNetwork();
   private final Metrics sealerMetrics = new Metrics();
 
   @BeforeAll
@@ -54,18 +59,23 @@ class BoothTest {
   }
 
   @BeforeEach
-  void startBooths() {
+  void startServers() {
     for (int j = 1; j <= 7; j++) {
       Metrics metrics = j == 1 ? sealerMetrics : new Metrics();
-      booths.add(new Booth(fixture.authority(j), 0, hours, 4, CAPACITY, uptime::get, metrics));
+      Authority self = fixture.authority(j);
+      Peers peers = new Peers(self, nobody, uptime::get);
+      servers.add(new CastingServer(self, hours, peers, 4, CAPACITY, uptime::get, metrics));
       routes.add(new Routes());
-      booths.getLast().addTo(routes.getLast());
+      servers
+          .getLast()
+          .addTo(routes.getLast(), new BoardRelay((_, _) -> Lane.FULL.now(), _ -> Lane.FULL.now()));
     }
   }
 
   @AfterEach
-  void stopBooths() {
-    booths.forEach(Booth::close);
+  void stopServers() {
+    servers.forEach(CastingServer::close);
+    nobody.close();
   }
 
   @Test
@@ -75,43 +85,42 @@ class BoothTest {
     var verifier = new BallotVerifier(fixture.manifest, fixture.election.folder());
     assertEquals(3, verifier.verify(List.of(ballot)).getFirst().value().member());
     assertEquals(0, gauge("sessions"));
-    pass(Nonces.LIFETIME.plusSeconds(1));
     assertEquals(0, gauge("members"));
   }
 
   @Test
-  void aReplayedOrOvertakenOpenChangesNothing() {
-    byte[] overtaken = attempt(3).openRequest(nonce());
+  void aReplayedOrHeldBackOpenEndsNoSessionOfHersAndSpendsNothing() {
+    List<byte[]> heldBack = Stream.generate(() -> attempt(3).openRequest()).limit(20).toList();
     Attempt voter = attempt(3);
-    byte[] request = voter.openRequest(nonce());
+    byte[] request = voter.openRequest();
     byte[] reply = voter.ask("/open", request);
-    assertEquals(409, status("/open", request));
-    assertEquals(409, status("/open", overtaken));
+
+    for (int i = 0; i < 2 * CastingSteps.REQUEST_BURST; i++) {
+      assertEquals(409, status("/open", request));
+    }
+    heldBack.forEach(late -> assertTrue(Set.of(200, 409).contains(status("/open", late))));
+    heldBack.forEach(again -> assertEquals(409, status("/open", again)));
+    assertEquals(SessionTable.PER_MEMBER, gauge("sessions"));
     voter.finishFrom(reply);
-    assertEquals(409, status("/open", request));
-    pass(Nonces.LIFETIME.multipliedBy(2));
-    assertEquals(409, status("/open", request));
   }
 
   @Test
   void copiesOfOneOpenMakeOneSession() {
-    byte[] request = attempt(3).openRequest(nonce());
+    byte[] request = attempt(3).openRequest();
     assertEquals(1, accepted(race("/open", Collections.nCopies(50, request))).size());
   }
 
   @Test
-  void oneNonceServesManyMembersAndARetryNeedsNoWait() {
-    byte[] cached = nonce();
+  void oneSessionTooManyEndsHerEarliest() {
     Attempt first = attempt(3);
-    byte[] firstCommit = first.commitRequest(first.ask("/open", first.openRequest(cached)));
-    assertEquals(200, status("/open", attempt(4).openRequest(cached)));
-
-    Response refusal = post(1, "/open", attempt(3).openRequest(cached));
-    assertEquals(409, refusal.status());
-    Attempt retry = attempt(3);
-    byte[] reply = retry.ask("/open", retry.openRequest(refusal.body()));
-    assertEquals(404, status("/commit", firstCommit), "the new session replaces the old");
-    retry.finishFrom(reply);
+    byte[] firstCommit = first.commitRequest(open(first));
+    Attempt second = attempt(3);
+    byte[] opened = open(second);
+    for (int more = 2; more <= SessionTable.PER_MEMBER; more++) {
+      open(attempt(3));
+    }
+    assertEquals(404, status("/commit", firstCommit));
+    second.finishFrom(opened);
   }
 
   @Test
@@ -121,7 +130,7 @@ class BoothTest {
       Attempt honest = attempt(member);
       byte[] opened = open(honest);
       Attempt fishing = new Attempt(fixture, member, 1, this::postSpoilingMasks);
-      fishing.openRequest(nonce());
+      fishing.openRequest();
       List<byte[]> commits = new ArrayList<>(Collections.nCopies(4, honest.commitRequest(opened)));
       commits.addAll(Collections.nCopies(4, fishing.commitRequest(opened)));
       Collections.shuffle(commits, random);
@@ -165,7 +174,7 @@ class BoothTest {
   @Test
   void forgedMisdirectedAndMalformedRequestsChangeNothing() {
     Attempt voter = attempt(3);
-    byte[] open = voter.openRequest(nonce());
+    byte[] open = voter.openRequest();
     assertRefusals("/open", open);
     byte[] commit = voter.commitRequest(voter.ask("/open", open));
     assertRefusals("/commit", commit);
@@ -188,8 +197,12 @@ class BoothTest {
     Attempt voter = attempt(3);
     byte[] request = voter.maskRequests(open(voter)).getFirst();
     var parameters = fixture.manifest.parameters();
-    MaskReply first = MaskReply.decode(parameters, voter.ask("/mask", request));
-    MaskReply second = MaskReply.decode(parameters, voter.ask("/mask", request));
+    MaskReply first =
+        MaskReply.decode(
+            parameters, Attempt.noteIn(parameters, voter.ask("/mask", request)).mask());
+    MaskReply second =
+        MaskReply.decode(
+            parameters, Attempt.noteIn(parameters, voter.ask("/mask", request)).mask());
     assertFalse(Arrays.equals(first.serial(), second.serial()));
     assertTrue(Collections.disjoint(first.mask(), second.mask()));
   }
@@ -197,7 +210,7 @@ class BoothTest {
   @Test
   void sessionsStartOnlyInHoursAndFinishInTheGracePeriod() {
     clock.now = Fixture.OPENS.minusSeconds(7);
-    Response early = post(1, "/open", attempt(3).openRequest(nonce()));
+    Response early = post(1, "/open", attempt(3).openRequest());
     assertEquals(425, early.status());
     assertEquals(Duration.ofSeconds(7), early.retryAfter());
 
@@ -208,7 +221,7 @@ class BoothTest {
     byte[] slowCommit = slow.commitRequest(open(slow));
 
     clock.now = Fixture.CLOSES;
-    assertEquals(410, status("/open", attempt(5).openRequest(nonce())));
+    assertEquals(410, status("/open", attempt(5).openRequest()));
     inTime.finishFrom(opened);
 
     clock.now = Fixture.CLOSES.plus(Fixture.GRACE);
@@ -231,17 +244,13 @@ class BoothTest {
   }
 
   @Test
-  void abandonedSessionsStayBoundedAndTheirOpensStillCannotBeReplayed() {
-    List<byte[]> opens = new ArrayList<>();
+  void abandonedSessionsStayBounded() {
     for (int member = 10; member < 10 + 5 * CAPACITY; member++) {
-      opens.add(attempt(member).openRequest(nonce()));
-      assertEquals(200, status("/open", opens.getLast()));
-      assertTrue(gauge("members") <= CAPACITY);
+      open(attempt(member));
+      assertTrue(gauge("sessions") <= CAPACITY);
     }
     Attempt honest = attempt(3);
-    byte[] opened = open(honest);
-    opens.forEach(replay -> assertEquals(409, status("/open", replay)));
-    honest.finishFrom(opened);
+    honest.finishFrom(open(honest));
   }
 
   @Test
@@ -253,14 +262,14 @@ class BoothTest {
     honest.finishFrom(open(honest));
     Map<Integer, Long> statuses = statuses(flood);
     assertEquals(Set.of(200, 429), statuses.keySet());
-    assertEquals(BoothSteps.REQUEST_BURST, statuses.get(200));
+    assertEquals(CastingSteps.REQUEST_BURST, statuses.get(200));
     pass(Duration.ofSeconds(1));
     assertEquals(200, post(2, "/mask", request).status());
   }
 
   @Test
   void aFloodOfForgeriesTakesTheSlowLaneAndCostsItsVictimNothing() {
-    byte[] forgery = forged(attempt(3).openRequest(nonce()));
+    byte[] forgery = forged(attempt(3).openRequest());
     for (int i = 0; i < 40; i++) {
       assertEquals(403, send(1, "/open", forgery, 5).join().status());
     }
@@ -271,16 +280,7 @@ class BoothTest {
     assertEquals(Set.of(403, 503), statuses(flood).keySet());
     assertEquals(4, batchedInMainLane() - before, "her open, mask, commit and response alone");
     // An honest voter who shares that connection is slowed, and still served.
-    assertEquals(200, send(1, "/open", attempt(4).openRequest(nonce()), 5).join().status());
-  }
-
-  @Test
-  void aMemberOfAnotherServerIsSentThere() {
-    byte[] nonce = routes.get(6).handle(Request.get("/nonce")).join().body();
-    for (int member : List.of(2, 3)) {
-      byte[] request = new Attempt(fixture, member, 7, this::post).openRequest(nonce);
-      assertEquals(member == 2 ? 200 : 421, post(7, "/open", request).status());
-    }
+    assertEquals(200, send(1, "/open", attempt(4).openRequest(), 5).join().status());
   }
 
   private Attempt attempt(int member) {
@@ -288,11 +288,7 @@ class BoothTest {
   }
 
   private byte[] open(Attempt voter) {
-    return voter.ask("/open", voter.openRequest(nonce()));
-  }
-
-  private byte[] nonce() {
-    return routes.getFirst().handle(Request.get("/nonce")).join().body();
+    return voter.ask("/open", voter.openRequest());
   }
 
   private CompletableFuture<Response> send(int to, String path, byte[] body, long connection) {
@@ -310,11 +306,13 @@ class BoothTest {
     if (authority != 2) {
       return reply;
     }
-    MaskReply real = MaskReply.decode(fixture.manifest.parameters(), reply.body());
+    var parameters = fixture.manifest.parameters();
+    MaskReply real = MaskReply.decode(parameters, Attempt.noteIn(parameters, reply.body()).mask());
     Scalar rho = real.rho().add(Scalar.ONE);
-    return Response.ok(
-        new MaskReply(real.serial(), real.mask(), rho, real.commitment(), real.signature())
-            .encode());
+    var spoiled =
+        new MaskReply(real.serial(), real.mask(), rho, real.commitment(), real.signature());
+    var notes = new TreeMap<>(Map.of(authority, MaskNote.of(spoiled).encode()));
+    return Response.ok(new Delivery(new byte[0], notes, new byte[0]).encode());
   }
 
   private int status(String path, byte[] body) {
@@ -347,7 +345,7 @@ class BoothTest {
 
   private void pass(Duration time) {
     uptime.addAndGet(time.toNanos());
-    booths.forEach(Booth::expire);
+    servers.forEach(CastingServer::expire);
   }
 
   private double gauge(String name) {

@@ -1,0 +1,72 @@
+package org.quorate.authority;
+
+import java.time.Duration;
+import org.quorate.wire.Endpoint;
+
+/**
+ * How one server of another authority has been answering. It is judged against its own best, so
+ * that a distant server is not taken for a slow one. Times are uptimes, in nanoseconds.
+ */
+final class PeerServer {
+  /** No honest link is slower than this at its best. */
+  private static final long LONGEST_BASELINE = Duration.ofMillis(300).toNanos();
+
+  /** How long it must stay late to count as silent, so that a garbage collection does not. */
+  static final long SILENT_AFTER = Duration.ofMillis(400).toNanos();
+
+  /** How long a slow one must stay on time to be asked again, so that it can work off its queue. */
+  static final long RECOVERED_AFTER = Duration.ofMillis(250).toNanos();
+
+  final Endpoint endpoint;
+  long lastAsked = Long.MIN_VALUE / 2;
+
+  private long baseline = LONGEST_BASELINE;
+  private long latest;
+  private boolean failed;
+  private boolean late;
+  private boolean stalled;
+  private long changedAt;
+
+  PeerServer(Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  void answered(long took) {
+    baseline = Math.min(baseline, took);
+    latest = took;
+    failed = false;
+  }
+
+  void failed() {
+    failed = true;
+    latest = 0;
+  }
+
+  /** By how much it is slower than its best, given the age of its oldest unanswered frame. */
+  long excess(long oldest) {
+    return Math.max(0, Math.max(latest, oldest) - baseline);
+  }
+
+  void judge(boolean lateNow, long now) {
+    if (lateNow != late) {
+      late = lateNow;
+      changedAt = now;
+    }
+    if (now - changedAt >= (late ? SILENT_AFTER : RECOVERED_AFTER)) {
+      stalled = late;
+    }
+  }
+
+  boolean isWell() {
+    return !failed && !late && !stalled;
+  }
+
+  /** Whether waiting for it would cost a voter time. One that refuses at once costs none. */
+  boolean isStalled() {
+    return stalled;
+  }
+
+  boolean isSilent() {
+    return failed || stalled;
+  }
+}

@@ -1,0 +1,252 @@
+package org.quorate.authority;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.RelayFrame;
+import org.quorate.reader.Endpoints;
+import org.quorate.wire.Futures;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/**
+ * A server's links to the other authorities. It sends them frames, probes them when it has none to
+ * send, and so knows which are silent or far too slow. Thread-safe.
+ */
+final class Peers {
+  static final String PATH = "/relay";
+
+  /** How often to call {@link #watch}. */
+  static final Duration WATCH_EVERY = Duration.ofMillis(50);
+
+  /** A server is late when it exceeds its best by this, and by several times what most do. */
+  static final long LEAST_LATENESS = Duration.ofMillis(75).toNanos();
+
+  private static final int LATENESS_FACTOR = 4;
+
+  /** The longest that a voter's reply is held for one authority. She then asks it herself. */
+  static final long LONGEST_WAIT = Duration.ofMillis(500).toNanos();
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long PROBE_EVERY = Duration.ofMillis(200).toNanos();
+
+  /** With many servers to watch, probes are no closer together than this on average. */
+  private static final long PROBE_SPACING = Duration.ofMillis(5).toNanos();
+
+  /** One frame at one server. Copies at several servers share their {@code notes}. */
+  private static final class Call {
+    final int authority;
+    final PeerServer server;
+    final RelayFrame frame;
+    final CompletableFuture<List<byte[]>> notes;
+    final long sent;
+
+    /** Whether to leave it at this: it is a probe, a second copy, or has been copied. */
+    boolean last;
+
+    Call(
+        int authority,
+        PeerServer server,
+        RelayFrame frame,
+        CompletableFuture<List<byte[]>> notes,
+        long sent) {
+      this.authority = authority;
+      this.server = server;
+      this.frame = frame;
+      this.notes = notes;
+      this.sent = sent;
+    }
+  }
+
+  private final Authority self;
+  private final Network network;
+  private final LongSupplier uptime;
+  private final Map<Integer, List<PeerServer>> servers = new TreeMap<>();
+  private final long probeEvery;
+
+  /** Unanswered frames, oldest first. */
+  private final Set<Call> calls = new LinkedHashSet<>();
+
+  private volatile List<Integer> silent = List.of();
+
+  Peers(Authority self, Network network, LongSupplier uptime) {
+    this.self = self;
+    this.network = network;
+    this.uptime = uptime;
+    for (int j = 1; j <= self.parameters().authorities(); j++) {
+      if (j != self.number()) {
+        servers.put(
+            j, Endpoints.servers(self.definition(), j).stream().map(PeerServer::new).toList());
+      }
+    }
+    int count = servers.values().stream().mapToInt(List::size).sum();
+    probeEvery = Math.max(PROBE_EVERY, count * PROBE_SPACING);
+  }
+
+  /** The authorities none of whose servers answers in good time, in order. */
+  List<Integer> silent() {
+    return silent;
+  }
+
+  /** An authority's wrapped notes for these jobs, or none at all. The future never fails. */
+  CompletableFuture<List<byte[]>> ask(int authority, List<MaskJob> jobs) {
+    CompletableFuture<List<byte[]>> notes = new CompletableFuture<>();
+    Call call;
+    synchronized (this) {
+      PeerServer server = choose(authority, null);
+      if (server == null) {
+        return CompletableFuture.completedFuture(List.of());
+      }
+      call = enter(authority, server, new RelayFrame(self.number(), jobs), notes);
+    }
+    send(call);
+    return notes;
+  }
+
+  /** Judges every server, probes the idle ones, and moves or gives up frames that are late. */
+  void watch() {
+    List<Call> toSend = new ArrayList<>();
+    List<Call> givenUp = new ArrayList<>();
+    synchronized (this) {
+      long now = uptime.getAsLong();
+      judge(now);
+      for (Call call : List.copyOf(calls)) {
+        if (call.notes.isDone()) {
+          continue;
+        }
+        Call copy = call.server.isWell() ? null : copyElsewhere(call);
+        if (copy != null) {
+          toSend.add(copy);
+        } else if (silent.contains(call.authority) || now - call.sent > LONGEST_WAIT) {
+          givenUp.add(call);
+        }
+      }
+      servers.forEach((j, all) -> all.forEach(server -> probe(j, server, now, toSend)));
+    }
+    toSend.forEach(this::send);
+    givenUp.forEach(call -> call.notes.complete(List.of()));
+  }
+
+  private void judge(long now) {
+    Map<PeerServer, Long> oldest = new HashMap<>();
+    calls.forEach(call -> oldest.putIfAbsent(call.server, now - call.sent));
+    List<Long> best = new ArrayList<>(List.of(0L));
+    for (List<PeerServer> all : servers.values()) {
+      best.add(
+          all.stream().mapToLong(s -> s.excess(oldest.getOrDefault(s, 0L))).min().orElseThrow());
+    }
+    // What it takes to hear from enough authorities to cast. If all are slow, none stands out.
+    Collections.sort(best);
+    long usual = best.get(best.size() - self.parameters().maxStandby() - 1);
+    long limit = Math.max(LEAST_LATENESS, LATENESS_FACTOR * usual);
+    for (List<PeerServer> all : servers.values()) {
+      all.forEach(s -> s.judge(s.excess(oldest.getOrDefault(s, 0L)) > limit, now));
+    }
+    publish();
+  }
+
+  private void publish() {
+    silent =
+        servers.entrySet().stream()
+            .filter(peer -> peer.getValue().stream().allMatch(PeerServer::isSilent))
+            .map(Map.Entry::getKey)
+            .toList();
+  }
+
+  private void probe(int authority, PeerServer server, long now, List<Call> toSend) {
+    if (now - server.lastAsked >= (server.isWell() ? probeEvery : probeEvery / 2)) {
+      RelayFrame empty = new RelayFrame(self.number(), List.of());
+      toSend.add(enter(authority, server, empty, CompletableFuture.completedFuture(List.of())));
+      toSend.getLast().last = true;
+    }
+  }
+
+  /** A server that is well, or else the best other. Null if all would keep her waiting. */
+  private @Nullable PeerServer choose(int authority, @Nullable PeerServer except) {
+    List<PeerServer> all = Objects.requireNonNull(servers.get(authority));
+    // Frames go to a random server, so that the load is even whatever the two have of them.
+    int first = ThreadLocalRandom.current().nextInt(all.size());
+    PeerServer second = null;
+    for (int i = 0; i < all.size(); i++) {
+      PeerServer server = all.get((first + i) % all.size());
+      if (server.equals(except) || server.isStalled()) {
+        continue;
+      }
+      if (server.isWell()) {
+        return server;
+      }
+      second = second == null || second.isSilent() ? server : second;
+    }
+    return second;
+  }
+
+  private @Nullable Call copyElsewhere(Call call) {
+    PeerServer other = call.last ? null : choose(call.authority, call.server);
+    if (other == null || other.isSilent()) {
+      return null;
+    }
+    Call copy = enter(call.authority, other, call.frame, call.notes);
+    call.last = true;
+    copy.last = true;
+    return copy;
+  }
+
+  private Call enter(
+      int authority, PeerServer server, RelayFrame frame, CompletableFuture<List<byte[]>> notes) {
+    Call call = new Call(authority, server, frame, notes, uptime.getAsLong());
+    server.lastAsked = call.sent;
+    calls.add(call);
+    return call;
+  }
+
+  private void send(Call call) {
+    Futures.then(
+        network.send(call.server.endpoint, Request.post(PATH, call.frame.encode()), TIMEOUT),
+        (reply, _) -> ended(call, read(call, reply)));
+  }
+
+  private @Nullable List<byte[]> read(Call call, @Nullable Response reply) {
+    try {
+      return reply == null || reply.status() != 200
+          ? null
+          : call.frame.decodeReply(self.parameters(), reply.body());
+    } catch (IllegalArgumentException malformed) {
+      return null;
+    }
+  }
+
+  private void ended(Call call, @Nullable List<byte[]> notes) {
+    Call copy = null;
+    synchronized (this) {
+      calls.remove(call);
+      boolean wasSilent = call.server.isSilent();
+      if (notes != null) {
+        call.server.answered(uptime.getAsLong() - call.sent);
+      } else {
+        call.server.failed();
+        copy = call.notes.isDone() ? null : copyElsewhere(call);
+      }
+      if (wasSilent != call.server.isSilent()) {
+        publish();
+      }
+    }
+    if (copy != null) {
+      send(copy);
+    } else {
+      call.notes.complete(notes == null ? List.of() : notes);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package org.quorate.protocol;
+
+import java.util.Collection;
+import java.util.List;
+
+/** The encoding of a set of authorities: a count, then their numbers in ascending order. */
+final class AuthoritySet {
+  private AuthoritySet() {}
+
+  static List<Integer> read(Parameters parameters, Reader in) {
+    return ascending(in, in.list(in.u8(), _ -> parameters.checkAuthority(in.u8())));
+  }
+
+  static List<Integer> ascending(Reader in, List<Integer> authorities) {
+    for (int i = 1; i < authorities.size(); i++) {
+      if (authorities.get(i) <= authorities.get(i - 1)) {
+        throw in.malformed("its authorities are not in ascending order");
+      }
+    }
+    return authorities;
+  }
+
+  static Writer write(Writer out, Collection<Integer> authorities) {
+    out.u8(authorities.size());
+    authorities.stream().sorted().forEach(out::u8);
+    return out;
+  }
+}

@@ -1,0 +1,51 @@
+package org.quorate.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The reply to an open or a mask request.
+ *
+ * @param openReply an encoded {@link OpenReply}; empty in the reply to a mask request
+ * @param notes each authority's {@link MaskNote}, wrapped if she asked for that
+ * @param standby her encoded {@link StandbyProofs} for authorities that seem to be away, or empty
+ */
+public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[] standby) {
+  /** Reads the reply to a request of this step. */
+  public static Delivery decode(Parameters parameters, BoothRequest.Step step, byte[] bytes) {
+    boolean open = step == BoothRequest.Step.OPEN;
+    return Reader.whole(
+        open ? Format.OPEN_DELIVERY : Format.DELIVERY,
+        bytes,
+        in -> {
+          byte[] openReply = open ? in.raw(in.u16()) : new byte[0];
+          SortedMap<Integer, byte[]> notes = new TreeMap<>();
+          List<Integer> order = new ArrayList<>();
+          for (int left = in.u8(); left > 0; left--) {
+            order.add(parameters.checkAuthority(in.u8()));
+            notes.put(order.getLast(), in.raw(in.u16()));
+          }
+          var _ = AuthoritySet.ascending(in, order);
+          if (open && openReply.length == 0) {
+            throw in.malformed("it has no open reply");
+          }
+          return new Delivery(openReply, notes, in.raw(in.u16()));
+        });
+  }
+
+  public Delivery withNotes(SortedMap<Integer, byte[]> others) {
+    return new Delivery(openReply, others, standby);
+  }
+
+  public byte[] encode() {
+    Writer out =
+        openReply.length == 0
+            ? Writer.of(Format.DELIVERY)
+            : Writer.of(Format.OPEN_DELIVERY).u16(openReply.length).raw(openReply);
+    out.u8(notes.size());
+    notes.forEach((authority, note) -> out.u8(authority).u16(note.length).raw(note));
+    return out.u16(standby.length).raw(standby).bytes();
+  }
+}

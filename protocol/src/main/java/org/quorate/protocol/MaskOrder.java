@@ -1,0 +1,53 @@
+package org.quorate.protocol;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose masks a voter wants from one request.
+ *
+ * @param key to which they are wrapped; null for the recipient's own mask on a pinned connection
+ */
+public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
+  /** The recipient's own mask, unwrapped. */
+  public static MaskOrder plain(int recipient) {
+    return new MaskOrder(List.of(recipient), null);
+  }
+
+  /** The same for each of several recipients. */
+  public static Map<Integer, MaskOrder> plain(Collection<Integer> recipients) {
+    return recipients.stream().collect(Collectors.toMap(j -> j, j -> plain(j)));
+  }
+
+  /** Whether the recipient must ask other authorities. */
+  public boolean needsRelay(int recipient) {
+    return wanted.size() > (wanted.contains(recipient) ? 1 : 0);
+  }
+
+  static int maxBytes(Parameters parameters) {
+    return 2 + parameters.authorities() + WrapKey.BYTES;
+  }
+
+  /**
+   * Refuses an order that would show a mask to a relay, or that asks any but the sealer to be one.
+   */
+  static MaskOrder read(Parameters parameters, Reader in, int recipient, int sealer) {
+    MaskOrder order =
+        new MaskOrder(AuthoritySet.read(parameters, in), in.flag() ? WrapKey.read(in) : null);
+    if (order.wanted.isEmpty()) {
+      throw in.malformed("it wants no mask");
+    }
+    if (order.needsRelay(recipient) && (order.key == null || recipient != sealer)) {
+      throw in.malformed("only the sealer relays, and only wrapped masks");
+    }
+    return order;
+  }
+
+  Writer write(Writer out) {
+    AuthoritySet.write(out, wanted);
+    return key == null ? out.u8(0) : key.write(out.u8(1));
+  }
+}

@@ -1,0 +1,29 @@
+package org.quorate.protocol;
+
+/** What a voter says in step 2. */
+public record MaskRequest(int sealer, MaskOrder order) {
+  /** Reads the content of a request whose step is mask. */
+  public static MaskRequest of(Parameters parameters, BoothRequest request) {
+    return Reader.field(
+        "mask request",
+        request.body(),
+        in -> {
+          int sealer = parameters.checkAuthority(in.u8());
+          return new MaskRequest(
+              sealer, MaskOrder.read(parameters, in, request.recipient(), sealer));
+        });
+  }
+
+  /** The job that this request gives each authority that it wants. */
+  public MaskJob job(BoothRequest request) {
+    return new MaskJob(request.member(), sealer, request.session(), order.key());
+  }
+
+  static int maxBytes(Parameters parameters) {
+    return 1 + MaskOrder.maxBytes(parameters);
+  }
+
+  byte[] encode() {
+    return order.write(new Writer().u8(sealer)).bytes();
+  }
+}

@@ -1,0 +1,19 @@
+package org.quorate.protocol;
+
+/**
+ * The public keys to which authorities wrap one voter's masks.
+ *
+ * @param group F
+ * @param kem her ML-KEM encapsulation key
+ */
+public record WrapKey(byte[] group, byte[] kem) {
+  static final int BYTES = Sizes.POINT + MlKem.KEY_BYTES;
+
+  static WrapKey read(Reader in) {
+    return new WrapKey(in.bytes32(), in.raw(MlKem.KEY_BYTES));
+  }
+
+  Writer write(Writer out) {
+    return out.raw(group).raw(kem);
+  }
+}

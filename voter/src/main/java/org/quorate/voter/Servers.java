@@ -1,0 +1,148 @@
+package org.quorate.voter;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.quorate.protocol.Definition;
+import org.quorate.reader.Endpoints;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Futures;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/**
+ * The only way from a voter's code to the authorities' servers, over one set of connections. It
+ * keeps nothing of what passes, but for how long it took.
+ */
+final class Servers {
+  /** Resends of a later step that was shed. The last comes over 3 s after the first. */
+  private static final int MAX_RESENDS = 7;
+
+  private final List<List<Endpoint>> listed;
+  private final Network network;
+  private final Window window = new Window();
+  private final SlowServers slow;
+  private final Pace pace;
+
+  Servers(Definition definition, Network network) {
+    this(
+        IntStream.rangeClosed(1, definition.authorities().size())
+            .mapToObj(j -> Endpoints.servers(definition, j))
+            .toList(),
+        network,
+        new SlowServers(),
+        new Pace(SessionTiming.NEXT_SERVER));
+  }
+
+  private Servers(List<List<Endpoint>> listed, Network network, SlowServers slow, Pace pace) {
+    this.listed = listed;
+    this.network = network;
+    this.slow = slow;
+    this.pace = pace;
+  }
+
+  /** Other connections, and the same measures. */
+  Servers over(Network other) {
+    return new Servers(listed, other, slow, pace);
+  }
+
+  /** Other connections, and nothing in common. */
+  Servers apart(Network own) {
+    return new Servers(listed, own, new SlowServers(), new Pace(SessionTiming.NEXT_SERVER));
+  }
+
+  static boolean isBusy(Response response) {
+    return response.status() == 503 || response.status() == 429;
+  }
+
+  Window.Pass pass() {
+    return window.pass();
+  }
+
+  /** How long exchanges with authorities take here just now. */
+  Pace pace() {
+    return pace;
+  }
+
+  /** An authority's servers from the one at {@code turn} on, with those that are avoided last. */
+  List<Endpoint> inOrder(int authority, long turn) {
+    List<Endpoint> all = listed.get(authority - 1);
+    if (all.size() == 1) {
+      return all;
+    }
+    List<Endpoint> turned = new ArrayList<>(all);
+    Collections.rotate(turned, -Math.floorMod(turn, all.size()));
+    List<Endpoint> avoided = turned.stream().filter(this::avoids).toList();
+    turned.removeAll(avoided);
+    turned.addAll(avoided);
+    return turned;
+  }
+
+  /** Whether every server of an authority has lately kept voters here waiting. */
+  boolean avoids(int authority) {
+    for (Endpoint server : listed.get(authority - 1)) {
+      if (!avoids(server)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether an authority keeps voters here waiting, though it answers the other authorities. */
+  boolean needsRelay(int authority) {
+    return avoids(authority) && !slow.isReported(listed.get(authority - 1).getFirst());
+  }
+
+  void keptWaiting(Endpoint server) {
+    slow.keptWaiting(server, false);
+  }
+
+  void reportedSilent(int authority) {
+    listed.get(authority - 1).forEach(server -> slow.keptWaiting(server, true));
+  }
+
+  /** One request, sent once. */
+  CompletableFuture<Response> send(Endpoint to, Request request, long timeoutNanos) {
+    return network.send(to, request, Duration.ofNanos(timeoutNanos));
+  }
+
+  /**
+   * One request, sent again while the server says that it is busy and so has changed nothing.
+   * Cancelling the future abandons it.
+   */
+  CompletableFuture<Response> sendUntilServed(Endpoint to, Request request, long timeoutNanos) {
+    CompletableFuture<Response> served = new CompletableFuture<>();
+    resend(to, request, timeoutNanos, served, 0);
+    return served;
+  }
+
+  private void resend(
+      Endpoint to, Request request, long timeout, CompletableFuture<Response> served, int resends) {
+    if (served.isDone()) {
+      return;
+    }
+    CompletableFuture<Response> sent = send(to, request, timeout);
+    Futures.then(served, (_, _) -> sent.cancel(false));
+    Futures.then(
+        sent,
+        (response, failure) -> {
+          if (response == null) {
+            served.completeExceptionally(failure);
+          } else if (isBusy(response) && resends < MAX_RESENDS) {
+            network.after(
+                Duration.ofNanos(Timing.afterFailure(resends, response.retryAfter())),
+                () -> resend(to, request, timeout, served, resends + 1));
+          } else {
+            served.complete(response);
+          }
+        });
+  }
+
+  private boolean avoids(Endpoint server) {
+    return slow.avoids(server, network, pace.silence());
+  }
+}
