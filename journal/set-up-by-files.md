@@ -1,5 +1,7 @@
 # Set-up by passing files
 
+Set-up is now usually done [through a coordinator](set-up-by-a-coordinator.md), with these same files.
+
 ## The problem
 
 Many organisations must agree on one manifest with no dealer, often over days, and most of their

@@ -19,16 +19,19 @@ import org.quorate.election.PortBlock;
 import org.quorate.organiser.ElectionResult;
 import org.quorate.wire.Json;
 
-/** Runs the shell blocks of docs/walk-through.md, changing only their ports and their waits. */
+/**
+ * Runs the shell blocks of the docs on setting up and of the walk-through, changing only their
+ * ports and their waits.
+ */
 class WalkThroughTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
 
   /**
    * The wait for the opening, and the time open, as bash arithmetic. They grow with the time that
-   * the script has taken so far, so that a slow machine gets a slow schedule.
+   * the set-up by files has taken, so that a slow machine gets a slow schedule.
    */
-  private static final String WAIT = "+ 15 + 3 * SECONDS ))";
+  private static final String WAIT = "+ 15 + SECONDS ))";
 
   private static final int LIMIT_MINUTES = 12;
 
@@ -37,8 +40,9 @@ class WalkThroughTest {
 
   @Test
   void everyPartyDoesItsPartFromTheDocs() throws Exception {
-    String page = Files.readString(Path.of("../docs/walk-through.md"));
-    String script = BLOCK.matcher(page).results().map(block -> block.group(1)).collect(joining());
+    String script =
+        "(mkdir ../by-files\ncd ../by-files\n%s)\n%s"
+            .formatted(blocks("set-up-by-files.md"), blocks("walk-through.md"));
     script = replaceOnce(script, "+ 300 ))", WAIT);
     script = replaceOnce(script, "+ 120 ))", WAIT);
     Path work = Files.createDirectory(dir.resolve("work"));
@@ -52,10 +56,14 @@ class WalkThroughTest {
         Json.read(
             Files.readAllBytes(work.resolve("organiser/result/result.json")), ElectionResult.class);
     assertEquals(3, result.ballots());
-    assertEquals(
-        List.of(3L, 1L), result.questions().stream().map(ElectionResult.Question::yes).toList());
+    assertEquals(List.of(3L, 1L), result.questions().stream().map(q -> q.yes()).toList());
     assertTrue(output.contains("In the count: yes"), output);
     assertEquals(List.of(), secretsOutsideTheirOwnersFolders(work));
+  }
+
+  private static String blocks(String name) throws IOException {
+    String page = Files.readString(Path.of("../docs", name));
+    return BLOCK.matcher(page).results().map(block -> block.group(1)).collect(joining());
   }
 
   private String run(String script, Path work) throws IOException, InterruptedException {
@@ -108,7 +116,7 @@ class WalkThroughTest {
           .map(work::relativize)
           .filter(file -> file.toString().matches(".*(\\.key|\\.secret|codes\\.csv)"))
           .filter(
-              file -> !file.toString().matches("(authority|replica)-\\d/(backup/)?secret\\.key"))
+              file -> !file.toString().matches("(authority|replica)-\\w+/(backup/)?secret\\.key"))
           .toList();
     }
   }
