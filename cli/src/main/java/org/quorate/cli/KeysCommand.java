@@ -1,5 +1,8 @@
 package org.quorate.cli;
 
+import org.quorate.election.KeyFile;
+import org.quorate.election.Passphrase;
+
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -48,7 +51,8 @@ final class KeysCommand {
               required = true,
               paramLabel = "FILE",
               description = "The public card to make.")
-          Path card)
+          Path card,
+      @Option(names = "--passphrase", description = "Encrypt the key file with a passphrase.") boolean locked)
       throws IOException {
     if (file.toAbsolutePath().normalize().equals(card.toAbsolutePath().normalize())) {
       throw new IllegalArgumentException("the key file and the card need different names.");
@@ -64,7 +68,7 @@ final class KeysCommand {
           case REPLICA -> ReplicaKeyring.generate();
           case OFFICER -> OfficerKeyring.generate();
         };
-    keys.write(file);
+    KeyFile.create(file, keys, locked ? Passphrase.choose() : null);
     try {
       keys.card().write(card);
     } catch (IOException e) {
@@ -74,6 +78,23 @@ final class KeysCommand {
     System.out.printf(
         "Fingerprint %s%nKeep %s secret. Back it up now, and test the copy with `quorate keys check`.%nSend %s to the organiser.%n",
         keys.card().fingerprint(), file, card);
+  }
+
+  @Command(
+      name = "passphrase",
+      description = "Encrypt a key file with a passphrase, change it, or remove it.",
+      footer = {
+        "%nCommands then ask for it at the terminal, or read the first line of the file that",
+        "QUORATE_PASSPHRASE_FILE names. QUORATE_NEW_PASSPHRASE_FILE does that for a new one.",
+        "%nExample:",
+        "  quorate keys passphrase north.key"
+      })
+  void passphrase(
+      @Parameters(paramLabel = "FILE", description = "The key file.") Path file,
+      @Option(names = "--remove", description = "Store it unencrypted.") boolean remove)
+      throws IOException {
+    KeyFile.relock(file, Keyring.read(file), remove ? null : Passphrase.choose());
+    System.out.printf("%s is now %s. Its backups are as they were.%n", file, remove ? "unencrypted" : "encrypted");
   }
 
   @Command(

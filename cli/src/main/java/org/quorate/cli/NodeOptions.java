@@ -1,5 +1,9 @@
 package org.quorate.cli;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.wire.LocalAddresses;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -36,6 +40,15 @@ final class NodeOptions {
       description = "Cores to use. Default: all of them.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST[:PORT]",
+      description = {
+        "Listen on this address of the machine only, and on this port in place of the published public one.",
+        "With several public ports, repeat it as PUBLISHED=HOST:PORT."
+      })
+  private List<String> listen = new ArrayList<>();
+
   @ArgGroup(exclusive = false)
   private @Nullable Certificate certificate;
 
@@ -70,8 +83,9 @@ final class NodeOptions {
     }
     CountDownLatch stop = new CountDownLatch(1);
     CountDownLatch stopped = new CountDownLatch(1);
-    try (Network network = HttpNetwork.node(identity, threads);
+    try (LocalAddresses network = new LocalAddresses(HttpNetwork.node(identity, threads), listen);
         AutoCloseable node = starter.start(network)) {
+      network.requireAllUsed();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(stop, stopped)));
       stop.await();
     } finally {

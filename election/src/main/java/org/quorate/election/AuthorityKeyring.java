@@ -16,7 +16,7 @@ public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implem
   }
 
   public static AuthorityKeyring read(Path file) throws IOException {
-    return Fields.read(file, AuthorityKeyring::of);
+    return KeyFile.read(file, AuthorityKeyring::of);
   }
 
   static AuthorityKeyring of(Fields fields) {
@@ -30,12 +30,8 @@ public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implem
    * file holds either the old keys or the erased ones.
    */
   public static void erase(Path file) throws IOException {
-    Path real = file.toRealPath();
-    AuthorityKeyring keys = read(real);
-    try (PendingFile pending = PendingFile.openSecret(real)) {
-      pending.write(0, new AuthorityKeyring(keys.secrets.erased(), keys.tls).fields().encode());
-      Fields.scrub(real, pending::commit);
-    }
+    AuthorityKeyring keys = read(file);
+    KeyFile.replace(file, new AuthorityKeyring(keys.secrets.erased(), keys.tls));
   }
 
   @Override
@@ -49,11 +45,7 @@ public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implem
   }
 
   @Override
-  public void write(Path file) throws IOException {
-    fields().writeSecret(file);
-  }
-
-  private Fields fields() {
+  public Fields fields() {
     return new Fields(KIND).put("secrets", secrets.encode()).put("tls", tls.encode());
   }
 

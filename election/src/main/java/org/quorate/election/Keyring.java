@@ -9,11 +9,16 @@ public sealed interface Keyring permits AuthorityKeyring, ReplicaKeyring, Office
   Card card();
 
   /** Writes a file that only its owner can read. It never replaces one. */
-  void write(Path file) throws IOException;
+  default void write(Path file) throws IOException {
+    KeyFile.create(file, this, null);
+  }
+
+  /** Secret: what the key file holds. */
+  Fields fields();
 
   /** Reads the keys of any kind of party. */
   static Keyring read(Path file) throws IOException {
-    return Fields.read(
+    return KeyFile.read(
         file,
         fields ->
             switch (fields.kind()) {

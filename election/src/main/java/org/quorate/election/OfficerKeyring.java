@@ -13,7 +13,7 @@ public record OfficerKeyring(SigningKey signing) implements Keyring {
   }
 
   public static OfficerKeyring read(Path file) throws IOException {
-    return Fields.read(file, OfficerKeyring::of);
+    return KeyFile.read(file, OfficerKeyring::of);
   }
 
   static OfficerKeyring of(Fields fields) {
@@ -26,8 +26,8 @@ public record OfficerKeyring(SigningKey signing) implements Keyring {
   }
 
   @Override
-  public void write(Path file) throws IOException {
-    new Fields(KIND).put("signing", signing.encode()).writeSecret(file);
+  public Fields fields() {
+    return new Fields(KIND).put("signing", signing.encode());
   }
 
   @Override

@@ -27,7 +27,7 @@ public record ReplicaKeyring(
   }
 
   public static ReplicaKeyring read(Path file) throws IOException {
-    return Fields.read(file, ReplicaKeyring::of);
+    return KeyFile.read(file, ReplicaKeyring::of);
   }
 
   static ReplicaKeyring of(Fields fields) {
@@ -54,13 +54,13 @@ public record ReplicaKeyring(
   }
 
   @Override
-  public void write(Path file) throws IOException {
-    new Fields(KIND)
+  public Fields fields() {
+    return new Fields(KIND)
         .put("signing", signing.encode())
         .put("log", log.exportSeed())
         .put("cosigner", cosigner.exportSeed())
         .put("tls", tls.encode())
-        .writeSecret(file);
+        ;
   }
 
   @Override

@@ -1,0 +1,64 @@
+package org.quorate.cli;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** In processes of their own, since the passphrase's file is named by the environment. */
+@Timeout(120)
+class PassphraseTest {
+  @TempDir Path dir;
+
+  private String run(int status, String current, String next, String line) throws Exception {
+    ProcessBuilder command =
+        new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
+            System.getProperty("java.class.path"), Main.class.getName());
+    command.command().addAll(List.of(line.split(" ", -1)));
+    for (var given : Map.of("QUORATE_PASSPHRASE_FILE", current, "QUORATE_NEW_PASSPHRASE_FILE", next).entrySet()) {
+      if (!given.getValue().isEmpty()) {
+        Path file = Files.writeString(dir.resolve(given.getKey()), given.getValue());
+        command.environment().put(given.getKey(), file.toString());
+      }
+    }
+    Process process = command.directory(dir.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertEquals(status, process.waitFor(), output);
+    return output;
+  }
+
+  @Test
+  void lockedKeysOpenOnlyWithTheirPassphraseHoweverItsFileIsSaved() throws Exception {
+    String make = "keys new authority --keys key --card card --passphrase";
+    String check = "keys check key --card card";
+    assertTrue(run(1, "", "short", make).contains("12 characters"));
+    run(0, "", "caf\u00e9 au lait, merci\n", make);
+    assertFalse(Files.readString(dir.resolve("key")).contains("secrets"));
+    assertTrue(run(1, "", "", check).contains("QUORATE_PASSPHRASE_FILE"));
+    assertTrue(run(1, "cafe au lait, merci", "", check).contains("passphrase is wrong"));
+    run(0, "\ufeffcafe\u0301 au lait, merci\r\n", "another long phrase", "keys passphrase key");
+    run(0, "another long phrase", "", "keys passphrase key --remove");
+    run(0, "", "", check);
+  }
+
+  @Test
+  void aKeyFileThatOthersCanReadIsRefused() throws IOException {
+    Path keys = dir.resolve("key");
+    Path card = dir.resolve("card");
+    Cli.run(0, "keys", "new", "replica", "--keys", keys, "--card", card);
+    for (String mode : List.of("rw-r-----", "rw----r--")) {
+      Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString(mode));
+      assertTrue(Cli.run(1, "keys", "check", keys, "--card", card).contains("chmod 600"));
+      assertTrue(Cli.run(1, "replica", "run", "--election", dir, "--keys", keys, "--data", dir).contains("chmod 600"));
+    }
+  }
+}
