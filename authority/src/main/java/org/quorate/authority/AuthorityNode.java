@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Chore;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Parameters;
@@ -125,8 +124,8 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   /**
-   * Returns once the node is warm and listening. The network must present this authority's TLS key,
-   * and is the caller's to close afterwards.
+   * Returns once the node is listening. The network must present this authority's TLS key, and is
+   * the caller's to close afterwards.
    */
   public static AuthorityNode start(Config config, Network network) throws IOException {
     return start(config, network, Fatal::stop);
@@ -183,7 +182,7 @@ public final class AuthorityNode implements AutoCloseable {
     own(Chore.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
     BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
-    WarmUp.run(self.parameters());
+    Group.warmUpInBackground();
     for (String address : addresses) {
       if (config.part() instanceof Part.Shard) {
         serveShard(address);

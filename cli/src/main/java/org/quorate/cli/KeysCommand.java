@@ -1,8 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.election.KeyFile;
-import org.quorate.election.Passphrase;
-
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -11,8 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.Card;
+import org.quorate.election.KeyFile;
 import org.quorate.election.Keyring;
 import org.quorate.election.OfficerKeyring;
+import org.quorate.election.Passphrase;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.organiser.Backup;
 import picocli.CommandLine.Command;
@@ -52,7 +51,8 @@ final class KeysCommand {
               paramLabel = "FILE",
               description = "The public card to make.")
           Path card,
-      @Option(names = "--passphrase", description = "Encrypt the key file with a passphrase.") boolean locked)
+      @Option(names = "--passphrase", description = "Encrypt the key file with a passphrase.")
+          boolean locked)
       throws IOException {
     if (file.toAbsolutePath().normalize().equals(card.toAbsolutePath().normalize())) {
       throw new IllegalArgumentException("the key file and the card need different names.");
@@ -94,7 +94,9 @@ final class KeysCommand {
       @Option(names = "--remove", description = "Store it unencrypted.") boolean remove)
       throws IOException {
     KeyFile.relock(file, Keyring.read(file), remove ? null : Passphrase.choose());
-    System.out.printf("%s is now %s. Its backups are as they were.%n", file, remove ? "unencrypted" : "encrypted");
+    System.out.printf(
+        "%s is now %s. Its backups are as they were.%n",
+        file, remove ? "unencrypted" : "encrypted");
   }
 
   @Command(

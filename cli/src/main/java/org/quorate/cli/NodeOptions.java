@@ -1,14 +1,13 @@
 package org.quorate.cli;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.quorate.wire.LocalAddresses;
-
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.LocalAddresses;
 import org.quorate.wire.Network;
 import org.quorate.wire.PublicCertificate;
 import org.quorate.wire.TlsIdentity;

@@ -39,6 +39,7 @@ class MistakesTest {
   void aKeyFileSurvivesAWindowsEditor() throws IOException {
     String text = "\uFEFF" + Files.readString(keys).replace("\n", "\r\n");
     Path saved = Files.writeString(dir.resolve("saved"), text);
+    Files.setPosixFilePermissions(saved, Files.getPosixFilePermissions(keys));
     assertTrue(Cli.run(0, "keys", "check", saved, "--election", folder).contains("authority 1"));
   }
 

@@ -1,18 +1,19 @@
 package org.quorate.cli;
 
-import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.io.TempDir;
 
 /** In processes of their own, since the passphrase's file is named by the environment. */
 @Timeout(120)
@@ -21,10 +22,15 @@ class PassphraseTest {
 
   private String run(int status, String current, String next, String line) throws Exception {
     ProcessBuilder command =
-        new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
-            System.getProperty("java.class.path"), Main.class.getName());
+        new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
     command.command().addAll(List.of(line.split(" ", -1)));
-    for (var given : Map.of("QUORATE_PASSPHRASE_FILE", current, "QUORATE_NEW_PASSPHRASE_FILE", next).entrySet()) {
+    for (var given :
+        Map.of("QUORATE_PASSPHRASE_FILE", current, "QUORATE_NEW_PASSPHRASE_FILE", next)
+            .entrySet()) {
       if (!given.getValue().isEmpty()) {
         Path file = Files.writeString(dir.resolve(given.getKey()), given.getValue());
         command.environment().put(given.getKey(), file.toString());
@@ -58,7 +64,9 @@ class PassphraseTest {
     for (String mode : List.of("rw-r-----", "rw----r--")) {
       Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString(mode));
       assertTrue(Cli.run(1, "keys", "check", keys, "--card", card).contains("chmod 600"));
-      assertTrue(Cli.run(1, "replica", "run", "--election", dir, "--keys", keys, "--data", dir).contains("chmod 600"));
+      assertTrue(
+          Cli.run(1, "replica", "run", "--election", dir, "--keys", keys, "--data", dir)
+              .contains("chmod 600"));
     }
   }
 }

@@ -2,7 +2,6 @@ package org.quorate.election;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.quorate.base.PendingFile;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.Definition;
 import org.quorate.wire.TlsIdentity;

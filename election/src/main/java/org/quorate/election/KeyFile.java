@@ -1,27 +1,27 @@
 package org.quorate.election;
 
-import javax.crypto.BadPaddingException;
-import javax.crypto.Cipher;
-import java.nio.file.Files;
-import java.util.function.Function;
-import javax.crypto.spec.GCMParameterSpec;
-import java.security.GeneralSecurityException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import javax.crypto.IllegalBlockSizeException;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import javax.crypto.spec.SecretKeySpec;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.Set;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.text.Normalizer;
+import java.util.Set;
+import java.util.function.Function;
+import javax.crypto.BadPaddingException;
+import javax.crypto.Cipher;
+import javax.crypto.IllegalBlockSizeException;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
 import org.bouncycastle.crypto.params.Argon2Parameters;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
+import org.slf4j.LoggerFactory;
 
 /**
  * A party's key file, which may be locked by a passphrase. A locked one has the kind {@code
@@ -31,18 +31,23 @@ public final class KeyFile {
   private static final String LOCKED = "locked-keys";
   private static final int SALT_BYTES = 16;
 
-  /** RFC 9106's choice for little memory. The file does not name them, so it cannot ask for more. */
+  /**
+   * RFC 9106's choice for little memory. The file does not name them, so it cannot ask for more.
+   */
   private static final int MEMORY_KIB = 64 << 10;
 
   private static final int PASSES = 3;
   private static final int LANES = 4;
 
   /** File systems of memory sticks and discs, where a file cannot be made private. */
-  private static final Set<String> WITHOUT_MODES = Set.of("vfat", "msdos", "exfat", "ntfs", "ntfs3", "fuseblk", "iso9660", "udf");
+  private static final Set<String> WITHOUT_MODES =
+      Set.of("vfat", "msdos", "exfat", "ntfs", "ntfs3", "fuseblk", "iso9660", "udf");
 
   private KeyFile() {}
 
-  /** Reads the keys, asking for the passphrase if need be. It refuses a file that others can read. */
+  /**
+   * Reads the keys, asking for the passphrase if need be. It refuses a file that others can read.
+   */
   static <T> T read(Path file, Function<Fields, T> meaning) throws IOException {
     T keys = Fields.read(file, fields -> meaning.apply(unlocked(file, fields)));
     requirePrivate(file);
@@ -51,23 +56,27 @@ public final class KeyFile {
 
   private static void requirePrivate(Path file) throws IOException {
     Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
-    if (mode.contains(PosixFilePermission.GROUP_READ) || mode.contains(PosixFilePermission.OTHERS_READ)) {
+    if (mode.contains(PosixFilePermission.GROUP_READ)
+        || mode.contains(PosixFilePermission.OTHERS_READ)) {
       if (!WITHOUT_MODES.contains(Files.getFileStore(file).type())) {
         throw new IllegalArgumentException(
             "others can read the key file %s (%s). Run: chmod 600 %s"
                 .formatted(file, PosixFilePermissions.toString(mode), file));
       }
-      LoggerFactory.getLogger(KeyFile.class).warn("others can read {} while its disk is mounted", file);
+      LoggerFactory.getLogger(KeyFile.class)
+          .warn("others can read {} while its disk is mounted", file);
     }
   }
 
   /** Writes a new file, which only its owner can read. */
-  public static void create(Path file, Keyring keys, @Nullable String passphrase) throws IOException {
+  public static void create(Path file, Keyring keys, @Nullable String passphrase)
+      throws IOException {
     locked(keys.fields(), passphrase).writeSecret(file);
   }
 
   /** Locks the file with another passphrase, or with none, and overwrites its old blocks. */
-  public static void relock(Path file, Keyring keys, @Nullable String passphrase) throws IOException {
+  public static void relock(Path file, Keyring keys, @Nullable String passphrase)
+      throws IOException {
     Path real = file.toRealPath();
     try (PendingFile pending = PendingFile.openSecret(real)) {
       pending.write(0, locked(keys.fields(), passphrase).encode());
@@ -87,12 +96,16 @@ public final class KeyFile {
     }
     byte[] salt = new byte[SALT_BYTES];
     new SecureRandom().nextBytes(salt);
-    return new Fields(LOCKED).put("salt", salt).put("sealed", crypt(Cipher.ENCRYPT_MODE, passphrase, salt, plain.encode()));
+    return new Fields(LOCKED)
+        .put("salt", salt)
+        .put("sealed", crypt(Cipher.ENCRYPT_MODE, passphrase, salt, plain.encode()));
   }
 
   private static Fields unlocked(Path file, Fields fields) {
     return fields.kind().equals(LOCKED)
-        ? Fields.decode(crypt(Cipher.DECRYPT_MODE, Passphrase.of(file), fields.get("salt"), fields.get("sealed")))
+        ? Fields.decode(
+            crypt(
+                Cipher.DECRYPT_MODE, Passphrase.of(file), fields.get("salt"), fields.get("sealed")))
         : fields;
   }
 
@@ -100,7 +113,11 @@ public final class KeyFile {
     Argon2BytesGenerator argon = new Argon2BytesGenerator();
     argon.init(
         new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
-            .withMemoryAsKB(MEMORY_KIB).withIterations(PASSES).withParallelism(LANES).withSalt(salt).build());
+            .withMemoryAsKB(MEMORY_KIB)
+            .withIterations(PASSES)
+            .withParallelism(LANES)
+            .withSalt(salt)
+            .build());
     byte[] key = new byte[32];
     argon.generateBytes(Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8), key);
     try {

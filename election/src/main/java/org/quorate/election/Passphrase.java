@@ -1,10 +1,10 @@
 package org.quorate.election;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.Console;
 import java.io.IOException;
-import java.util.Map;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Gets a key file's passphrase from a file that the environment names, or from the terminal. */
 public final class Passphrase {
@@ -30,7 +30,8 @@ public final class Passphrase {
     String file = System.getenv(NEW);
     String chosen = file != null ? read(file) : ask("New passphrase: ", NEW);
     if (chosen.codePointCount(0, chosen.length()) < LEAST_LENGTH) {
-      throw new IllegalArgumentException("a passphrase needs " + LEAST_LENGTH + " characters or more. Nothing was changed.");
+      throw new IllegalArgumentException(
+          "a passphrase needs " + LEAST_LENGTH + " characters or more. Nothing was changed.");
     }
     if (file == null && !chosen.equals(ask("The same again: ", NEW))) {
       throw new IllegalArgumentException("the two passphrases differ. Nothing was changed.");
@@ -49,10 +50,13 @@ public final class Passphrase {
   @SuppressWarnings("SystemConsoleNull")
   private static String ask(String prompt, String variable) {
     Console console = System.console();
-    char[] typed = console == null || !console.isTerminal() ? null : console.readPassword("%s", prompt);
+    char[] typed =
+        console == null || !console.isTerminal() ? null : console.readPassword("%s", prompt);
     if (typed == null) {
       throw new IllegalArgumentException(
-          "it needs a passphrase. Run this at a terminal, or name a file that holds it in " + variable + ".");
+          "it needs a passphrase. Run this at a terminal, or name a file that holds it in "
+              + variable
+              + ".");
     }
     return new String(typed);
   }

@@ -59,8 +59,7 @@ public record ReplicaKeyring(
         .put("signing", signing.encode())
         .put("log", log.exportSeed())
         .put("cosigner", cosigner.exportSeed())
-        .put("tls", tls.encode())
-        ;
+        .put("tls", tls.encode());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package org.quorate.wire;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** A network that leaves to another all that it does not override. */
 public abstract class ForwardingNetwork implements Network {

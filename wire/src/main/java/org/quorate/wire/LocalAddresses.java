@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A network that listens where its operator says, which may not be where the node is published. */
 public final class LocalAddresses extends ForwardingNetwork {
@@ -16,8 +16,8 @@ public final class LocalAddresses extends ForwardingNetwork {
   private boolean publicPortTaken;
 
   /**
-   * Each rule is {@code HOST} for all ports, {@code HOST:PORT} for the one public port, with any peer
-   * port on that host, or {@code PUBLISHED=HOST:PORT} for one address.
+   * Each rule is {@code HOST} for all ports, {@code HOST:PORT} for the one public port, with any
+   * peer port on that host, or {@code PUBLISHED=HOST:PORT} for one address.
    */
   public LocalAddresses(Network inner, List<String> rules) {
     super(inner);
@@ -28,7 +28,8 @@ public final class LocalAddresses extends ForwardingNetwork {
         byPublished.put(sides[0], sides[1]);
         unused.add(sides[0]);
       } else if (host != null) {
-        throw new IllegalArgumentException("--listen takes one HOST or HOST:PORT. Write the others as PUBLISHED=HOST:PORT.");
+        throw new IllegalArgumentException(
+            "--listen takes one HOST or HOST:PORT. Write the others as PUBLISHED=HOST:PORT.");
       } else {
         publicPort = rule.matches(".*:\\d+") ? rule : null;
         host = publicPort == null ? rule : rule.substring(0, rule.lastIndexOf(':'));
@@ -53,7 +54,9 @@ public final class LocalAddresses extends ForwardingNetwork {
     }
     if (publicPortTaken) {
       throw new IllegalArgumentException(
-          "this process has several public ports. Add --listen " + options.address() + "=HOST:PORT.");
+          "this process has several public ports. Add --listen "
+              + options.address()
+              + "=HOST:PORT.");
     }
     publicPortTaken = true;
     return publicPort;
@@ -62,7 +65,8 @@ public final class LocalAddresses extends ForwardingNetwork {
   /** Call it once the node listens, so that a misspelt address is not ignored. */
   public synchronized void requireAllUsed() {
     if (!unused.isEmpty()) {
-      throw new IllegalArgumentException("--listen names " + unused + ", which this process does not serve.");
+      throw new IllegalArgumentException(
+          "--listen names " + unused + ", which this process does not serve.");
     }
   }
 }

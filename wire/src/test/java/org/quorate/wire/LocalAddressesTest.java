@@ -1,12 +1,13 @@
 package org.quorate.wire;
 
-import org.junit.jupiter.api.AfterEach;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class LocalAddressesTest {
   private final TlsIdentity identity = TlsIdentity.generate();
@@ -18,11 +19,16 @@ class LocalAddressesTest {
   }
 
   private int listen(Network local, String published, String name) {
-    return local.listen(ListenOptions.open(published, identity, 0), _ -> Response.text(200, name).now()).port();
+    return local
+        .listen(ListenOptions.open(published, identity, 0), _ -> Response.text(200, name).now())
+        .port();
   }
 
   private String ask(String address) {
-    return network.send(new Endpoint(address, identity.pin()), Request.get("/"), Duration.ofSeconds(30)).join().text();
+    return network
+        .send(new Endpoint(address, identity.pin()), Request.get("/"), Duration.ofSeconds(30))
+        .join()
+        .text();
   }
 
   @Test
@@ -36,11 +42,15 @@ class LocalAddressesTest {
   @Test
   void eachOfSeveralPublicPortsIsNamedAndNoRuleIsIgnored() {
     LocalAddresses local =
-        new LocalAddresses(network, List.of("127.0.0.1:0", "b.example:443=127.0.0.2:0", "typo:1=127.0.0.1:0"));
+        new LocalAddresses(
+            network, List.of("127.0.0.1:0", "b.example:443=127.0.0.2:0", "typo:1=127.0.0.1:0"));
     listen(local, "a.example:443", "a");
     assertEquals("b", ask("127.0.0.2:" + listen(local, "b.example:443", "b")));
     assertThrows(IllegalArgumentException.class, () -> listen(local, "c.example:443", "c"));
-    assertTrue(assertThrows(IllegalArgumentException.class, local::requireAllUsed).getMessage().contains("[typo:1]"));
+    assertTrue(
+        assertThrows(IllegalArgumentException.class, local::requireAllUsed)
+            .getMessage()
+            .contains("[typo:1]"));
     assertThrows(IllegalArgumentException.class, () -> new LocalAddresses(network, List.of("a b")));
   }
 }
