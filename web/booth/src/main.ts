@@ -3,6 +3,7 @@ import { startClient } from "./device/worker-link.ts";
 import { Invalid } from "./protocol/bytes.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { Frame, type PageName } from "./ui/frame.ts";
+import { Language, type SiteTexts } from "./ui/language.ts";
 import { receiptPage } from "./ui/receipt-page.ts";
 import { Screen } from "./ui/screen.ts";
 import { Site } from "./ui/site.ts";
@@ -23,8 +24,10 @@ async function start(): Promise<void> {
   const bytes = ownFile("manifest").then(async (file) => new Uint8Array(await file.arrayBuffer()));
   const client = startClient(bytes, election, prefix);
   client.catch(() => {}); // Whoever uses the client reports its failure.
-  useTexts(await (await ownFile("texts.json")).json());
-  const site = new Site(readManifest(await bytes, election), client);
+  const texts: SiteTexts = await (await ownFile("texts.json")).json();
+  useTexts(texts); // For an error in the manifest.
+  const language = new Language(readManifest(await bytes, election), texts);
+  const site = new Site(language.manifest, client);
   const reported = (screen: Screen) => (error: unknown) => {
     console.error(error);
     screen.showFailure("error.load");
@@ -33,7 +36,7 @@ async function start(): Promise<void> {
     vote: (screen, frame) => new VotePage(site, screen, frame).start(),
     receipt: (screen) => receiptPage(site, screen),
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
-  }).mount(page as PageName);
+  }).mount(page as PageName, language.links());
 }
 
 start().catch((error: unknown) => {

@@ -1,5 +1,5 @@
 // The title, questions and options, in each of the definition's languages.
-import { at, type Reader, times } from "./bytes.ts";
+import { type Reader, times } from "./bytes.ts";
 
 export interface Wording {
   /** A BCP 47 tag, or empty if the definition names none. */
@@ -25,12 +25,18 @@ export function readWordings(own: Omit<Wording, "language">, term: Reader | unde
   return [first, ...translations];
 }
 
-/** The first of her languages that the election has, in any region, or else the election's own. */
-export function wordingFor(wordings: Wording[], wanted: readonly string[]): Wording {
-  const primary = (tag: string) => tag.toLowerCase().split("-")[0];
-  const matches = wanted.flatMap((tag) => [
-    ...wordings.filter(({ language }) => language.toLowerCase() === tag.toLowerCase()),
-    ...wordings.filter(({ language }) => primary(language) === primary(tag)),
-  ]);
-  return matches[0] ?? at(wordings, 0);
+/** The item in the first of her languages that any has, failing that in another region. */
+export function bestMatch<T>(
+  items: T[],
+  tagOf: (item: T) => string,
+  wanted: string[],
+): T | undefined {
+  const tag = (item: T) => tagOf(item).toLowerCase();
+  const primary = (language: string) => language.split("-")[0];
+  return wanted
+    .map((language) => language.toLowerCase())
+    .flatMap((language) => [
+      ...items.filter((item) => tag(item) === language),
+      ...items.filter((item) => primary(tag(item)) === primary(language)),
+    ])[0];
 }

@@ -1,55 +1,108 @@
 // The questions and their review. They hold no protocol logic.
+import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
+import { answersOf, type Choice, type Rule } from "../protocol/questions.ts";
 import { actions, button, form, h, hint, submit } from "./dom.ts";
 import type { View } from "./screen.ts";
 import { listOf, number, t } from "./texts.ts";
 
 /** What she has chosen so far, by question. It is filled in place, so that it outlives a view. */
-export type Choices = (boolean | undefined)[];
+export type Choices = (Choice | undefined)[];
 
-const answerText = (yes: boolean) => t(yes ? "questions.yes" : "questions.no");
+/** A text of the signed definition, marked with its language and kept to its own direction. */
+export function signedText({ wordings }: Manifest, text: string): HTMLElement {
+  const { language } = at(wordings, 0);
+  return h("bdi", language ? { lang: language } : {}, text);
+}
 
 /** A question with its number, for a legend or a row. */
-export function question(tag: "legend" | "span", index: number, text: string): HTMLElement {
-  const label = h("span", { class: "number" }, `${number(index + 1)}. `);
-  return h(tag, { class: "question" }, label, h("bdi", {}, text));
+export function question(tag: "legend" | "span", manifest: Manifest, q: number): HTMLElement {
+  const label = h("span", { class: "number" }, `${number(q + 1)}. `);
+  return h(tag, { class: "question" }, label, signedText(manifest, at(manifest.questions, q)));
 }
+
+export const option = (manifest: Manifest, q: number, o: number) =>
+  signedText(manifest, at(at(at(manifest.wordings, 0).options, q), o));
 
 /** The bits that her ballot holds, once she has answered every question. */
-export function answerBits({ questions }: Manifest, choices: Choices): boolean[] {
-  return questions.map((_, q) => choices[q] === true);
+export function answerBits({ layout }: Manifest, choices: Choices): boolean[] {
+  return answersOf(
+    layout,
+    layout.rules.map((_, q) => at(choices, q) as Choice),
+  );
 }
 
-export function questionsView({ questions }: Manifest, choices: Choices, review: () => void): View {
-  const summary = h("p", { class: "error", role: "alert" });
-  const rows = questions.map((text, q) => {
-    const error = h("p", { id: `error-${q}`, class: "error" });
-    const options = [true, false].map((yes) => {
-      const radio = h("input", { type: "radio", name: `q${q}` });
-      radio.checked = choices[q] === yes;
-      radio.addEventListener("change", () => {
-        choices[q] = yes;
-        error.textContent = "";
-        summary.textContent = "";
-      });
-      return h("label", {}, radio, answerText(yes));
+/** What is wrong with her answer to a question, if anything. Abstaining is never a default. */
+function complaint({ abstain, options, choose }: Rule, choice: Choice | undefined) {
+  if (Array.isArray(choice) && choice.length > choose) return t("questions.many", { choose });
+  if (choice !== undefined) return "";
+  if (options.length > 0) return t("questions.missing.options");
+  return t(abstain ? "questions.missing.abstain" : "questions.missing");
+}
+
+/** A question's radio buttons or check boxes. Marking an option clears Abstain, and the reverse. */
+function inputs(manifest: Manifest, q: number, choices: Choices, changed: () => void) {
+  const { abstain, options, choose } = at(manifest.layout.rules, q);
+  const answers: (Exclude<Choice, number[]> | number)[] =
+    options.length > 0 ? [...options.keys()] : ["yes", "no"];
+  if (abstain) answers.push("abstain");
+  const chosen = () => [choices[q] ?? []].flat();
+  const boxes = answers.map((answer) => {
+    const box = h("input", { type: choose > 1 ? "checkbox" : "radio", name: `q${q}` });
+    box.addEventListener("change", () => {
+      if (typeof answer === "string") choices[q] = box.checked ? answer : undefined;
+      else {
+        const marked = [...options.keys()].filter((o) => at(boxes, o).checked);
+        choices[q] = marked.length > 0 ? marked : undefined;
+      }
+      draw();
+      changed();
     });
+    return box;
+  });
+  const draw = () => {
+    for (const [i, box] of boxes.entries()) box.checked = chosen().includes(at(answers, i));
+  };
+  draw();
+  const labels = answers.map((answer, i) => {
+    const text =
+      typeof answer === "string" ? t(`questions.${answer}`) : option(manifest, q, answer);
+    return h("label", {}, at(boxes, i), text);
+  });
+  return h("div", { class: options.length > 0 ? "choices options" : "choices" }, ...labels);
+}
+
+export function questionsView(manifest: Manifest, choices: Choices, review: () => void): View {
+  const summary = h("p", { class: "error", role: "alert" });
+  const rows = manifest.layout.rules.map((rule, q) => {
+    const { choose, options } = rule;
+    const error = h("p", { id: `error-${q}`, class: "error", "aria-live": "polite" });
+    const limit = h(
+      "p",
+      { id: `limit-${q}`, class: "hint limit" },
+      t(choose > 1 ? "questions.several" : "questions.one", { choose }),
+    );
+    const changed = () => {
+      error.textContent = choices[q] === undefined ? "" : complaint(rule, choices[q]);
+      summary.textContent = "";
+    };
     const group = h(
       "fieldset",
-      { "aria-describedby": error.id },
-      question("legend", q, text),
-      h("div", { class: "choices" }, ...options),
+      { "aria-describedby": options.length > 0 ? `${limit.id} ${error.id}` : error.id },
+      question("legend", manifest, q),
+      options.length > 0 && limit,
+      inputs(manifest, q, choices, changed),
       error,
     );
-    return { q, error, group };
+    return { q, error, group, fault: () => complaint(rule, choices[q]) };
   });
   const next = () => {
-    const missing = rows.filter(({ q }) => choices[q] === undefined);
-    if (missing.length === 0) return review();
-    for (const { error } of missing) error.textContent = t("questions.missing");
-    const numbers = listOf(missing.map(({ q }) => number(q + 1)));
+    const wrong = rows.filter(({ fault }) => fault());
+    if (wrong.length === 0) return review();
+    for (const { error, fault } of wrong) error.textContent = fault();
+    const numbers = listOf(wrong.map(({ q }) => number(q + 1)));
     summary.textContent = t("questions.unanswered", { numbers });
-    missing[0]?.group.querySelector("input")?.focus();
+    wrong[0]?.group.querySelector("input")?.focus();
   };
   const list = h("ol", { class: "rows" }, ...rows.map(({ group }) => h("li", {}, group)));
   return {
@@ -63,15 +116,35 @@ export function questionsView({ questions }: Manifest, choices: Choices, review:
 }
 
 export function reviewView(
-  { questions }: Manifest,
+  manifest: Manifest,
   choices: Choices,
   cast: () => void,
   back: () => void,
 ): View {
-  const rows = questions.map((text, q) => {
-    const yes = choices[q] === true;
-    const answer = h("span", { class: yes ? "tag good" : "tag" }, answerText(yes));
-    return h("li", { class: "pair" }, question("span", q, text), answer);
+  const rows = manifest.layout.rules.map(({ choose }, q) => {
+    const choice = at(choices, q) as Choice;
+    const asked = question("span", manifest, q);
+    if (typeof choice === "string") {
+      const tag = h(
+        "span",
+        { class: choice === "yes" ? "tag good" : "tag" },
+        t(`questions.${choice}`),
+      );
+      return h("li", { class: "pair" }, asked, tag);
+    }
+    const names = h(
+      "ul",
+      { class: "chosen" },
+      ...choice.map((o) => h("li", {}, option(manifest, q, o))),
+    );
+    const fewer = t("review.fewer", { chosen: choice.length, choose });
+    return h(
+      "li",
+      {},
+      asked,
+      names,
+      choice.length < choose && h("p", { class: "hint limit" }, fewer),
+    );
   });
   return {
     title: "review.title",

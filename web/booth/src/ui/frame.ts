@@ -1,6 +1,7 @@
 // The header and footer, and the way between the three pages. They share one document, so that a
 // look at another page costs her no answers.
-import { h } from "./dom.ts";
+import { signedText } from "./ballot-views.ts";
+import { type Child, h } from "./dom.ts";
 import { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
@@ -28,12 +29,12 @@ export class Frame {
     private readonly starters: Record<PageName, (screen: Screen, frame: Frame) => void>,
   ) {}
 
-  mount(first: PageName): void {
+  mount(first: PageName, languages: Child): void {
     const { title, idHex } = this.site.manifest;
-    const name = h("p", { class: "election", dir: "auto" }, title);
+    const name = h("p", { class: "election", dir: "auto" }, signedText(this.site.manifest, title));
     const nav = h("nav", { "aria-label": t("nav.label") }, ...PAGES.map((page) => this.link(page)));
     document.body.replaceChildren(
-      h("header", {}, h("div", {}, name, this.site.closeLine, nav)),
+      h("header", {}, h("div", {}, languages, name, this.site.closeLine, nav)),
       this.shown,
       h(
         "footer",

@@ -24,12 +24,13 @@ export const number = (value: number) => value.toLocaleString(texts.lang);
 const MARKS = [0n, 3n, 4n, 6n, 8n, 9n, 12n].map((twelfths) => [twelfths, 12n] as const);
 
 /** A percentage, with as many decimals as keep it on the true side of every mark. */
-export function percent(part: number, whole: number): string {
+export function percent(part: number, whole: number, ...more: [number, number][]): string {
+  const marks = [...MARKS, ...more.map(([n, d]) => [BigInt(n), BigInt(d)] as const)];
   const [p, w] = [BigInt(part), BigInt(Math.max(whole, 1))];
   const side = (difference: bigint) => Math.sign(Number(difference));
   for (let digits = 1, scale = 1000n; ; digits++, scale *= 10n) {
     const rounded = (2n * p * scale + w) / (2n * w);
-    const misleads = MARKS.some(([n, d]) => {
+    const misleads = marks.some(([n, d]) => {
       const truth = side(p * d - n * w);
       return truth !== 0 && truth !== side(rounded * d - n * scale);
     });

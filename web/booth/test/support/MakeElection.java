@@ -8,11 +8,16 @@ import java.util.stream.IntStream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.LocalElection;
 import org.quorate.election.ReplicaAddresses;
+import org.quorate.protocol.Languages;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
 
 /**
  * Sets up an election of 4 replicas for the browser tests, and prints its id and the members' codes.
  * Arguments: folder, members, hours until it opens, a file with the title and the questions, the
- * authorities' addresses, the replicas' public and peer addresses in turn, and the version.
+ * authorities' addresses, the replicas' public and peer addresses in turn, the version, and
+ * whether its three questions are of mixed kinds, with a French translation.
  */
 final class MakeElection {
   public static void main(String[] args) throws Exception {
@@ -25,15 +30,27 @@ final class MakeElection {
     for (int i = 0; i < addresses.length; i += 2) {
       replicas.add(ReplicaAddresses.single(addresses[i], addresses[i + 1]));
     }
-    LocalElection election =
+    LocalElection.Builder builder =
         LocalElection.builder(authorities, replicas)
             .title(texts.getFirst())
             .questions(texts.subList(1, texts.size()))
             .members(members)
             .version(Integer.parseInt(args[6]))
             .answersPerLane(Math.min(10, texts.size() - 1))
-            .opens(Instant.ofEpochSecond(opens.getEpochSecond()))
-            .create(Path.of(args[0]));
+            .opens(Instant.ofEpochSecond(opens.getEpochSecond()));
+    if (Boolean.parseBoolean(args[7])) {
+      List<String> directors = List.of("Ada", "Bo", "Cy", "Di");
+      List<List<String>> options = List.of(List.of(), List.of("Rouge", "Vert"), directors);
+      List<String> questions = List.of("Fusionner ?", "Couleur", "Conseil");
+      builder
+          .languages(new Languages("en", List.of(new Wording("fr", "Réunion", questions, options))))
+          .rules(
+              List.of(
+                  QuestionRule.yesOrNo(true, Majority.atLeast(2, 3)),
+                  QuestionRule.among(List.of("Red", "Green"), 1, Majority.MORE_THAN_HALF),
+                  QuestionRule.among(directors, 3, Majority.PLURALITY)));
+    }
+    LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());
     IntStream.range(0, members)
         .forEach(i -> System.out.println(election.credentials().credential(i).code(election.folder().manifest())));

@@ -31,6 +31,8 @@ export interface Plan {
   readonly opensInHours?: number;
   /** Of the definition. */
   readonly version?: 1 | 2;
+  /** Gives three questions the kinds and the French that MakeElection.java lists. */
+  readonly mixed?: boolean;
 }
 
 /** As in "authority-3" or "replica-1". */
@@ -74,7 +76,7 @@ export class Cluster {
     const printed = await java(
       `${ROOT}web/booth/test/support/MakeElection.java`,
       ...[this.path("made"), plan.members, plan.opensInHours ?? 0, this.path("texts")].map(String),
-      ...[authorities, replicas, plan.version ?? 2].map(String),
+      ...[authorities, replicas, plan.version ?? 2, plan.mixed ?? false].map(String),
     );
     [this.id = "", ...this.codes] = printed.trim().split("\n");
 

@@ -36,27 +36,28 @@ final class DressRehearsal {
     double rate = Math.min(peak, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
     return Optional.of(
         WorkloadFile.of(
-            Map.of(
-                "members",
-                (int) (rate * SECONDS),
-                "replicas",
-                real.replicas(),
-                "yes_share",
-                real.yesShare(),
-                "phases",
-                List.of(new Phase(SECONDS, rate / 10, rate)),
-                "voters",
-                real.voters(),
-                "repeat_share",
-                0.03,
-                "race_share",
-                0.005,
-                "malformed_share",
-                0.005,
-                "abandon_share",
-                0.01,
-                "lost_reply_share",
-                0.005)));
+                Map.of(
+                    "members",
+                    (int) (rate * SECONDS),
+                    "replicas",
+                    real.replicas(),
+                    "yes_share",
+                    real.yesShare(),
+                    "phases",
+                    List.of(new Phase(SECONDS, rate / 10, rate)),
+                    "voters",
+                    real.voters(),
+                    "repeat_share",
+                    0.03,
+                    "race_share",
+                    0.005,
+                    "malformed_share",
+                    0.005,
+                    "abandon_share",
+                    0.01,
+                    "lost_reply_share",
+                    0.005))
+            .with("question_kinds", real.questionKinds()));
   }
 
   static void play(Workload workload, LocalRig rig) throws IOException, InterruptedException {

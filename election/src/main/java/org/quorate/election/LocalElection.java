@@ -13,13 +13,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Amendment;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Languages;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.Term;
 import org.quorate.protocol.Terms;
 import org.quorate.tlog.Merkle;
@@ -177,6 +180,8 @@ public final class LocalElection {
     private final List<ReplicaAddresses> replicas;
     private String title = "Rehearsal";
     private List<String> questions = motions(18);
+    private List<QuestionRule> rules = List.of();
+    private @Nullable Languages languages;
     private int members = 1000;
     private int threshold;
     private @Nullable Integer answersPerLane;
@@ -208,6 +213,17 @@ public final class LocalElection {
 
     public Builder questions(int count) {
       return questions(motions(count));
+    }
+
+    /** One for each question. By default each takes yes or no. */
+    public Builder rules(List<QuestionRule> rules) {
+      this.rules = List.copyOf(rules);
+      return this;
+    }
+
+    public Builder languages(Languages languages) {
+      this.languages = languages;
+      return this;
     }
 
     public Builder members(int members) {
@@ -306,9 +322,15 @@ public final class LocalElection {
         return plain.with(1, Terms.NONE);
       }
       Definition definition = plain.with(Term.MINIMUM_TURNOUT, minimumTurnout);
-      return spares == 0
-          ? definition
-          : definition.with(Term.REGISTRARS, 1).with(Term.SPARES, spares);
+      if (spares > 0) {
+        definition = definition.with(Term.REGISTRARS, 1).with(Term.SPARES, spares);
+      }
+      if (!rules.isEmpty()) {
+        int answers = new BallotLayout(rules).answers();
+        int widest = Definition.widestPacking(definition.rollSize(), answers);
+        definition = definition.withRules(rules, answersPerLane != null ? answersPerLane : widest);
+      }
+      return languages == null ? definition : definition.with(Term.LANGUAGES, languages);
     }
 
     @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
@@ -331,7 +353,7 @@ public final class LocalElection {
           questions,
           threshold,
           answersPerLane != null
-              ? answersPerLane
+              ? Math.min(answersPerLane, questions.size())
               : Definition.widestPacking(
                   spares == 0 ? members : members + spares + 1, questions.size()),
           members,

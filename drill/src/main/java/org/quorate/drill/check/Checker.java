@@ -48,12 +48,12 @@ public final class Checker {
         checker.nodesStayedUp());
   }
 
-  /** For each question, how many of the attempts that hold a receipt said yes. */
-  public static List<Long> expectedYes(int questions, List<Attempt> history) {
-    long[] yes = new long[questions];
+  /** For each counted bit, how many of the attempts that hold a receipt set it. */
+  public static List<Long> expectedYes(int answers, List<Attempt> history) {
+    long[] yes = new long[answers];
     for (Attempt attempt : history) {
       if (attempt.hasReceipt()) {
-        for (int q = 0; q < questions; q++) {
+        for (int q = 0; q < answers; q++) {
           yes[q] += attempt.answers().charAt(q) == '1' ? 1 : 0;
         }
       }
@@ -129,7 +129,7 @@ public final class Checker {
     Findings found =
         new Findings(
             "tally-exact", "The tally equals the answers of the ballots that hold receipts.");
-    List<Long> expected = expectedYes(workload.questions(), seen.history());
+    List<Long> expected = expectedYes(workload.layout().answers(), seen.history());
     if (record.yes() != null && !expected.equals(record.yes())) {
       found.add("the audit counts %s; the receipts add up to %s", record.yes(), expected);
     }

@@ -43,6 +43,7 @@ public record Layout(List<NodeSpec> nodes) {
         .title("Quorate rehearsal")
         .members(workload.members())
         .questions(questions)
+        .rules(workload.layout().rules())
         .threshold(Workload.THRESHOLD)
         .officer(true)
         .progress(progress)

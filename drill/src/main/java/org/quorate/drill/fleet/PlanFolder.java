@@ -44,7 +44,7 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             List.of(
                 readKey(folder).pin().bytes(),
                 workload.members(),
-                workload.questions(),
+                workload.layout().rules(),
                 hosts.stream().flatMap(host -> host.nodes().stream()).toList()));
     Plan plan =
         new Plan(

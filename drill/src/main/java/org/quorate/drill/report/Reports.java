@@ -66,7 +66,7 @@ public final class Reports {
         verdicts,
         ballots,
         record.yes(),
-        Checker.expectedYes(workload.questions(), seen.history()),
+        Checker.expectedYes(workload.layout().answers(), seen.history()),
         record.excluded().stream().sorted().toList(),
         outcomes(seen.history()),
         round(receipts * 1000.0 / Math.max(1, lastMs)),

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.quorate.drill.workload.Arrival.Behaviour;
 import org.quorate.drill.workload.Workload.Phase;
+import org.quorate.protocol.lab.Answers;
 
 /**
  * Who arrives when, and what she answers: a pure function of the workload. Every load generator
@@ -84,25 +85,22 @@ public final class Schedule {
     return kept;
   }
 
-  /** A member's answers, one character {@code 0} or {@code 1} for each question. */
+  /** A member's answers, one character {@code 0} or {@code 1} for each counted bit. */
   public static String answers(Workload workload, int member) {
-    return drawAnswers(workload, member, 1);
+    return digits(workload, drawBoxes(workload, member, 1));
   }
 
   /** The answers of her racing or repeated ballot. They differ, so a mix-up shows in the tally. */
   public static String secondAnswers(Workload workload, int member) {
-    String second = drawAnswers(workload, member, 2);
-    if (!second.equals(answers(workload, member))) {
-      return second;
-    }
-    for (int q = 0; q < second.length(); q++) {
+    List<List<Integer>> first = drawBoxes(workload, member, 1);
+    List<List<Integer>> second = drawBoxes(workload, member, 2);
+    for (int q = 0; q < second.size() && second.equals(first); q++) {
       double share = workload.yesShare().get(q);
       if (share > 0 && share < 1) {
-        char flipped = second.charAt(q) == '1' ? '0' : '1';
-        return second.substring(0, q) + flipped + second.substring(q + 1);
+        second.set(q, workload.kind(q).otherThan(second.get(q)));
       }
     }
-    return second;
+    return digits(workload, second);
   }
 
   /** Mixed, because servers are chosen by member index and a share should use all of them. */
@@ -125,13 +123,17 @@ public final class Schedule {
     return new SplittableRandom(base + (stream << 32) + member).split();
   }
 
-  private static String drawAnswers(Workload workload, int member, long ballot) {
+  private static List<List<Integer>> drawBoxes(Workload workload, int member, long ballot) {
     SplittableRandom random = drawsOf(workload, member, ballot);
-    StringBuilder answers = new StringBuilder(workload.questions());
+    List<List<Integer>> boxes = new ArrayList<>();
     for (double share : workload.yesShare()) {
-      answers.append(random.nextDouble() < share ? '1' : '0');
+      boxes.add(workload.kind(boxes.size()).draw(share, random));
     }
-    return answers.toString();
+    return boxes;
+  }
+
+  private static String digits(Workload workload, List<List<Integer>> boxes) {
+    return Answers.format(workload.layout().mark(boxes));
   }
 
   /** Poisson times, by inverting each phase's cumulative rate. They stop if the roll runs out. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.drill.Words;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.wire.Json;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -17,6 +18,7 @@ public record Workload(
     int members,
     int replicas,
     List<Double> yesShare,
+    List<QuestionKind> questionKinds,
     List<Phase> phases,
     Voters voters,
     double readingS,
@@ -57,6 +59,15 @@ public record Workload(
 
   public int questions() {
     return yesShare.size();
+  }
+
+  /** The kinds repeat, if there are more questions. */
+  QuestionKind kind(int question) {
+    return questionKinds.get(question % questionKinds.size());
+  }
+
+  public BallotLayout layout() {
+    return new BallotLayout(IntStream.range(0, questions()).mapToObj(q -> kind(q).rule()).toList());
   }
 
   public List<String> questionTexts() {

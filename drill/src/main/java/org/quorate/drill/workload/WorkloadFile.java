@@ -64,6 +64,7 @@ public final class WorkloadFile {
       throw new IllegalArgumentException(
           "race_share, abandon_share and lost_reply_share add up to more than 1");
     }
+    var _ = workload.layout();
     if (workload.seconds() > MAX_SECONDS) {
       throw new IllegalArgumentException("the phases last more than a day");
     }
@@ -120,6 +121,9 @@ public final class WorkloadFile {
         (int) f.integer("members", 1, MAX_MEMBERS),
         replicas,
         f.list("yes_share", 1, MAX_ITEMS, node -> Fields.number(node, "a share", 0, 1)),
+        f.has("question_kinds")
+            ? f.list("question_kinds", 1, MAX_ITEMS, node -> Fields.read(node, QuestionKind::read))
+            : List.of(QuestionKind.PLAIN),
         f.list("phases", 1, MAX_ITEMS, node -> Fields.read(node, WorkloadFile::phase)),
         f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
         f.numberOrZero("reading_s", MAX_READING_S),

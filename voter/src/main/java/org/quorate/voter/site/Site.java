@@ -7,10 +7,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.IllformedLocaleException;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,9 +18,6 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.Endpoints;
 import org.quorate.wire.Endpoint;
-import org.quorate.wire.Json;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The files of one election's pages. Each page pins the election id, and its content security
@@ -30,17 +25,11 @@ import tools.jackson.databind.JsonNode;
  * election is written into HTML: the script reads it from the manifest, after checking the id.
  */
 public final class Site {
-
-  /** Ten times the English texts. */
-  public static final int MAX_TEXTS_BYTES = 128 * 1024;
-
   private static final Map<String, String> PAGES =
       Map.of("index.html", "vote", "receipt.html", "receipt", "status.html", "status");
 
   /** What may stand in a policy and in an HTML attribute without quoting. */
   private static final Pattern PLAIN_ADDRESS = Pattern.compile("[A-Za-z0-9.-]+:[0-9]+");
-
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\{[a-z]+}");
 
   private final Map<String, byte[]> files = new LinkedHashMap<>();
 
@@ -62,10 +51,10 @@ public final class Site {
   /**
    * Pages that talk straight to the nodes, which need certificates that browsers trust.
    *
-   * @param texts {@link #englishTexts}, or a translation of that file
+   * @param translations of the page's own texts, the default first; with none it is in English
    */
-  public static Site direct(Manifest manifest, byte[] texts) throws IOException {
-    checkTexts(texts);
+  public static Site direct(Manifest manifest, List<Translation> translations) throws IOException {
+    byte[] texts = translations.isEmpty() ? englishTexts() : Translation.siteFile(translations);
     Set<String> origins = new TreeSet<>();
     for (Endpoint node : nodes(manifest.definition())) {
       if (!PLAIN_ADDRESS.matcher(node.address()).matches()) {
@@ -116,56 +105,6 @@ public final class Site {
       nodes.addAll(Endpoints.workers(definition, r));
     }
     return nodes;
-  }
-
-  /** A translation needs every text, each with the same placeholders as the English. */
-  private static void checkTexts(byte[] texts) throws IOException {
-    if (texts.length > MAX_TEXTS_BYTES) {
-      throw new IllegalArgumentException("the texts are over " + MAX_TEXTS_BYTES + " bytes");
-    }
-    JsonNode given = parseTexts(texts);
-    for (var english : Json.read(englishTexts(), JsonNode.class).properties()) {
-      String key = english.getKey();
-      JsonNode text = given.path(key);
-      if (!text.isString() || text.asString().isBlank()) {
-        throw new IllegalArgumentException("the texts lack \"" + key + "\"; add its translation");
-      }
-      String original = english.getValue().asString();
-      if (key.equals("version") && !text.asString().equals(original)) {
-        throw new IllegalArgumentException("the texts must have version \"" + original + "\"");
-      }
-      if (!placeholders(text.asString()).equals(placeholders(original))) {
-        throw new IllegalArgumentException(
-            "the text \"" + key + "\" must hold just the placeholders " + placeholders(original));
-      }
-    }
-    try {
-      var _ = new Locale.Builder().setLanguageTag(given.path("lang").asString());
-    } catch (IllformedLocaleException e) {
-      throw new IllegalArgumentException("\"lang\" must be a language tag, such as de or pt-BR", e);
-    }
-  }
-
-  private static JsonNode parseTexts(byte[] texts) {
-    try {
-      return Json.MAPPER.readTree(texts);
-    } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : " on line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException(
-          "the texts have bad JSON"
-              + line
-              + "; start from a copy of the site's texts.json: "
-              + e.getOriginalMessage(),
-          e);
-    }
-  }
-
-  private static Set<String> placeholders(String text) {
-    return PLACEHOLDER
-        .matcher(text)
-        .results()
-        .map(found -> found.group())
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static byte[] resource(String name) throws IOException {

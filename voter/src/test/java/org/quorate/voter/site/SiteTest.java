@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.protocol.Manifest;
@@ -24,7 +25,7 @@ class SiteTest {
 
   @Test
   void everyPagePinsTheIdAndMayReachOnlyTheNodes(@TempDir Path folder) throws IOException {
-    Site site = Site.direct(manifest, Site.englishTexts());
+    Site site = Site.direct(manifest, List.of());
     site.writeTo(folder);
     for (String page : new String[] {"index.html", "receipt.html", "status.html"}) {
       String html = Files.readString(folder.resolve(page));
@@ -37,12 +38,16 @@ class SiteTest {
   }
 
   @Test
-  void aTranslationMustBeWhole() throws IOException {
+  void aTranslationMayLackTextsButNotBreakOne(@TempDir Path folder) throws IOException {
     String english = new String(Site.englishTexts(), UTF_8);
-    assertRefused(english.replace("\"review.cast\"", "\"other\""), "review.cast");
+    Translation partial = Translation.parse(english.replace("\"review.cast\"", "\"other\""));
+    assertEquals(List.of("review.cast"), partial.missing());
+    assertThrows(
+        IllegalArgumentException.class, () -> Site.direct(manifest, List.of(partial, partial)));
     assertRefused(english.replace("{position}", "{place}"), "check.board");
     assertRefused(english.replace("\"en\"", "\"en_GB\""), "lang");
-    assertRefused(english + " ".repeat(Site.MAX_TEXTS_BYTES), "bytes");
+    Path huge = Files.writeString(folder.resolve("huge"), english + " ".repeat(1 << 20));
+    assertThrows(IllegalArgumentException.class, () -> Translation.read(huge));
   }
 
   @Test
@@ -66,9 +71,7 @@ class SiteTest {
   }
 
   private void assertRefused(String texts, String named) {
-    var refusal =
-        assertThrows(
-            IllegalArgumentException.class, () -> Site.direct(manifest, texts.getBytes(UTF_8)));
+    var refusal = assertThrows(IllegalArgumentException.class, () -> Translation.parse(texts));
     assertTrue(refusal.getMessage().contains(named), refusal.getMessage());
   }
 }
