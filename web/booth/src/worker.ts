@@ -26,9 +26,9 @@ function networkOf(page: Remote<Requests>): Network {
   };
 }
 
-function connect(manifest: Bytes, electionId: string, page: Requests) {
+function connect(manifest: Bytes, electionId: string, roundTrip: number, page: Requests) {
   const network = networkOf(page as unknown as Remote<Requests>);
-  return proxy(new Client(readManifest(manifest, electionId), network));
+  return proxy(new Client(readManifest(manifest, electionId), network, roundTrip));
 }
 
 export type Connect = typeof connect;

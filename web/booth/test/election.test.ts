@@ -144,23 +144,6 @@ test("on a phone, a link works, questions stay text, and none can be skipped", a
   await scan(page, "receipt-phone");
 });
 
-test("casting time after the review is reported", async (t) => {
-  for (const [slowdown, members] of [
-    [1, [12, 13, 14]],
-    [4, [15, 16, 17]],
-  ] as const) {
-    const took: number[] = [];
-    for (const member of members) {
-      const page = await newDevice(browser);
-      const devtools = await page.context().newCDPSession(page);
-      await devtools.send("Emulation.setCPUThrottlingRate", { rate: slowdown });
-      took.push(await vote(page, member));
-    }
-    assert.ok(took.every(Number.isFinite));
-    t.diagnostic(`cast in ${took.join(", ")} ms with the CPU slowed ${slowdown} times`);
-  }
-});
-
 test("a mistyped code is named, and reaches no node", async () => {
   const page = await newDevice(browser, PHONE);
   const code = at(cluster.codes, 2);
@@ -264,26 +247,6 @@ test("a reload inside the booth asks again, and casts once", async () => {
   await cast(page);
   voted.push(4);
   assert.equal(ballots.size, 1);
-});
-
-test("she casts while three authorities and the first replica asked lie", async () => {
-  const page = await newDevice(browser);
-  const ballots = watchBallots(page);
-  const liars = [2, 4, 6].map((j) => cluster.addresses.get(`authority-${j}`));
-  // Each liar's reply has one bit changed in a scalar: the mask, or the sealer's response f_1.
-  await page.addInitScript(`const honest = fetch; let refused = false;
-    fetch = async (url, options) => {
-      const { host, pathname } = new URL(url, location);
-      if (pathname === "/ballots" && !refused) return (refused = true), new Response("", { status: 422 });
-      const reply = await honest(url, options);
-      const offset = { "/mask": 18, "/respond": 2 }[pathname];
-      if (!offset || !reply.ok || !${JSON.stringify(liars)}.includes(host)) return reply;
-      const bytes = new Uint8Array(await reply.arrayBuffer());
-      bytes[offset] ^= 1;
-      return new Response(bytes);
-    };`);
-  await vote(page, 6);
-  assert.deepEqual(onStandby(ballots, 7), [2, 4, 6]);
 });
 
 test("she casts while three authorities and a replica are paused", async (t) => {

@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bundle, STATIC } from "../bundle.ts";
-import { bounded } from "../src/client/timing.ts";
+import { forLastMasks } from "../src/client/session-timing.ts";
 import { at, type Bytes, concat, Invalid, times, u8, u16 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/credential.ts";
 import { hash, randomScalar } from "../src/protocol/group.ts";
@@ -112,9 +112,9 @@ test("tiles are named as C2SP names them", () => {
 });
 
 test("a stalling authority's wait is capped, except on a very slow link", () => {
-  assert.equal(bounded(2500, 0), 2500);
-  assert.equal(bounded(170_000, 5000), 12_000);
-  assert.equal(bounded(170_000, 15_000), 30_000);
+  assert.equal(forLastMasks(10, 2), 800);
+  assert.equal(forLastMasks(3000, 1), 8000);
+  assert.equal(forLastMasks(15_000, 1), 30_000);
 });
 
 test("a code is found in a link or a mail, however it was pasted", () => {

@@ -1,42 +1,74 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
-import type { Bytes } from "../protocol/bytes.ts";
+import { at, type Bytes, equal } from "../protocol/bytes.ts";
 import { readCode } from "../protocol/credential.ts";
-import type { Manifest } from "../protocol/manifest.ts";
+import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import { readReceipt } from "../tlog/receipt.ts";
-import { BallotMaker, type Delay } from "./ballot-maker.ts";
+import { movesDeadline } from "./attempt.ts";
+import { makeBallot } from "./ballot-maker.ts";
 import { Board, type Verdict } from "./board.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { post } from "./posting.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { type Ending, fetchEnding } from "./result.ts";
+import type { Made } from "./round.ts";
+import { LONGEST_ROUND_TRIP, REQUEST } from "./session-timing.ts";
+import { shuffled } from "./timing.ts";
+import { type Observer, Visit } from "./visit.ts";
 
 export class Client {
   private readonly board: Board;
-  private maker: BallotMaker | undefined;
+  private visit: Visit | undefined;
+  private made: Made | undefined;
+  private greeted: number | undefined;
 
-  constructor(manifest: Manifest, network: Network) {
+  /** `roundTrip` is what the page knows of her link, in milliseconds. */
+  constructor(
+    manifest: Manifest,
+    network: Network,
+    private readonly roundTrip: number,
+  ) {
     this.board = new Board(manifest, network);
   }
 
   /**
-   * Her finished ballot once she has cast, or at any time the board's proof that none is needed.
-   * `delayed` hears why she could not cast just now, and undefined when she can.
+   * Whether the manifest's hours may be out of date, by the word of the sealer that she will try
+   * first. It is for a member who has yet to type her code.
    */
-  make(code: string, delayed: (delay: Delay | undefined) => void): Promise<Bytes | Verdict> {
-    const key = readCode(this.board.manifest, code);
-    if ("slip" in key) throw new Error("the code is mistyped");
-    this.maker = new BallotMaker(this.board, key, delayed);
-    return this.maker.make();
+  async hoursMayHaveChanged(): Promise<boolean> {
+    const { manifest, network } = this.board;
+    this.greeted = at(shuffled(manifest.authorities.map((_, i) => i + 1)), 0);
+    const address = at(shuffled(authorityOf(manifest, this.greeted).servers), 0);
+    const { status, body } = await network({ address, path: "/ready", timeout: REQUEST });
+    return status === 200 ? movesDeadline(body, manifest.closes) : status === 0 || status === 410;
   }
 
-  /** She has pressed Cast. There is one bit for each of the ballot's answers. */
+  /** Her finished ballot once she has cast, or at any time the board's proof that none is needed. */
+  async make(code: string, observer: Observer): Promise<Bytes | Verdict> {
+    const key = readCode(this.board.manifest, code);
+    if ("slip" in key) throw new Error("the code is mistyped");
+    const roundTrip = Math.min(this.roundTrip, LONGEST_ROUND_TRIP);
+    this.visit = new Visit(this.board, key, roundTrip, observer, this.greeted);
+    const end = await makeBallot(this.visit);
+    this.visit = undefined;
+    if (end.kind !== "made") return end;
+    this.made = end;
+    return end.ballot;
+  }
+
+  /** She is shown these answers, and may still change them. There is a bit for each. */
+  review(answers: boolean[]): void {
+    this.visit?.intent.review(answers);
+  }
+
   cast(answers: boolean[]): void {
-    this.maker?.cast(answers);
+    this.visit?.intent.cast(answers);
   }
 
   post(member: number, ballot: Bytes): Promise<Verdict> {
-    return post(this.board, member, ballot);
+    const { made } = this;
+    const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
+    return post(this.board, member, ballot, sealer);
   }
 
   /** Undefined if she has not voted, or if the board does not say. */

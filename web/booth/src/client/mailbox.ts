@@ -1,10 +1,9 @@
+import { onSilence } from "./timing.ts";
+
 export interface Letter<T> {
   readonly from: number;
   readonly value: T;
 }
-
-/** A longer timer would fire at once. */
-const LONGEST_TIMER = 2 ** 31 - 1;
 
 /** Replies to the requests in flight, in order of arrival. */
 export class Mailbox<T> {
@@ -27,10 +26,9 @@ export class Mailbox<T> {
   async next(deadline: number): Promise<Letter<T> | undefined> {
     if (this.arrived.length === 0) {
       await new Promise<void>((wake) => {
-        const wait = Math.min(deadline - performance.now(), LONGEST_TIMER);
-        const timer = setTimeout(wake, Math.ceil(wait));
+        const cancel = onSilence(deadline, wake);
         this.wake = () => {
-          clearTimeout(timer);
+          cancel();
           wake();
         };
       });

@@ -7,6 +7,10 @@ export interface Reply {
   readonly body: Bytes;
   /** The node's retry hint, in milliseconds. */
   readonly hint: number;
+  /** The node is overloaded, and says that she is in a queue. */
+  readonly queued: boolean;
+  /** Milliseconds from the request to the end of the reply. */
+  readonly took: number;
 }
 
 export interface Call {
@@ -30,13 +34,20 @@ const MAX_REPLY_BYTES = 256 * 1024;
 /** The address of the copy of the public record that may lie beside the pages. */
 export const MIRROR = "record";
 
-export const NO_REPLY: Reply = { status: 0, body: new Uint8Array(), hint: 0 };
+export const NO_REPLY: Reply = {
+  status: 0,
+  body: new Uint8Array(),
+  hint: 0,
+  queued: false,
+  took: 0,
+};
 
 export const isBusy = (reply: Reply) => reply.status === 503 || reply.status === 429;
 
 /** Reaches a node at `prefix + address`: directly when the prefix is "https://". */
 export function httpNetwork(prefix: string): Network {
   return async ({ address, path, body, timeout, limit = MAX_REPLY_BYTES, signal }) => {
+    const start = performance.now();
     const own = new AbortController();
     const abort = () => own.abort();
     const timer = setTimeout(abort, timeout);
@@ -53,7 +64,9 @@ export function httpNetwork(prefix: string): Network {
         signal: own.signal,
       });
       const hint = Number(response.headers.get("retry-after-ms")) || 0;
-      return { status: response.status, body: await bounded(response, limit), hint };
+      const [status, queued] = [response.status, response.headers.has("queue")];
+      const bytes = await bounded(response, limit);
+      return { status, body: bytes, hint, queued, took: performance.now() - start };
     } catch {
       abort();
       return NO_REPLY;

@@ -1,7 +1,9 @@
-import { type Bytes, equal, Reader } from "../protocol/bytes.ts";
+import { type Bytes, equal, Invalid, Reader } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
+import type { Sealer } from "./attempt.ts";
 import { Board, type Verdict } from "./board.ts";
 import { type Network, NO_REPLY } from "./network.ts";
+import { forRelayedPost } from "./session-timing.ts";
 
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
 const LOOK_UP_LIFE = 2000;
@@ -21,13 +23,16 @@ function repeatsMasks(manifest: Manifest, ballot: Bytes): boolean {
 }
 
 /**
- * Posts a ballot until the verdict is final. One that repeats masks leaves the device only just
- * after the board has said that she has not voted, however long the tries go on.
+ * Posts a ballot until the verdict is final, first through its sealer if this tab has just made it.
+ * One that repeats masks leaves the device only just after the board has said that she has not
+ * voted, however long the tries go on.
  */
-export function post(board: Board, member: number, ballot: Bytes): Promise<Verdict> {
-  if (!repeatsMasks(board.manifest, ballot)) return board.post(member, ballot);
-  return new Promise((conclude, fail) => {
-    let notVoted = Promise.resolve(false);
+export function post(board: Board, member: number, ballot: Bytes, sealer?: Sealer) {
+  const send = (through: Board) =>
+    sealer ? postRelayed(through, member, ballot, sealer) : through.post(member, ballot);
+  if (!repeatsMasks(board.manifest, ballot)) return send(board);
+  return new Promise<Verdict>((conclude, fail) => {
+    let notVoted: Promise<boolean>;
     let goodUntil = 0;
     const lookUp = async () => {
       goodUntil = Number.POSITIVE_INFINITY;
@@ -45,8 +50,27 @@ export function post(board: Board, member: number, ballot: Bytes): Promise<Verdi
       if (Date.now() > goodUntil) notVoted = lookUp();
       return (await notVoted) ? board.network(call) : NO_REPLY;
     };
-    new Board(board.manifest, guarded).post(member, ballot).then(conclude, fail);
+    notVoted = lookUp();
+    notVoted.then(() => send(new Board(board.manifest, guarded))).then(conclude, fail);
   });
+}
+
+/** From her sealer she believes only what proves itself. Anything else sends her to the replicas. */
+async function postRelayed(board: Board, member: number, ballot: Bytes, sealer: Sealer) {
+  const timeout = forRelayedPost(sealer.hello ?? 0);
+  const reply = await board.network({
+    address: sealer.address,
+    path: "/ballots",
+    body: ballot,
+    timeout,
+  });
+  try {
+    const verdict = board.provenByPost(member, ballot, reply);
+    if (verdict) return verdict;
+  } catch (error) {
+    if (!(error instanceof Invalid)) throw error;
+  }
+  return board.post(member, ballot);
 }
 
 /** A look-up that finds these very bytes has found their receipt. */

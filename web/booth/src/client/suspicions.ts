@@ -1,5 +1,6 @@
 import { times } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
+import { SILENCE_STANDS } from "./session-timing.ts";
 import { shuffled } from "./timing.ts";
 
 /** The most by which rounds stretch time-outs, so that recovery after an outage stays quick. */
@@ -9,39 +10,52 @@ const MAX_PATIENCE = 4;
 export class Suspicions {
   readonly liedInMask = new Set<number>();
   readonly liedAsSealer = new Set<number>();
-  readonly failedMask = new Set<number>();
   readonly failedAsSealer = new Set<number>();
+  /** Ends the round: no sealer can make up for the masks that she lacks. */
+  tooFewMasks = false;
+  /** Rounds so far, from 0. */
+  round = 0;
+  private readonly maskFailedAt = new Map<number, number>();
+
+  /** `first` is a sealer that she has a connection to already. It was picked at random too. */
+  constructor(
+    private readonly manifest: Manifest,
+    private readonly first: number | undefined,
+  ) {}
+
   /** The factor on every time-out in this round. */
-  patience = 1;
-  private readonly all: number[];
-
-  constructor(private readonly manifest: Manifest) {
-    this.all = times(manifest.authorities.length, (i) => i + 1);
+  get patience(): number {
+    return Math.min(2 ** this.round, MAX_PATIENCE);
   }
 
-  /** The authorities whose slots will not be fresh. */
-  standby(): number[] {
-    return this.all.filter((j) => this.liedInMask.has(j) || this.failedMask.has(j));
+  /** She asked an authority herself, at all its servers, and got no mask. */
+  maskFailed(authority: number): void {
+    this.maskFailedAt.set(authority, Date.now());
   }
 
-  /** The authorities to ask for a mask; none if too many are on standby to make a ballot. */
-  usable(): number[] {
-    const standby = this.standby();
-    if (standby.length > this.manifest.maxStandby) return [];
-    return this.all.filter((j) => !standby.includes(j));
+  /** The authorities that failed her so recently that she need not ask them again. */
+  justSilent(): number[] {
+    const recent = ([, time]: [number, number]) => Math.abs(Date.now() - time) <= SILENCE_STANDS;
+    return [...this.maskFailedAt].filter(recent).map(([j]) => j);
   }
 
-  /** The sealers still worth trying, in random order. */
+  /** The sealers still worth trying, in random order. Empty when the round is over. */
   sealers(): number[] {
-    return shuffled(
-      this.usable().filter((j) => !this.liedAsSealer.has(j) && !this.failedAsSealer.has(j)),
-    );
+    const { authorities, maxStandby } = this.manifest;
+    if (this.tooFewMasks || this.liedInMask.size > maxStandby) return [];
+    const unfit = [this.liedInMask, this.liedAsSealer, this.failedAsSealer];
+    // One that gave her no mask may have come back since, but it is the last that she tries.
+    const rank = (j: number) => (this.maskFailedAt.has(j) ? 2 : j === this.first ? 0 : 1);
+    return shuffled(times(authorities.length, (i) => i + 1))
+      .filter((j) => !unfit.some((set) => set.has(j)))
+      .sort((a, b) => rank(a) - rank(b));
   }
 
   newRound(): void {
-    this.failedMask.clear();
+    this.maskFailedAt.clear();
     this.failedAsSealer.clear();
-    this.patience = Math.min(2 * this.patience, MAX_PATIENCE);
+    this.tooFewMasks = false;
+    this.round++;
     if (this.sealers().length === 0) {
       // The lies alone rule out casting. Her only hope is that a liar has been repaired.
       this.liedInMask.clear();

@@ -1,22 +1,12 @@
-// Every wait, in milliseconds. They are longer than the Java client's, since a member at home
-// pays a TLS handshake on her first request to each node, perhaps over a mobile network.
+// How long she waits for replicas, and her pauses, in milliseconds. session-timing.ts has the rest.
 
-/** Silence after which she also opens at another sealer. */
-export const NEXT_SEALER = 600;
-/** The least that she waits for the last masks once she has enough. */
-export const LAST_MASKS = 1200;
-/** An authority stalls only if it takes this many times as long as the others just took. */
-export const SLOWNESS_FACTOR = 4;
-/** The least that she waits for a commit or respond reply. */
-export const SEALER_REPLY = 2500;
-/** How long a request may take when she has nothing to compare it with. */
+/** How long a request for the record may take. */
 export const REQUEST = 5000;
 /** A replica holds a post for 10 s before it says 503. */
 export const POST_REQUEST = 12_000;
 /** Silence after which she also asks another replica. */
 export const NEXT_REPLICA = 800;
 
-const MAX_SILENCE = 12_000;
 const MAX_PAUSE = 2000;
 const LONG_OUTAGE = 12_000;
 const MAX_LONG_OUTAGE_PAUSE = 10_000;
@@ -34,13 +24,6 @@ export function afterFailure(failures: number, hint = 0, waited = 0): number {
   return Math.max(jitter(grown), Math.min(MAX_PAUSE, hint));
 }
 
-/**
- * Caps the wait for an authority that may be stalling, since masks that met a restart overstate how
- * slow things are. Twice their time, `pace`, is still allowed, so that a very slow link gets through.
- */
-export const bounded = (wait: number, pace: number) =>
-  Math.min(wait, Math.max(MAX_SILENCE, 2 * pace));
-
 /** The pause after this many sealers were busy. */
 export function afterBusy(refusals: number, hint: number): number {
   const grown = Math.min(MAX_BUSY_PAUSE, 30 * 4 ** (refusals - 1));
@@ -48,6 +31,28 @@ export function afterBusy(refusals: number, hint: number): number {
 }
 
 export const sleep = (ms: number) => new Promise<void>((wake) => setTimeout(wake, ms));
+
+/** A timer that fires this late has been held up by her own arithmetic. */
+const HELD_UP = 10;
+
+/** A longer timer would fire at once. */
+const LONGEST_TIMER = 2 ** 31 - 1;
+
+/**
+ * Calls back at a moment in `performance.now()` time, to say that no reply has come. If arithmetic
+ * ran past it, the replies that came meanwhile get their turn first. Returns a way to cancel.
+ */
+export function onSilence(deadline: number, call: () => void): () => void {
+  const due = Math.max(deadline, performance.now());
+  const fire = () => {
+    if (performance.now() - due < HELD_UP) call();
+    else timer = setTimeout(call, HELD_UP);
+  };
+  let timer = setTimeout(fire, Math.min(Math.ceil(due - performance.now()), LONGEST_TIMER));
+  return () => clearTimeout(timer);
+}
+
+export const silence = (deadline: number) => new Promise<void>((wake) => onSilence(deadline, wake));
 
 export function shuffled<T>(items: readonly T[]): T[] {
   const keys = crypto.getRandomValues(new Uint32Array(items.length));

@@ -1,7 +1,7 @@
 // One member's ballot on this device, from her code to a final outcome. It draws nothing.
 import { proxy } from "comlink";
-import type { Delay } from "../client/ballot-maker.ts";
 import type { Verdict } from "../client/board.ts";
+import type { Observer } from "../client/visit.ts";
 import { type Bytes, equal } from "../protocol/bytes.ts";
 import type { HeldReceipt, SavedBallots } from "./saved-ballots.ts";
 import type { TabMemory } from "./tab-memory.ts";
@@ -15,10 +15,9 @@ export type Outcome =
   | { readonly kind: "cast" | "cast-earlier" | "already-voted"; readonly receipt: HeldReceipt }
   | { readonly kind: Exclude<Verdict["kind"], "receipt" | "already-voted"> };
 
-export interface CastingListener {
+export interface CastingListener extends Observer {
   /** This device has no ballot of hers, so answers are needed. */
   ask(): void;
-  delayed(delay: Delay | undefined): void;
   /** A ballot exists, and from now on may be in the log. */
   posting(saved: boolean): void;
 }
@@ -42,13 +41,16 @@ export class Casting {
       return verdict && this.outcomeOf(verdict);
     }
     this.listener.ask();
-    const delayed = proxy((delay: Delay | undefined) => this.listener.delayed(delay));
-    const made = await (await this.client).make(code, delayed);
+    const made = await (await this.client).make(code, proxy(this.listener));
     if ("kind" in made) return this.outcomeOf(made);
     const first = await this.ballots.keepFirst(this.member, made);
     this.tab.update({ own: first === undefined || equal(first, made) });
     if (this.tab.visit.own) this.tab.update({ answered: false });
     return this.post(first ?? made, first !== undefined);
+  }
+
+  async review(answers: boolean[]): Promise<void> {
+    await (await this.client).review(answers);
   }
 
   async cast(answers: boolean[]): Promise<void> {

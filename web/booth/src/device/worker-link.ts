@@ -32,6 +32,14 @@ function requests(prefix: string): Requests {
   };
 }
 
+/** What is known of her link, from the wait for this site's files. A cached file says nothing. */
+function roundTrip(): number {
+  const files = ["navigation", "resource"].flatMap((type) => performance.getEntriesByType(type));
+  const waits = (files as PerformanceResourceTiming[]).map((f) => f.responseStart - f.requestStart);
+  const { connection } = navigator as { connection?: { rtt?: number } };
+  return Math.max(connection?.rtt ?? 0, ...waits);
+}
+
 /** `prefix` goes before a node's address. The result is a proxy, which must not be awaited again. */
 export async function startClient(
   manifest: Promise<Bytes>,
@@ -43,6 +51,8 @@ export async function startClient(
     worker.onerror = () => reject(new Error("worker.js did not load"));
   });
   const connect = wrap<Connect>(worker);
-  const connected = manifest.then((bytes) => connect(bytes, electionId, proxy(requests(prefix))));
+  const connected = manifest.then((bytes) =>
+    connect(bytes, electionId, roundTrip(), proxy(requests(prefix))),
+  );
   return Promise.race([connected, broken]);
 }

@@ -30,6 +30,7 @@ function unsigned(value: number, width: number): Bytes {
 export const u8 = (value: number) => unsigned(value, 1);
 export const u16 = (value: number) => unsigned(value, 2);
 export const u32 = (value: number) => unsigned(value, 4);
+export const u64 = (value: number) => unsigned(value, 8);
 export const utf8 = (text: string): Bytes => new TextEncoder().encode(text);
 export const fromUtf8 = (bytes: Bytes) => new TextDecoder().decode(bytes);
 
@@ -57,6 +58,8 @@ export const Tag = {
   maskReply: 0x22,
   commitReply: 0x23,
   sealReply: 0x24,
+  delivery: 0x25,
+  opened: 0x26,
 } as const;
 
 export const header = (tag: number): Bytes => Uint8Array.of(VERSION, tag);

@@ -124,8 +124,19 @@ export class Session {
     this.bases = new Generators(manifest);
   }
 
-  openRequest(nonce: Bytes): Bytes {
-    return this.request(Step.open, this.sealer, nonce);
+  /** Member, sealer and E, encoded. */
+  get name(): Bytes {
+    return this.opened.peek().name;
+  }
+
+  /** The authorities that have no slot yet. */
+  missing(): number[] {
+    return this.manifest.authorities.map((_, i) => i + 1).filter((j) => !this.slots.has(j));
+  }
+
+  /** `ticket` is her stamp and her pass. */
+  openRequest(ticket: Bytes, order: Bytes): Bytes {
+    return this.request(Step.open, this.sealer, ticket, order);
   }
 
   takeOpenReply(reply: Bytes): void {
@@ -137,8 +148,8 @@ export class Session {
     });
   }
 
-  maskRequest(authority: number): Bytes {
-    return this.request(Step.mask, authority, this.opened.peek().id, u8(this.sealer));
+  maskRequest(authority: number, order: Bytes): Bytes {
+    return this.request(Step.mask, authority, this.opened.peek().id, u8(this.sealer), order);
   }
 
   /** Fills a fresh slot. False if the reply is a lie, and the session goes on. */

@@ -1,5 +1,5 @@
 // The views between her code and a finished ballot, and which of them she sees.
-import type { Delay } from "../client/ballot-maker.ts";
+import type { Delay } from "../client/visit.ts";
 import { answerBits, type Choices, questionsView, reviewView } from "./ballot-views.ts";
 import { h, notice, present } from "./dom.ts";
 import type { Place } from "./frame.ts";
@@ -19,7 +19,7 @@ export class BallotForm {
   constructor(
     private readonly site: Site,
     private readonly show: (view: View) => void,
-    private readonly cast: (answers: boolean[]) => void,
+    private readonly hear: Record<"review" | "cast", (answers: boolean[]) => void>,
   ) {}
 
   /** She has pressed Cast, so her answers stand and the page only reports what happens. */
@@ -69,6 +69,9 @@ export class BallotForm {
       case "unreachable":
         if (this.sealing) return undefined;
         return held("silent.title", t(Date.now() < closes ? "silent.text" : "silent.late"));
+      case "few":
+        if (this.sealing || Date.now() < closes) return undefined;
+        return held("silent.title", t("silent.late"));
       case "unasked":
         // Her own clock may be wrong, so it only makes the page wait for the authorities' word.
         if (opens <= Date.now() && Date.now() < closes) return undefined;
@@ -98,6 +101,7 @@ export class BallotForm {
   private review(): void {
     history.pushState({ page: "vote", review: true } satisfies Place, "");
     this.go("review");
+    this.hear.review(answerBits(this.site.manifest, this.choices));
   }
 
   private change(): void {
@@ -107,7 +111,7 @@ export class BallotForm {
 
   private seal(): void {
     this.go("sealing");
-    this.cast(answerBits(this.site.manifest, this.choices));
+    this.hear.cast(answerBits(this.site.manifest, this.choices));
     this.choices.length = 0;
   }
 

@@ -1,5 +1,5 @@
 // From her code to her receipt, and who may use this tab on the way.
-import type { Delay } from "../client/ballot-maker.ts";
+import type { Delay } from "../client/visit.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
@@ -19,6 +19,9 @@ import { t } from "./texts.ts";
 /** After this many milliseconds without a receipt, she is told whether a reload is safe. */
 const SLOW_POST = 4000;
 
+/** The share of members who check that another replica shows the same log as their sealer's. */
+const COMPARES_HEADS = 1 / 32;
+
 /** The letters at a code's end that name it on the screen. They are check letters, and no secret. */
 const SHOWN_LETTERS = 5;
 
@@ -28,6 +31,7 @@ export class VotePage {
   private form: BallotForm | undefined;
   /** "locked" is a ballot that was left alone, until its code is entered again. */
   private stage: "code" | "answering" | "locked" | "posting" | "done" = "code";
+  private readonly hours = h("div");
   private ending = "";
   /** A reload has cleared her answers, and she has not chosen again. */
   private cleared = false;
@@ -47,7 +51,20 @@ export class VotePage {
     if (location.hash.length > 1) this.followLink();
     else if (code !== undefined) this.enter(code);
     else if (member !== undefined) this.begin(member);
-    else this.askCode();
+    else this.run(this.welcome());
+  }
+
+  private async welcome(): Promise<void> {
+    this.askCode();
+    const { site } = this;
+    if (site.ended || !(await (await site.client).hoursMayHaveChanged())) return;
+    await Promise.all([site.refreshDeadline(), site.refreshEnding()]);
+    this.drawHours();
+  }
+
+  private drawHours(): void {
+    const ended = this.site.ended && [h("p", {}, t("ended.code")), this.resultLink()];
+    this.hours.replaceChildren(h("p", {}, this.site.hours()), ...(ended ?? []));
   }
 
   private listen(): void {
@@ -82,11 +99,8 @@ export class VotePage {
   }
 
   private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
-    const hours = h("p", {}, this.site.hours());
-    const ended = this.site.ended && [h("p", {}, t("ended.code")), this.resultLink()];
-    this.screen.show(
-      codeView([...above, hours, ...(ended ?? [])], (code) => this.enter(code), tried),
-    );
+    this.drawHours();
+    this.screen.show(codeView([...above, this.hours], (code) => this.enter(code), tried));
   }
 
   private enter(typed: string): Mistyped | undefined {
@@ -127,11 +141,14 @@ export class VotePage {
       ask: () => {
         this.stage = "answering";
         this.tab.update({ answered: false });
-        const cast = (answers: boolean[]) => this.run(casting.cast(answers));
-        this.form = new BallotForm(this.site, (view) => this.showForm(view), cast);
+        this.form = new BallotForm(this.site, (view) => this.showForm(view), {
+          review: (answers) => this.run(casting.review(answers)),
+          cast: (answers) => this.run(casting.cast(answers)),
+        });
         this.form.draw();
       },
       delayed: (delay) => this.run(this.delayed(delay)),
+      deadlineMoved: () => this.run(this.site.refreshDeadline()),
       posting: (saved) => this.showPosting(saved),
     });
     this.run(casting.run(code).then((outcome) => this.conclude(outcome)));
@@ -140,7 +157,7 @@ export class VotePage {
   /** Where no server answers, the mirror may know that voting has ended. */
   private async delayed(delay: Delay | undefined): Promise<void> {
     this.form?.delayed(delay);
-    if (delay !== "unreachable" || this.site.ended) return;
+    if ((delay !== "unreachable" && delay !== "few") || this.site.ended) return;
     await this.site.refreshEnding();
     this.form?.draw();
   }
@@ -199,7 +216,8 @@ export class VotePage {
     const news = h("div", { role: "status" });
     const unusedAnswers = this.tab.visit.answered === true;
     this.screen.show(outcomeView({ outcome, unusedAnswers, news, finish: () => this.restart({}) }));
-    if ("receipt" in outcome) this.run(this.warnOfFork(outcome.receipt.proof, news));
+    const compares = !justCast || Math.random() < COMPARES_HEADS;
+    if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
     if (!justCast) this.run(this.tellOfClose(outcome, news));
   }
 

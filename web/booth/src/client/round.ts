@@ -1,0 +1,135 @@
+import { at } from "../protocol/bytes.ts";
+import { Attempt, type AttemptEnd, type Sealer, Stage } from "./attempt.ts";
+import { Mailbox } from "./mailbox.ts";
+import { isBusy, type Reply } from "./network.ts";
+import type { Delay, Visit } from "./visit.ts";
+
+const SAID: Record<number, Delay> = {
+  403: "unknown-code",
+  410: "closed",
+  425: "early",
+  429: "busy",
+  503: "busy",
+};
+
+interface Runner {
+  readonly sealer: Sealer;
+  readonly dropped: AbortController;
+  stage: number;
+  overdue: boolean;
+}
+
+export type Made = Extract<AttemptEnd, { kind: "made" }>;
+
+/**
+ * Her attempts at one sealer after another, until one makes a ballot or no sealer is left.
+ *
+ * A sealer whose reply is overdue is not dropped. She starts at the next as well and goes on with
+ * whichever gets further first, so being slow everywhere never costs her a session. At most t
+ * attempts run at once, since one of those is with an honest sealer.
+ */
+export class Round {
+  /** Whether any authority has answered at all. */
+  answered = false;
+  /** In the order in which they started. */
+  private running: Runner[] = [];
+  /** An attempt's end, or undefined for one that has become overdue. */
+  private readonly news = new Mailbox<[Runner, AttemptEnd] | undefined>();
+  private readonly heard: Delay[] = [];
+
+  constructor(
+    private readonly visit: Visit,
+    private readonly onOpened: (address: string) => void,
+  ) {}
+
+  /** The first ballot that any attempt finishes. Any other is dropped unseen. */
+  async run(stop: AbortSignal): Promise<Made | undefined> {
+    try {
+      for (let nextStart = 0; !stop.aborted; ) {
+        const paused = performance.now() < nextStart;
+        if (!paused && !this.startNext()) break;
+        const letter = await this.news.next(paused ? nextStart : Number.POSITIVE_INFINITY);
+        if (letter?.value === undefined) continue;
+        const [runner, end] = letter.value;
+        if (!this.running.includes(runner)) continue;
+        if (end.kind === "made") return end;
+        this.drop(runner);
+        if (end.kind === "changed") this.start(end.sealer);
+        else nextStart = performance.now() + this.pauseAfter(end.refusal);
+        // An honest one is among them, so she asks the board and waits for no silent sealer.
+        if (this.said("closed") && this.running.every(({ stage }) => stage < Stage.opened)) break;
+      }
+      return undefined;
+    } finally {
+      for (const runner of this.running) this.drop(runner);
+    }
+  }
+
+  /** What enough sealers said in this round to include an honest one. */
+  get delay(): Delay {
+    return this.heard.find((delay) => this.said(delay)) ?? "few";
+  }
+
+  private said(delay: Delay): boolean {
+    return this.heard.filter((heard) => heard === delay).length >= this.visit.manifest.threshold;
+  }
+
+  /** Starts an attempt if all that run are overdue. False if none runs and none can. */
+  private startNext(): boolean {
+    const { running, visit } = this;
+    if (running.length >= visit.manifest.threshold || running.some(({ overdue }) => !overdue)) {
+      return true;
+    }
+    const authority = visit.suspicions
+      .sealers()
+      .find((j) => running.every(({ sealer }) => sealer.authority !== j));
+    if (authority === undefined) return running.length > 0;
+    this.start({ authority, address: at(visit.servers(authority), 0) });
+    return true;
+  }
+
+  private start(sealer: Sealer): void {
+    const hedged = this.running.some(({ stage }) => stage === Stage.started);
+    const dropped = new AbortController();
+    const runner: Runner = { sealer, dropped, stage: Stage.started, overdue: false };
+    this.running.push(runner);
+    const attempt = new Attempt(this.visit, sealer, {
+      signal: dropped.signal,
+      overdue: () => {
+        runner.overdue = true;
+        this.news.expect(0, Promise.resolve(undefined));
+      },
+      reached: (stage) => this.overtake(runner, stage),
+    });
+    this.news.expect(
+      sealer.authority,
+      attempt.run(hedged).then((end) => [runner, end]),
+    );
+  }
+
+  /** Drops the attempts that have come less far. Those that had a head start were too slow. */
+  private overtake(winner: Runner, stage: number): void {
+    this.answered = true;
+    winner.stage = stage;
+    winner.overdue = false;
+    const place = this.running.indexOf(winner);
+    for (const [i, other] of this.running.entries()) {
+      if (other.stage >= stage) continue;
+      this.drop(other);
+      if (i < place) this.visit.suspicions.failedAsSealer.add(other.sealer.authority);
+    }
+    if (stage === Stage.opened) this.onOpened(winner.sealer.address);
+  }
+
+  private drop(runner: Runner): void {
+    runner.dropped.abort();
+    this.running = this.running.filter((other) => other !== runner);
+  }
+
+  private pauseAfter(refusal: Reply | undefined): number {
+    if (refusal === undefined || refusal.status === 0) return 0;
+    this.answered = true;
+    this.heard.push(SAID[refusal.status] ?? "few");
+    return isBusy(refusal) ? this.visit.refusals.pauseAfter(refusal) : 0;
+  }
+}

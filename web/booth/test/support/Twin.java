@@ -1,0 +1,83 @@
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.quorate.election.ElectionFolder;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+import org.quorate.voter.Route;
+import org.quorate.voter.Visit;
+import org.quorate.voter.VotingClient;
+import org.quorate.wire.Cancel;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Handler;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Listener;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/**
+ * Plays one of a drill's voters at home on a slow link: she arrives, reviews, changes her answers,
+ * reviews again and casts. It prints her acts, and each request as method, address, path and size.
+ * Arguments: the election folder, her code, and the link's round trip in milliseconds.
+ */
+final class Twin {
+  public static void main(String[] args) throws Exception {
+    Manifest manifest = ElectionFolder.readManifest(Path.of(args[0]));
+    Duration roundTrip = Duration.ofMillis(Long.parseLong(args[2]));
+    try (HttpNetwork real = HttpNetwork.client(1);
+        VotingClient client = new VotingClient(manifest, real, 1)) {
+      SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
+      VotingClient home = client.atHome(link, Route.RELAY, roundTrip);
+      boolean[] answers = manifest.parameters().layout().unmarked();
+      Visit visit = home.arrive(Credential.parse(manifest, args[1]), _ -> {});
+      link.awaitReplyTo("/members/");
+      for (int review = 0; review < 2; review++) {
+        answers[0] = !answers[0];
+        System.out.println("review");
+        visit.review(answers.clone());
+        link.awaitReplyTo("/commit");
+      }
+      System.out.println("cast");
+      System.out.println(visit.cast(answers).get().getClass().getSimpleName());
+    }
+  }
+
+  private record SlowLink(Network real, Duration roundTrip, BlockingQueue<String> answered)
+      implements Network {
+    @Override
+    public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+      System.out.printf(
+          "%s %s %s %d%n", request.method(), to.address(), request.path(), request.body().length);
+      var later = CompletableFuture.delayedExecutor(roundTrip.toMillis(), TimeUnit.MILLISECONDS);
+      return real.send(to, request, timeout)
+          .thenApplyAsync(
+              reply -> {
+                answered.add(request.path());
+                return reply;
+              },
+              later);
+    }
+
+    void awaitReplyTo(String path) throws InterruptedException {
+      while (!answered.take().contains(path)) {}
+    }
+
+    @Override
+    public Listener listen(ListenOptions options, Handler handler) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Cancel after(Duration delay, Runnable task) {
+      return real.after(delay, task);
+    }
+
+    @Override
+    public void close() {}
+  }
+}
