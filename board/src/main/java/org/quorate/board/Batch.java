@@ -47,6 +47,11 @@ public final class Batch {
     return new Batch(header(origin, lane, entries), entries, encoded);
   }
 
+  /** The entries of an encoded batch, without the work of its header. */
+  static List<byte[]> entriesOf(byte[] encoded) {
+    return PeerProtocol.split(ByteBuffer.wrap(encoded).position(PREFIX_BYTES), MAX_ENTRIES);
+  }
+
   /** How many entries of this size fit. */
   static int capacity(int entryBytes) {
     return Math.min(MAX_ENTRIES, (MAX_BYTES - PREFIX_BYTES) / (4 + entryBytes));

@@ -35,7 +35,7 @@ final class Intake implements AutoCloseable {
   private final EchoGuard echoGuard;
   private final SharedCall<Long> confirmedSize;
   private final Waiters waiters;
-  private final Archive archive;
+  private final WorkerStore store;
   private final Standing standing = new Standing();
 
   private final Batcher<Candidate, Verdict> slow;
@@ -49,13 +49,13 @@ final class Intake implements AutoCloseable {
       BatchSender sender,
       Ordering ordering,
       Waiters waiters,
-      Archive archive) {
+      WorkerStore store) {
     this.replica = replica;
     this.log = log;
     this.queue = queue;
     this.sender = sender;
     this.waiters = waiters;
-    this.archive = archive;
+    this.store = store;
     int perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
     echoGuard =
         new EchoGuard(
@@ -206,7 +206,7 @@ final class Intake implements AutoCloseable {
   }
 
   private CompletableFuture<Response> prove(int status, long position) {
-    return archive
+    return store
         .entry(position)
         .thenApply(entry -> Response.bytes(status, new Proven(entry, receipt(position)).encode()));
   }

@@ -4,8 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
-import org.quorate.consensus.Digest;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.LogEvent;
 import org.quorate.protocol.LogRule;
@@ -35,16 +32,9 @@ final class LogIndex implements Closeable {
   /** From {@link #decidedAt}: the log does not yet say what becomes of an item. */
   static final long UNDECIDED = -1;
 
-  /** How far the index of places grows at a time, past one entry for each credential. */
-  private static final int SPARE_PLACES = 1 << 14;
-
-  /** A committed batch, and the position of the first entry that it gave to the log. */
-  record Source(Digest digest, int origin, int lane, long start) {}
-
   private final MerkleTree tree;
   private final AtomicIntegerArray positions;
-  private volatile char[] placeInBatch;
-  private final List<Source> sources = new ArrayList<>();
+  private final Sources sources;
   private final LogRule rule;
 
   /** The positions of the entries that are not ballots, by leaf hash. */
@@ -59,21 +49,15 @@ final class LogIndex implements Closeable {
     int credentials = manifest.definition().rollSize();
     rule = new LogRule(LogRule.Limits.of(manifest.definition()));
     positions = new AtomicIntegerArray(credentials);
-    placeInBatch = new char[credentials + SPARE_PLACES];
+    sources = new Sources(scratch);
     tree = MerkleTree.onScratchFile(scratch);
     tree.append(Merkle.leaf(manifest.encode()));
   }
 
   void append(Feed.Batch batch) {
-    synchronized (sources) {
-      sources.add(new Source(batch.digest(), batch.origin(), batch.lane(), tree.size()));
-    }
+    sources.append(batch);
     for (Feed.Entry entry : batch.entries()) {
       int position = (int) tree.size();
-      if (position == placeInBatch.length) {
-        placeInBatch = Arrays.copyOf(placeInBatch, position + SPARE_PLACES);
-      }
-      placeInBatch[position] = (char) entry.index();
       tree.append(Hash.of(entry.leafHash()));
       note(entry.item(), position);
     }
@@ -180,40 +164,14 @@ final class LogIndex implements Closeable {
     return List.copyOf(opened);
   }
 
-  int placeInBatch(long position) {
-    return placeInBatch[(int) position];
-  }
-
-  int sourceCount() {
-    synchronized (sources) {
-      return sources.size();
-    }
-  }
-
-  Source source(int ordinal) {
-    synchronized (sources) {
-      return sources.get(ordinal);
-    }
-  }
-
-  /** The batch that holds a position from 1 up. */
-  Source sourceOf(long position) {
-    synchronized (sources) {
-      int low = 0;
-      for (int high = sources.size() - 1; low < high; ) {
-        int middle = (low + high + 1) >>> 1;
-        if (sources.get(middle).start() <= position) {
-          low = middle;
-        } else {
-          high = middle - 1;
-        }
-      }
-      return sources.get(low);
-    }
+  Sources sources() {
+    return sources;
   }
 
   @Override
   public void close() throws IOException {
-    tree.close();
+    try (sources) {
+      tree.close();
+    }
   }
 }

@@ -1,5 +1,9 @@
 package org.quorate.board;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.protocol.Definition;
+
 /**
  * Which of a replica's processes this one is. A worker whose peer address is also the sequencer's
  * shares its process with the sequencer.
@@ -13,6 +17,31 @@ public sealed interface Part {
   /** The worker at this place in the definition, from 1. */
   static Part worker(int number) {
     return new OneWorker(number);
+  }
+
+  /** The places, from 0, of the workers that this process runs. */
+  static List<Integer> workersOf(Part part, Definition.Replica own) {
+    int count = own.workers().size();
+    return switch (part) {
+      case Whole _ -> IntStream.range(0, count).boxed().toList();
+      case SequencerOnly _ ->
+          IntStream.range(0, count)
+              .filter(i -> own.workers().get(i).peerAddress().equals(own.sequencer()))
+              .boxed()
+              .toList();
+      case OneWorker(int number) -> {
+        if (number < 1 || number > count) {
+          throw new IllegalArgumentException(
+              "the definition gives this replica workers 1 to " + count);
+        }
+        yield List.of(number - 1);
+      }
+    };
+  }
+
+  static boolean hasSequencerOf(Part part, Definition.Replica own) {
+    return !(part instanceof OneWorker)
+        || own.workers().get(workersOf(part, own).getFirst()).peerAddress().equals(own.sequencer());
   }
 
   /** See {@link #WHOLE}. */

@@ -24,6 +24,12 @@ public final class PeerProtocol {
   /** Worker to worker: a list of digests; the answer lists those batches that it holds. */
   public static final String FETCH = "/peer/1/fetch";
 
+  /** Worker to worker, followed by {@code from/to}: those entries of a stored bundle, unchecked. */
+  static final String ENTRIES = "/peer/1/entries/";
+
+  /** Worker to sibling: the position below which it has written all its bundles, in decimal. */
+  static final String SETTLED = "/own/1/settled";
+
   /** Sequencer to sequencer: an envelope of consensus messages. */
   public static final String CONSENSUS = "/peer/1/consensus";
 

@@ -19,12 +19,12 @@ final class RecordRoutes {
 
   private final Replica replica;
   private final LogIndex log;
-  private final Archive archive;
+  private final WorkerStore store;
 
-  RecordRoutes(Replica replica, LogIndex log, Archive archive) {
+  RecordRoutes(Replica replica, LogIndex log, WorkerStore store) {
     this.replica = replica;
     this.log = log;
-    this.archive = archive;
+    this.store = store;
   }
 
   private SignedHead head() {
@@ -42,7 +42,7 @@ final class RecordRoutes {
       return beyondHead();
     }
     return tile.isEntries()
-        ? archive.bundle(tile.start(), tile.end()).thenApply(Response::ok)
+        ? store.bundle(tile.start(), tile.end()).thenApply(Response::ok)
         : Response.ok(log.tree().tile(tile)).now();
   }
 

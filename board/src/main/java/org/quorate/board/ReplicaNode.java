@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Chore;
 import org.quorate.base.PendingFile;
@@ -38,6 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /** One process of a replica: its sequencer, some of its workers, or all of them. */
 public final class ReplicaNode implements AutoCloseable {
+  static final String SEQUENCER_FOLDER = "sequencer";
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaNode.class);
 
   /**
@@ -95,7 +96,7 @@ public final class ReplicaNode implements AutoCloseable {
   private void assemble(Config config, Network network) throws IOException {
     Replica replica = replica(config, network);
     Definition.Replica own = config.election().definition().replica(replica.peers().self());
-    List<Integer> workers = workers(config.part(), own);
+    List<Integer> workers = Part.workersOf(config.part(), own);
     DataFolder data = own(DataFolder.open(config.data()));
     String election = replica.manifest().idHex();
     data.claim("replica", election, replica.peers().self());
@@ -112,9 +113,8 @@ public final class ReplicaNode implements AutoCloseable {
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
     Ordering ordering = new RemoteSequencer(replica.peers());
-    if (!(config.part() instanceof Part.OneWorker)
-        || own.workers().get(workers.getFirst()).peerAddress().equals(own.sequencer())) {
-      LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, "sequencer")));
+    if (Part.hasSequencerOf(config.part(), own)) {
+      LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, SEQUENCER_FOLDER)));
       sequencer.route(
           peerPorts.computeIfAbsent(
               own.sequencer(),
@@ -129,7 +129,7 @@ public final class ReplicaNode implements AutoCloseable {
     }
     for (int index : workers) {
       Definition.Worker addresses = own.workers().get(index);
-      Worker worker = new Worker(replica, index, folder(data, "worker-" + (index + 1)), ordering);
+      Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
       own(worker).routePeers(peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes()));
       int maxBody = Math.max(4096, replica.manifest().parameters().maxBallotBytes());
@@ -185,24 +185,9 @@ public final class ReplicaNode implements AutoCloseable {
         config.onFatal());
   }
 
-  /** The places, from 0, of the workers that this process runs. */
-  private static List<Integer> workers(Part part, Definition.Replica own) {
-    int count = own.workers().size();
-    return switch (part) {
-      case Part.Whole _ -> IntStream.range(0, count).boxed().toList();
-      case Part.SequencerOnly _ ->
-          IntStream.range(0, count)
-              .filter(i -> own.workers().get(i).peerAddress().equals(own.sequencer()))
-              .boxed()
-              .toList();
-      case Part.OneWorker(int number) -> {
-        if (number < 1 || number > count) {
-          throw new IllegalArgumentException(
-              "the definition gives this replica workers 1 to " + count);
-        }
-        yield List.of(number - 1);
-      }
-    };
+  /** {@code index} counts from 0. */
+  static String workerFolder(int index) {
+    return "worker-" + (index + 1);
   }
 
   private static Supplier<Health> both(Supplier<Health> one, Supplier<Health> other) {

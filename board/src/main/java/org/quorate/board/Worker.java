@@ -31,7 +31,7 @@ final class Worker implements Closeable {
   private final int index;
   private final Ordering ordering;
   private final LogIndex log;
-  private final BatchStore store;
+  private final WorkerStore store;
   private final Vault vault;
   private final Quota quota;
   private final Admission admission;
@@ -39,11 +39,11 @@ final class Worker implements Closeable {
   private final VerifyQueue queue;
   private final BatchReceiver receiver;
   private final BatchSender sender;
-  private final Archive archive;
+
   private final Waiters waiters;
   private final Intake intake;
   private final Follower follower;
-  private final Repair repair;
+
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean closed;
 
@@ -53,20 +53,19 @@ final class Worker implements Closeable {
     this.index = index;
     this.ordering = ordering;
     Peers peers = replica.peers();
-    Fetcher fetcher = new Fetcher(peers, index);
+
     log = new LogIndex(replica.manifest(), folder);
-    store = new BatchStore(folder);
-    vault = new Vault(replica, store);
+    store = new WorkerStore(replica, index, folder, log, this::ownsLane);
+    vault = new Vault(replica, store.batches());
     admission = new Admission(replica, log);
     quota = new Quota(peers.count(), System::nanoTime);
     sender = new BatchSender(replica, index, log, vault, ordering);
     queue = new VerifyQueue(replica.threads(), admission, beat, sender);
     receiver = new BatchReceiver(peers, admission, queue, vault, quota);
-    archive = new Archive(replica.manifest().encode(), log, store, fetcher);
+
     waiters = new Waiters(log, replica.metrics());
-    intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, archive);
+    intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, store);
     follower = new Follower(replica.manifest().policy(), ordering, log, waiters, this::committed);
-    repair = new Repair(log, store, vault, fetcher, this::ownsLane);
   }
 
   void start() {
@@ -77,18 +76,16 @@ final class Worker implements Closeable {
     metrics.gauge(
         "quorate.beat.ms", "The time between this worker's batches under load", beat::periodMs);
     metrics.gauge("quorate.receipts.awaited", "Requests that wait for a receipt", waiters::count);
-    metrics.gauge(
-        "quorate.batches.missing", "Committed batches still to be fetched", repair::behind);
+
     background(
         "follow",
-        () -> {},
         Duration.ZERO,
         () -> {
           follower.step();
           sender.dropDecided();
         });
-    background("tick", () -> {}, TICK, this::tick);
-    background("repair", store::indexEarlierRuns, TICK, () -> repair.step(follower.ready()));
+    background("tick", TICK, this::tick);
+    store.start(follower::ready);
   }
 
   private boolean ownsLane(int lane) {
@@ -97,7 +94,7 @@ final class Worker implements Closeable {
 
   private void committed(Feed.Batch batch) {
     intake.committed(batch);
-    if (ownsLane(batch.lane()) || store.has(batch.digest())) {
+    if (ownsLane(batch.lane()) || store.batches().has(batch.digest())) {
       quota.earn(
           batch.origin(),
           (long) batch.entries().size() * replica.manifest().parameters().maxBallotBytes());
@@ -109,9 +106,7 @@ final class Worker implements Closeable {
     if (!follower.ready()) {
       return Health.starting("it is catching up");
     }
-    return repair.complete()
-        ? Health.READY
-        : Health.starting("it is fetching ballots that it lacks");
+    return store.health();
   }
 
   private void tick() {
@@ -127,13 +122,13 @@ final class Worker implements Closeable {
   void routePeers(Routes routes) {
     routes
         .post(PeerProtocol.VERIFY, request -> receiver.receive(request, true))
-        .post(PeerProtocol.STORE, request -> receiver.receive(request, false))
-        .post(PeerProtocol.FETCH, archive::batches);
+        .post(PeerProtocol.STORE, request -> receiver.receive(request, false));
+    store.routePeers(routes);
   }
 
   Routes publicRoutes(Supplier<Health> surroundings) {
     Supplier<Health> health = () -> health().and(surroundings.get());
-    RecordRoutes record = new RecordRoutes(replica, log, archive);
+    RecordRoutes record = new RecordRoutes(replica, log, store);
     Routes routes =
         new Routes()
             .post("/ballots", whenReady(request -> intake.post(Item.Kind.BALLOT, request)))
@@ -161,7 +156,7 @@ final class Worker implements Closeable {
 
   private Handler whenReady(Handler handler) {
     return request ->
-        follower.ready()
+        follower.ready() && store.knowsAllItOnceDid()
             ? handler.handle(request)
             : Response.busy(Duration.ofMillis(200), "this replica is catching up").now();
   }
@@ -193,11 +188,11 @@ final class Worker implements Closeable {
   }
 
   /** A worker without one of these threads would fail silently, so a failure stops the node. */
-  private void background(String name, Task first, Duration pause, Task repeated) {
+  private void background(String name, Duration pause, Task repeated) {
     Runnable loop =
         () -> {
           try {
-            first.run();
+
             while (!closed) {
               repeated.run();
               Thread.sleep(pause);
@@ -217,7 +212,7 @@ final class Worker implements Closeable {
     intake.close();
     queue.close();
     sender.close();
-    archive.close();
+
     vault.close();
     store.close();
     threads.forEach(Thread::interrupt);

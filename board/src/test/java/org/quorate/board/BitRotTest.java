@@ -10,11 +10,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
 import org.quorate.wire.Request;
 
 class BitRotTest {
@@ -83,6 +86,71 @@ class BitRotTest {
       }
       stopAndEmptyJournals(board);
       assertAllHold(board.startAll(), 8);
+    }
+  }
+
+  @Test
+  void aBundleDamagedInEveryReplicaIsPiecedTogetherAgain() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 260), 1, 1, 2, 3, 4);
+      TestBoard.eventually(
+          "it has them", () -> board.ask(1, 1, Request.get("/tile/entries/000")).status() == 200);
+      byte[] right = board.ask(1, 1, Request.get("/tile/entries/000")).body();
+      List<Path> files =
+          IntStream.rangeClosed(1, TestBoard.REPLICAS)
+              .mapToObj(
+                  replica -> board.data(replica, 1).resolve("worker-1/record/tile/entries/000"))
+              .toList();
+      TestBoard.eventually("all are written", () -> files.stream().allMatch(f -> holds(f, right)));
+      for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
+        board.stop(replica);
+        Files.delete(board.data(replica, 1).resolve("worker-1/segment-000001"));
+        flip(files.get(replica - 1), replica / 5.0);
+      }
+      for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
+        board.start(replica, Clock.systemUTC());
+      }
+      TestBoard.eventually("all are repaired", () -> files.stream().allMatch(f -> holds(f, right)));
+    }
+  }
+
+  private static boolean holds(Path file, byte[] bytes) {
+    try {
+      return Arrays.equals(Files.readAllBytes(file), bytes);
+    } catch (IOException absent) {
+      return false;
+    }
+  }
+
+  @Test
+  void aWorkerThatOnceHeldMoreThanTheBoardShowsServesNothing() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castInTurn(board, board.ballots(0, 2));
+      List<Path> files = new ArrayList<>();
+      for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
+        board.stop(replica);
+        for (String name : List.of("chain", "journal", "reached")) {
+          files.add(chain(board, replica).resolveSibling(name));
+          Files.copy(files.getLast(), Path.of(files.getLast() + ".backup"));
+        }
+      }
+      castInTurn(board.startAll(), board.ballots(2, 4));
+      Path saved = board.data(1, 1).resolve("worker-1/record/checkpoint");
+      TestBoard.eventually(
+          "it saves the head",
+          () -> holds(saved, board.ask(1, 1, Request.get("/checkpoint")).body()));
+      IntStream.rangeClosed(1, TestBoard.REPLICAS).forEach(board::stop);
+      for (Path file : files) {
+        PendingFile.rename(Path.of(file + ".backup"), file);
+      }
+      for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
+        board.start(replica, Clock.systemUTC());
+      }
+
+      TestBoard.eventually(
+          "it says so",
+          () -> board.send(1, 1, Request.get("/health")).join().text().contains("once held 5"));
+      assertEquals(503, board.send(1, 1, Request.get("/checkpoint")).join().status());
     }
   }
 

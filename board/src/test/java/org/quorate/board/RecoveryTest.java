@@ -48,7 +48,7 @@ class RecoveryTest {
       board.start(2, NOW);
       board.awaitReady();
       long bytes = ballots.stream().mapToLong(ballot -> ballot.length).sum();
-      Path segment = board.data(2, 1).resolve("worker-1/batches-000001");
+      Path segment = board.data(2, 1).resolve("worker-1/segment-000001");
       assertTrue(segment.toFile().length() > bytes, "healthy before it had stored every ballot");
       IntStream.of(1, 3, 4).forEach(board::stop);
       assertServes(board, 2, 1, ballots, positions);
@@ -61,7 +61,7 @@ class RecoveryTest {
       List<byte[]> ballots = board.ballots(0, 40);
       List<Long> positions = board.cast(ballots, 1, 1, 2, 3, 4);
       IntStream.rangeClosed(1, 4).forEach(board::stop);
-      Path segment = board.data(1, 1).resolve("worker-1/batches-000001");
+      Path segment = board.data(1, 1).resolve("worker-1/segment-000001");
       byte[] bytes = Files.readAllBytes(segment);
       bytes[100] ^= 1;
       Files.write(segment, Arrays.copyOf(bytes, bytes.length - 7));

@@ -20,16 +20,16 @@ import picocli.CommandLine.Option;
       "%nExample:",
       "  quorate replica run --election election --keys replica.key --data data"
     },
-    subcommands = ReplicaCommand.Run.class)
+    subcommands = {ReplicaCommand.Run.class, ReplicaRestoreCommand.class})
 final class ReplicaCommand {
   static final class OnePart {
     @Option(
         names = "--worker",
         paramLabel = "N",
-        description = "Run only this replica's Nth worker, from 1.")
+        description = "Only this replica's Nth worker, from 1.")
     @Nullable Integer worker;
 
-    @Option(names = "--sequencer", description = "Run only the sequencer.")
+    @Option(names = "--sequencer", description = "Only the sequencer.")
     boolean sequencer;
 
     Part part() {

@@ -68,7 +68,7 @@ final class Core implements AutoCloseable {
   Core(Setup setup, Disk disk) {
     Simplex.Config config = setup.consensus();
     self = config.self();
-    String owner = setup.manifestLeaf().hex() + " " + self;
+    String owner = owner(setup.manifestLeaf(), self);
     ledger = new Ledger(setup.manifestLeaf(), setup.limits());
     permit = setup.permit();
     joining = new Joining(disk, permit);
@@ -209,6 +209,11 @@ final class Core implements AutoCloseable {
     try (chain) {
       journal.close();
     }
+  }
+
+  /** What the title of each file names. */
+  static String owner(Hash manifestLeaf, int replica) {
+    return manifestLeaf.hex() + " " + replica;
   }
 
   private void grewFrom(long size) {

@@ -1,0 +1,77 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.audit.ElectionFiles;
+import org.quorate.board.Part;
+import org.quorate.board.ReplicaRestore;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Progress;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.PublicRecord;
+import org.quorate.tlog.SignedHead;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description =
+        "Fill a new data folder from a mirror, after the board has lost its quorum's disks.",
+    footer = {
+      "%nOne replica that has lost its disk needs none of this: start it, and it rebuilds",
+      "from the others. Otherwise stop every replica, restore each from the same copy,",
+      "compare the line that this prints, and start them. Leave the authorities running:",
+      "they are asked whether the copy is the newest.",
+      "%nExample:",
+      "  quorate replica restore --election election --keys my.key --data new --from record"
+    })
+final class ReplicaRestoreCommand implements Callable<Integer> {
+  @Option(
+      names = "--election",
+      required = true,
+      paramLabel = "DIR",
+      description = "The election folder, with its signed manifest.")
+  private Path election;
+
+  @Option(names = "--keys", required = true, paramLabel = "FILE", description = "Your key file.")
+  private Path keys;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The new data folder of this process.")
+  private Path data;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR_OR_URL",
+      description = "A copy of the public record, as `quorate mirror` makes it.")
+  private String from;
+
+  @ArgGroup private ReplicaCommand.@Nullable OnePart only;
+
+  @Override
+  public Integer call() throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election);
+    int replica = ReplicaKeyring.read(keys).numberIn(manifest.definition());
+    Part part = only == null ? Part.WHOLE : only.part();
+    try (PublicRecord copy = PublicRecord.at(from);
+        Network network = HttpNetwork.client(1)) {
+      ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
+      SignedHead head =
+          ReplicaRestore.run(manifest, replica, part, data, copy, network, Progress.to(System.err));
+      System.out.println("Restored " + head.size() + " entries, root " + head.root());
+      System.out.println("Every replica must be restored to this same root before it starts.");
+      return 0;
+    }
+  }
+}
