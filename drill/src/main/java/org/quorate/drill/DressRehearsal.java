@@ -2,6 +2,7 @@ package org.quorate.drill;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,22 @@ final class DressRehearsal {
 
   private static final double SECONDS = 20;
 
+  private static final double LONGEST_READING_S = 0.5;
+
+  /** A few of each kind of visitor, so that their code is compiled too. */
+  private static final Map<String, Double> SHARES =
+      Map.of(
+          "repeat_share",
+          0.03,
+          "race_share",
+          0.005,
+          "malformed_share",
+          0.005,
+          "abandon_share",
+          0.01,
+          "lost_reply_share",
+          0.005);
+
   private DressRehearsal() {}
 
   /** The throwaway election's workload, if this one is fast enough to need it. */
@@ -34,30 +51,16 @@ final class DressRehearsal {
       return Optional.empty();
     }
     double rate = Math.min(peak, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
-    return Optional.of(
-        WorkloadFile.of(
-                Map.of(
-                    "members",
-                    (int) (rate * SECONDS),
-                    "replicas",
-                    real.replicas(),
-                    "yes_share",
-                    real.yesShare(),
-                    "phases",
-                    List.of(new Phase(SECONDS, rate / 10, rate)),
-                    "voters",
-                    real.voters(),
-                    "repeat_share",
-                    0.03,
-                    "race_share",
-                    0.005,
-                    "malformed_share",
-                    0.005,
-                    "abandon_share",
-                    0.01,
-                    "lost_reply_share",
-                    0.005))
-            .with("question_kinds", real.questionKinds()));
+    Map<String, Object> fields = new HashMap<>(SHARES);
+    fields.put("members", (int) (rate * SECONDS));
+    fields.put("phases", List.of(new Phase(SECONDS, rate / 10, rate)));
+    fields.put("replicas", real.replicas());
+    fields.put("yes_share", real.yesShare());
+    fields.put("question_kinds", real.questionKinds());
+    fields.put("voters", real.voters());
+    fields.put("direct", real.direct());
+    fields.put("reading_s", Math.min(real.readingS(), LONGEST_READING_S));
+    return Optional.of(WorkloadFile.of(fields));
   }
 
   static void play(Workload workload, LocalRig rig) throws IOException, InterruptedException {

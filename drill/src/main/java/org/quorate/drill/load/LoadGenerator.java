@@ -2,8 +2,12 @@ package org.quorate.drill.load;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -23,7 +27,9 @@ import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.Endpoints;
+import org.quorate.voter.Route;
 import org.quorate.voter.VotingClient;
+import org.quorate.wire.ClientScope;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
 import org.quorate.wire.HttpNetwork;
@@ -47,6 +53,8 @@ public final class LoadGenerator implements AutoCloseable {
   private final HttpNetwork network;
   private final VotingClient client;
   private final List<Network> booths;
+  private final LongAdder connections = new LongAdder();
+  private Duration roundTrip = Duration.ZERO;
   private volatile LongSupplier receipts = () -> 0;
 
   /** Prepares to play one of several equal shares, counted from 1. */
@@ -62,7 +70,9 @@ public final class LoadGenerator implements AutoCloseable {
     this.share = share;
     int cores = Runtime.getRuntime().availableProcessors();
     arrivals = Schedule.draw(workload, share, shares);
-    network = HttpNetwork.client(Math.clamp(cores / 4, Math.min(2, cores), 8));
+    network =
+        HttpNetwork.client(
+            atHome() ? Math.min(cores, 16) : Math.clamp(cores / 4, Math.min(2, cores), 8));
     client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
     booths =
         Stream.<Network>generate(network::withOwnConnections)
@@ -76,8 +86,13 @@ public final class LoadGenerator implements AutoCloseable {
     WarmUp.run(manifest.parameters());
   }
 
-  /** Opens the booths' connections, as booths would have before the voters come. */
+  /**
+   * Opens the booths' connections, as booths would have before the voters come, or times the link.
+   */
   public void connect() {
+    if (atHome()) {
+      roundTrip = measureRoundTrip();
+    }
     Definition definition = manifest.definition();
     List<Endpoint> endpoints = new ArrayList<>();
     for (int j = 1; j <= Workload.AUTHORITIES; j++) {
@@ -86,11 +101,10 @@ public final class LoadGenerator implements AutoCloseable {
     for (int r = 1; r <= workload.replicas(); r++) {
       endpoints.addAll(Endpoints.workers(definition, r));
     }
-    Request health = Request.get("/health");
     for (Network booth : booths) {
       CompletableFuture.allOf(
               endpoints.stream()
-                  .map(to -> booth.send(to, health, CONNECT_TIMEOUT).handle((_, _) -> true))
+                  .map(to -> askHealth(booth, to))
                   .toArray(CompletableFuture<?>[]::new))
           .join();
     }
@@ -122,8 +136,7 @@ public final class LoadGenerator implements AutoCloseable {
       clock.sleepUntil(arrival.atMicros() / 1e6);
       maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
       if (atHome()) {
-        Network own = network.withOwnConnections();
-        Futures.then(visitors.visit(arrival, client.atHome(own)), (_, _) -> own.close());
+        visitFromHome(visitors, arrival);
       } else {
         var _ = visitors.visit(arrival, boothClients.get(arrival.booth()));
       }
@@ -150,11 +163,50 @@ public final class LoadGenerator implements AutoCloseable {
             scheduled,
             recorder.heads(),
             recorder.receipts(),
-            client.counters(),
+            counters(),
             usage,
             maxLagMs,
             shortages.found()),
         history);
+  }
+
+  private void visitFromHome(Visitors visitors, Arrival arrival) {
+    ClientScope own = network.withOwnConnections();
+    VotingClient hers =
+        client.atHome(own, workload.direct() ? Route.DIRECT : Route.RELAY, roundTrip);
+    Futures.then(
+        visitors.visit(arrival, hers).thenCompose(_ -> hers.quiet()),
+        (_, _) -> {
+          connections.add(own.connectionsMade());
+          own.close();
+        });
+  }
+
+  /** The median time of a request to the authorities, which a page learns while it loads. */
+  private Duration measureRoundTrip() {
+    List<Duration> times = new ArrayList<>();
+    try (Network own = network.withOwnConnections()) {
+      for (int j = 1; j <= Workload.AUTHORITIES; j++) {
+        Endpoint server = Endpoints.servers(manifest.definition(), j).getFirst();
+        askHealth(own, server).join();
+        long began = System.nanoTime();
+        askHealth(own, server).join();
+        times.add(Duration.ofNanos(System.nanoTime() - began));
+      }
+    }
+    Collections.sort(times);
+    return times.get(times.size() / 2);
+  }
+
+  private static CompletableFuture<Boolean> askHealth(Network over, Endpoint node) {
+    return over.send(node, Request.get("/health"), CONNECT_TIMEOUT).handle((_, _) -> true);
+  }
+
+  private Map<String, Long> counters() {
+    Map<String, Long> counters = new HashMap<>(client.counters());
+    counters.put("home_connections", connections.sum());
+    counters.put("connections_short_of_files_or_ports", network.shortages());
+    return counters;
   }
 
   /** How many receipts its voters hold so far. */

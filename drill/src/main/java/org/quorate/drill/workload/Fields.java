@@ -67,6 +67,14 @@ final class Fields {
     return node.longValue();
   }
 
+  boolean flag(String name) {
+    JsonNode node = required(name);
+    if (!node.isBoolean()) {
+      throw new IllegalArgumentException(name + " must be true or false");
+    }
+    return node.booleanValue();
+  }
+
   String text(String name) {
     JsonNode node = required(name);
     if (!node.isString()) {

@@ -22,6 +22,7 @@ public record Workload(
     List<Phase> phases,
     Voters voters,
     double readingS,
+    boolean direct,
     double boothZipf,
     double repeatShare,
     double repeatZipf,

@@ -127,6 +127,7 @@ public final class WorkloadFile {
         f.list("phases", 1, MAX_ITEMS, node -> Fields.read(node, WorkloadFile::phase)),
         f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
         f.numberOrZero("reading_s", MAX_READING_S),
+        f.has("direct") && f.flag("direct"),
         f.numberOrZero("booth_zipf", MAX_ZIPF),
         f.numberOrZero("repeat_share", MAX_EXTRA_SHARE),
         f.numberOrZero("repeat_zipf", MAX_ZIPF),
