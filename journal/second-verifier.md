@@ -64,5 +64,17 @@ an equation is a list of terms, and terms on the same generator or key merge. A 
 until one equation is left, which gives the entry and the cause. Pending equations are checked before
 any later fault is reported, so batching does not change the position.
 
-Worker threads were not tried. At about 6 ms a ballot, 100,000 ballots would take 10 minutes, and millions are
-a job for `quorate audit`. This verifier is meant to be read.
+## All cores
+
+On one core, 4.2 million ballots would take over five hours. A ballot's own checks need only its bytes and its member's
+entries, so batches of 512 go to a pool of processes. Each returns its members, its sums and its first fault. The main process
+keeps what depends on order: the tree, second ballots, amendments and the close. It takes the batches in the log's order, so
+the position reported does not depend on the number of cores, and `spoiled.test.ts` checks that with batches of 16.
+
+- **Processes, not threads.** They inherit the TypeScript loader, so the release can ship the source that an auditor reads, with
+  no bundle. A job carries its members' roll and table entries, so no process but the main one holds those files.
+- **The roll had to go to the pool too.** Decoding each key costs about a twentieth of a ballot, which on one core would have been
+  longer than all the ballots on 32.
+- **Hashes come from Node.js**, since the main process hashes every entry. The curve is still plain JavaScript, and is nearly all the cost.
+
+FIGURE

@@ -1,7 +1,7 @@
 // Specification, sections 1, 2 and 4: hashes, signatures, generators and sharing.
+import * as crypto from "node:crypto";
 import { ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { sha512 } from "@noble/hashes/sha2.js";
 import {
   type Bytes,
   type Element,
@@ -18,6 +18,7 @@ import {
 import type { Term } from "./equations.ts";
 import type { Questions } from "./questions.ts";
 
+const sha512 = (bytes: Bytes): Bytes => crypto.hash("sha512", bytes, "buffer");
 const label = (name: string) => join(u8(`quorate/1/${name}`.length), utf8(`quorate/1/${name}`));
 export const reduce = (h: Bytes) => Fn.create(bytesToNumberLE(h));
 

@@ -1,16 +1,27 @@
 // The public record: what an audit checks.
 import { readFileSync } from "node:fs";
-import { equal, hex, utf8 } from "./bytes.ts";
+import { availableParallelism } from "node:os";
+import { type Bytes, equal, hex, join, nth, Tag, utf8, VERSION } from "./bytes.ts";
+import { readColumns } from "./columns.ts";
 import { Count, type Result } from "./count.ts";
 import { demandAll, type EntryEquation } from "./equations.ts";
 import { atEntry, demand, Fault } from "./fault.ts";
-import { Folder } from "./files.ts";
-import { Policy } from "./head.ts";
+import { Folder, type MemberFile } from "./files.ts";
+import { type Head, Policy } from "./head.ts";
+import type { Output, Posted } from "./jobs.ts";
 import { readManifest } from "./manifest.ts";
+import type { Place } from "./period.ts";
+import { Pool } from "./pool.ts";
 import { checkReceipt } from "./receipt.ts";
 
-/** About 256 ballots: enough to make each point cheap, and few enough to search quickly. */
-const EQUATIONS_PER_BATCH = 3072;
+/** Entries in one job: enough to make each point cheap, and few enough to search quickly. */
+const BATCH = 512;
+
+/** Starting a process takes longer than checking this many entries or members. */
+const SMALL = 256;
+
+/** `batch` is a power of two. */
+export type Options = { id?: string; receipts?: string[]; cores?: number; batch?: number };
 
 export type Report = Result & {
   ok: boolean;
@@ -21,9 +32,9 @@ export type Report = Result & {
 };
 
 /** Audits the record in a folder. Throws only if a file that is there cannot be read. */
-export function audit(path: string, expectedId?: string, receipts: string[] = []): Report {
+export async function audit(path: string, options: Options = {}): Promise<Report> {
   try {
-    return { ok: true, ...check(new Folder(path), receipts, expectedId) };
+    return { ok: true, ...(await check(new Folder(path), options)) };
   } catch (fault) {
     if (!(fault instanceof Fault)) throw fault;
     const error = { entry: fault.entry, cause: fault.message };
@@ -31,7 +42,10 @@ export function audit(path: string, expectedId?: string, receipts: string[] = []
   }
 }
 
-function check(folder: Folder, receipts: string[], expectedId?: string) {
+async function check(
+  folder: Folder,
+  { id: expectedId, receipts = [], cores, batch: size = BATCH }: Options,
+) {
   const manifest = folder.read("manifest");
   const election = atEntry(0, () => readManifest(manifest));
   const id = hex(election.id);
@@ -39,27 +53,25 @@ function check(folder: Folder, receipts: string[], expectedId?: string) {
   const policy = atEntry(0, () => new Policy(election.id, election.replicas));
   const head = policy.certifiedHead(folder.read("checkpoint"));
   demand(equal(folder.read("policy"), utf8(policy.text())), "policy does not match the manifest");
-  const { members } = election.parameters;
-  const roll = folder.roll(members, election.rollRoot);
-  const tables = election.tableRoots.map((root, k) =>
-    folder.memberFile(`tables/${k + 1}`, "table", members, root),
-  );
-
-  const count = new Count(election, roll, tables);
-  const pending: EntryEquation[] = [];
+  const small = Math.max(head.size, election.parameters.members) <= SMALL;
+  const pool = new Pool(manifest, election, cores ?? (small ? 1 : availableParallelism()));
+  let count: Count;
   try {
-    for (const { entry, position, rootAt } of folder.entries(head)) {
-      if (position === 0) {
-        demand(equal(entry, manifest), "the first entry is not the manifest", 0);
-        continue;
-      }
-      const equations = atEntry(position, () => count.add(entry, { position, rootAt }));
-      pending.push(...equations.map((equation) => ({ ...equation, entry: position })));
-      if (pending.length >= EQUATIONS_PER_BATCH) demandAll(pending.splice(0));
+    const columns = await readColumns(folder, election, pool, 16 * size);
+    count = new Count(election, nth(columns, 0));
+    const start = ({ entries }: Batch) =>
+      pool.run(
+        "ballots",
+        entries.filter(isBallot).map((each) => posted(each, columns)),
+      );
+    for await (const [batch, checked] of pool.inOrder(
+      batches(folder, head, manifest, size),
+      start,
+    )) {
+      take(count, batch, checked);
     }
   } finally {
-    // Also after a fault: a false equation is from an earlier entry, so it is the one to report.
-    demandAll(pending);
+    pool.close();
   }
   const positions = receipts.map((file) => {
     try {
@@ -69,4 +81,57 @@ function check(folder: Folder, receipts: string[], expectedId?: string) {
     }
   });
   return { ...count.result(), election: id, ...(receipts.length > 0 && { receipts: positions }) };
+}
+
+type Logged = { entry: Bytes } & Place;
+
+/** Entries in a row. A fault in the files ends the last batch, and waits for those before it. */
+type Batch = { entries: Logged[]; fault?: Fault };
+
+function* batches(folder: Folder, head: Head, manifest: Bytes, size: number): Generator<Batch> {
+  const entries: Logged[] = [];
+  try {
+    for (const logged of folder.entries(head)) {
+      if (logged.position > 0) entries.push(logged);
+      else demand(equal(logged.entry, manifest), "the first entry is not the manifest", 0);
+      if (entries.length === size) yield { entries: entries.splice(0) };
+    }
+    yield { entries };
+  } catch (fault) {
+    if (!(fault instanceof Fault)) throw fault;
+    yield { entries, fault };
+  }
+}
+
+const isBallot = ({ entry }: Logged) => entry[0] === VERSION && entry[1] === Tag.ballot;
+
+/** A ballot that names no member gets no bytes, and is refused when it is read. */
+function posted({ position, entry }: Logged, columns: MemberFile[]): Posted {
+  const member = entry.subarray(2, 6).reduce((n, byte) => 256 * n + byte, 0);
+  return { position, entry, listed: join(...columns.map((column) => column(member))) };
+}
+
+/** Takes a batch in the log's order, so that the fault reported is always the first. */
+function take(count: Count, { entries, fault }: Batch, checked: Output<"ballots">): void {
+  count.addSums(checked);
+  const members = checked.members.values();
+  const pending: EntryEquation[] = [];
+  try {
+    for (const logged of entries) {
+      const { entry, position } = logged;
+      if (isBallot(logged)) {
+        const member = members.next().value;
+        if (member !== undefined) atEntry(position, () => count.addBallot(member));
+        if (checked.fault?.entry === position) break;
+      } else {
+        const equations = atEntry(position, () => count.add(entry, logged));
+        pending.push(...equations.map((equation) => ({ ...equation, entry: position })));
+      }
+    }
+  } finally {
+    // Also after a fault: a false equation is from an earlier entry, so it is the one to report.
+    demandAll(pending);
+  }
+  if (checked.fault) throw new Fault(checked.fault.cause, checked.fault.entry);
+  if (fault) throw fault;
 }

@@ -1,16 +1,21 @@
 // Specification, sections 4 and 6: one ballot.
 import { hash, reduce, signed } from "./algebra.ts";
-import { type Bytes, equal, Fn, join, nth, Reader, times, u8 } from "./bytes.ts";
+import { type Bytes, equal, Fn, join, nth, Reader, Tag, times, u8 } from "./bytes.ts";
 import { type Equation, scale, type Term } from "./equations.ts";
 import { demand } from "./fault.ts";
-import type { MemberFile } from "./files.ts";
 import type { Election } from "./manifest.ts";
 
 export const Slot = { fresh: 0, standby: 1, clear: 2, padded: 3 };
 const POINTS_IN_SLOT = [1, 1, 0, 3];
 
-/** Reads a ballot, from just after its header. It is valid only if all its equations hold. */
-export function readBallot(r: Reader, election: Election, roll: MemberFile, tables: MemberFile[]) {
+/**
+ * Reads a ballot. It is valid only if all its equations hold. `listed` is its member's entry in the
+ * roll, and then in each table.
+ */
+export function readBallot(bytes: Bytes, election: Election, listed: Bytes) {
+  const r = new Reader(bytes);
+  demand(r.header() === Tag.ballot, "the entry is not a ballot");
+  const column = (k: number) => listed.subarray(32 * k, 32 * (k + 1));
   const { id, authorities, version, parameters: p } = election;
   const equations: Equation[] = [];
   const claim = (cause: string, terms: Term[]) => equations.push({ cause, terms });
@@ -38,7 +43,7 @@ export function readBallot(r: Reader, election: Election, roll: MemberFile, tabl
       claim(`the signature of ${name} is wrong`, signed(r.signature(name), key, "slot", ...data));
     } else if (kind !== Slot.clear) {
       const entry = kind === Slot.padded ? hash("standby-entry", encoded).subarray(0, 32) : encoded;
-      demand(equal(entry, nth(tables, k)(member)), `${name} is not her table entry`);
+      demand(equal(entry, column(k + 1)), `${name} is not her table entry`);
     }
     return own.map(({ point }) => point);
   });
@@ -64,7 +69,7 @@ export function readBallot(r: Reader, election: Election, roll: MemberFile, tabl
   );
   const body = r.since(0);
   const signature = r.signature("the member's signature");
-  const memberKey = new Reader(roll(member)).key("the member's key");
+  const memberKey = new Reader(column(0)).key("the member's key");
   claim("the member's signature is wrong", signed(signature, memberKey, "ballot", id, body));
   r.end("the ballot");
 

@@ -1,11 +1,11 @@
 // Specification, sections 6 and 7: the order of the log, the close, openings and the tally.
 import { lagrange, signed, sum } from "./algebra.ts";
-import { readBallot } from "./ballot.ts";
 import { type Bytes, equal, Fn, nth, Point, Reader, Tag, times } from "./bytes.ts";
 import { type Equation, evaluate } from "./equations.ts";
 import { demand, Fault } from "./fault.ts";
 import type { MemberFile } from "./files.ts";
 import type { Head } from "./head.ts";
+import type { Output } from "./jobs.ts";
 import type { Election } from "./manifest.ts";
 import { type Place, type Proceedings, VotingPeriod } from "./period.ts";
 import type { Questions } from "./questions.ts";
@@ -17,6 +17,8 @@ export type Result = {
   excluded_authorities: number[];
   proceedings?: Proceedings;
 };
+
+const AFTER_CLOSE = "an entry other than an opening follows the close entry";
 
 /** Takes the entries after the manifest in order, and keeps the sums that the result needs. */
 export class Count {
@@ -30,8 +32,7 @@ export class Count {
 
   constructor(
     private readonly election: Election,
-    private readonly roll: MemberFile,
-    private readonly tables: MemberFile[],
+    roll: MemberFile,
   ) {
     this.period = new VotingPeriod(election, roll);
     const { n, L } = election.parameters;
@@ -39,13 +40,26 @@ export class Count {
     this.sumY = times(n, () => times(L, () => 0n));
   }
 
-  /** Returns the equations that the caller must check before it trusts the result. */
+  /** Adds the sums of some ballots. That may be early, since in a valid log none follows an opening. */
+  addSums({ sumC, sumY }: Output<"ballots">): void {
+    this.sumC = this.sumC.map((total, k) => total.add(Point.fromBytes(nth(sumC, k))));
+    this.sumY = this.sumY.map((lanes, k) =>
+      lanes.map((total, l) => Fn.add(total, nth(nth(sumY, k), l))),
+    );
+  }
+
+  /** Takes the place in the log of a ballot that was read elsewhere. */
+  addBallot(member: number): void {
+    demand(!this.closeHead, AFTER_CLOSE);
+    this.period.ballot(member);
+  }
+
+  /** Takes any other entry. Returns the equations that the caller must check before it trusts the result. */
   add(entry: Bytes, place: Place): Equation[] {
     const r = new Reader(entry);
     const tag = r.header();
     if (tag === Tag.opening) return this.opening(r);
-    demand(!this.closeHead, "an entry other than an opening follows the close entry");
-    if (tag === Tag.ballot) return this.ballot(r);
+    demand(!this.closeHead, AFTER_CLOSE);
     if (tag === Tag.amendment) return this.period.amendment(r, place);
     if (tag === Tag.extension) return this.period.extension(r, place);
     if (tag !== Tag.close && tag !== Tag.closeVersion1) {
@@ -70,18 +84,6 @@ export class Count {
       excluded_authorities: [...this.excluded].sort((a, b) => a - b),
       proceedings: this.period.proceedings(),
     };
-  }
-
-  private ballot(r: Reader): Equation[] {
-    const { member, C, y, equations } = readBallot(r, this.election, this.roll, this.tables);
-    this.period.ballot(member);
-    this.sumC = this.sumC.map((total, k) =>
-      nth(C, k).reduce((s, [x, point]) => s.add(point.multiplyUnsafe(x)), total),
-    );
-    this.sumY = this.sumY.map((lanes, k) =>
-      lanes.map((total, l) => Fn.add(total, nth(nth(y, k), l))),
-    );
-    return equations;
   }
 
   private opening(r: Reader): Equation[] {

@@ -33,7 +33,7 @@ function allHold(equations: Equation[]): boolean {
 
 /** Checks all the equations at once, and finds the first false one by halving. */
 export function demandAll(equations: EntryEquation[]): void {
-  if (allHold(equations)) return;
+  if (equations.length === 0 || allHold(equations)) return;
   let suspects = equations;
   while (suspects.length > 1) {
     const half = suspects.slice(0, suspects.length >> 1);

@@ -1,12 +1,14 @@
 // The public record: the Merkle tree, the roll and tables, and tiles.
+import { hash } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { type Bytes, equal, hex, join, nth, Reader, times, u8, utf8 } from "./bytes.ts";
+import { type Bytes, equal, join, nth, Reader, times, u8 } from "./bytes.ts";
 import { atEntry, demand } from "./fault.ts";
 import type { Head } from "./head.ts";
 import type { Place } from "./period.ts";
 
 export const TILE_WIDTH = 256;
+
+const sha256 = (bytes: Bytes): Bytes => hash("sha256", bytes, "buffer");
 
 export const leafHash = (entry: Bytes): Bytes => sha256(join(u8(0), entry));
 export const nodeHash = (left: Bytes, right: Bytes): Bytes => sha256(join(u8(1), left, right));
@@ -37,27 +39,6 @@ export class Folder {
     const bytes = this.find(name);
     demand(bytes, `${name} is missing`);
     return bytes;
-  }
-
-  memberFile(name: string, kind: "roll" | "table", members: number, expected: Bytes): MemberFile {
-    const bytes = this.read(name);
-    const entry = (i: number) => bytes.subarray(32 * (i + 1), 32 * (i + 2));
-    const header = utf8(`quorate-${kind}/1\n`.padEnd(32, "\0"));
-    demand(equal(bytes.subarray(0, 32), header), `${name} has the wrong header`);
-    demand(bytes.length === 32 * (members + 1), `${name} has the wrong length`);
-    const actual = root((i) => leafHash(entry(i)), 0, members);
-    demand(equal(actual, expected), `${name} does not have the manifest's root`);
-    return entry;
-  }
-
-  roll(members: number, expected: Bytes): MemberFile {
-    const roll = this.memberFile("roll", "roll", members, expected);
-    const seen = new Set<string>();
-    for (let i = 0; i < members; i++) {
-      seen.add(hex(new Reader(roll(i)).key(`roll key ${i}`).bytes));
-      demand(seen.size > i, `roll key ${i} repeats an earlier one`);
-    }
-    return roll;
   }
 
   /**

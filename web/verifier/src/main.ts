@@ -2,15 +2,17 @@ import { statSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { audit } from "./audit.ts";
 
-const USAGE = `Usage: npx tsx src/main.ts DIR [--election ID] [--receipt FILE]...
+const USAGE = `Usage: npx tsx src/main.ts DIR [--id ID] [--receipt FILE]... [--cores N]
 Checks the public record in DIR and any receipts, and prints one line of JSON.
 Exits 0 if the record is valid, 1 if it is not, and 2 if it could not be checked.`;
 
-function run(): number {
+async function run(): Promise<number> {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
     options: {
-      election: { type: "string" },
+      id: { type: "string" },
+      election: { type: "string" }, // The earlier name of --id.
+      cores: { type: "string" },
       receipt: { type: "string", multiple: true },
       help: { type: "boolean", short: "h" },
     },
@@ -20,14 +22,16 @@ function run(): number {
     return 0;
   }
   const [folder, ...rest] = positionals;
-  const id = values.election?.toLowerCase();
+  const id = (values.id ?? values.election)?.toLowerCase();
   if (folder === undefined || rest.length > 0) throw new Error(`name one folder\n${USAGE}`);
   if (id !== undefined && !/^[0-9a-f]{64}$/.test(id))
     throw new Error("an election id is 64 hex digits");
   if (!statSync(folder, { throwIfNoEntry: false })?.isDirectory()) {
     throw new Error(`${folder} is not a folder. Copy a remote record first, with quorate mirror.`);
   }
-  const report = audit(folder, id, values.receipt);
+  if (!/^[1-9]\d{0,2}$/.test(values.cores ?? "1")) throw new Error("--cores is from 1 to 999");
+  const cores = values.cores === undefined ? undefined : Number(values.cores);
+  const report = await audit(folder, { id, receipts: values.receipt, cores });
   console.log(JSON.stringify(report));
   if (!report.error) return 0;
   const { entry, cause } = report.error;
@@ -36,7 +40,7 @@ function run(): number {
 }
 
 try {
-  process.exitCode = run();
+  process.exitCode = await run();
 } catch (error) {
   console.error(`verifier: ${error instanceof Error ? error.message : error}`);
   process.exitCode = 2;

@@ -17,7 +17,7 @@ test("a bad record gets exit status 1, and a message with the entry and cause", 
 
 test("--election accepts the record's own id and no other", async () => {
   forge(`${folder}/good`, {});
-  const id = audit(`${folder}/good`).election ?? "";
+  const id = (await audit(`${folder}/good`)).election ?? "";
   assert.equal((await verifier(`${folder}/good`, "--election", id)).status, 0);
   assert.equal((await verifier(`${folder}/good`, "--election", "0".repeat(64))).status, 1);
 });
@@ -30,7 +30,7 @@ test("a wrong command line gets exit status 2 and no verdict", async () => {
   }
 });
 
-test("a changed byte in any file gives a refusal, never a crash", () => {
+test("a changed byte in any file gives a refusal, never a crash", async () => {
   forge(`${folder}/bytes`, {});
   const names = ["manifest", "policy", "roll", "tables/2", "checkpoint"];
   for (const name of [...names, tilePath("entries", 0, 7), tilePath(0, 0, 7)]) {
@@ -41,11 +41,11 @@ test("a changed byte in any file gives a refusal, never a crash", () => {
         path,
         good.map((byte, k) => (k === at ? byte ^ 0x41 : byte)),
       );
-      assert.equal(audit(`${folder}/bytes`).ok, false, `${name} at ${at}`);
+      assert.equal((await audit(`${folder}/bytes`)).ok, false, `${name} at ${at}`);
     }
     writeFileSync(path, good);
   }
-  assert.equal(audit(`${folder}/bytes`).ok, true);
+  assert.equal((await audit(`${folder}/bytes`)).ok, true);
 });
 
 test("tile numbers are written in groups of three digits", () => {

@@ -52,7 +52,7 @@ const INVALID: [name: string, Partial<Plan>, entry: number, cause: RegExp][] = [
   ["no option and no abstention", plan(["10 00000 1"]), 1, /0 or 1/],
   ["more places than options", plan([], [], [MOTION, { ...SEATS, k: 5 }]), 0, /choose/],
   ["a majority above the whole", plan([], [], [{ ...MOTION, p: 4 }, SEATS]), 0, /majority/],
-  ["a quorum above the roll", plan([], [quorum(5)]), 0, /quorum/],
+  ["a quorum above the roll", plan([], [quorum(200)]), 0, /quorum/],
   ["a translation that lacks an option", plan([], [french("fr", 3)]), 0, /other options/],
   ["one language twice", plan([], [french("en", 4)]), 0, /twice/],
 ];

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import type { Report } from "../src/audit.ts";
+import { audit, type Report } from "../src/audit.ts";
 import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
 
 const folder = scratch();
@@ -12,11 +12,15 @@ test("both verifiers give the generator's verdict on each spoiled record", AT_ON
     readFileSync(`${folder}/records/expected.json`, "utf8"),
   );
   assert.ok(Object.keys(verdicts).length >= 50);
-  const checks = Object.entries(verdicts).map(([name, expected]) =>
+  const checks = Object.entries(verdicts).map(([name, expected], k) =>
     t.test(name, async () => {
       const report = await agreedReport(`${folder}/records/${name}`);
       assert.equal(report.ok, expected.ok);
       assert.equal(report.error?.entry ?? null, expected.entry);
+      if (expected.ok || k % 3 === 0) {
+        // Many small batches, which finish out of order, give the same report as one.
+        assert.deepEqual(await audit(`${folder}/records/${name}`, { cores: 3, batch: 16 }), report);
+      }
       if (!expected.ok) return;
       assert.equal(report.ballots, expected.ballots);
       assert.deepEqual(report.yes, expected.yes);
