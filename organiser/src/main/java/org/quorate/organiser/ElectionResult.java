@@ -14,6 +14,8 @@ import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.Wording;
 import org.quorate.reader.Outcome;
 import org.quorate.reader.PublicRecord;
 
@@ -21,6 +23,7 @@ import org.quorate.reader.PublicRecord;
  * A final result, with the names and texts that make it readable.
  *
  * @param closes the scheduled closing time; an officer may have closed sooner
+ * @param quorum the ballots without which nothing is decided; 0 if there is no such rule
  * @param closeSize the log's size just after the close entry, at which its root is {@code
  *     closeRoot}
  */
@@ -33,15 +36,13 @@ public record ElectionResult(
     Instant closes,
     int members,
     long ballots,
-    List<Question> questions,
+    int quorum,
+    List<QuestionResult> questions,
     int threshold,
     List<Authority> authorities,
     long closeSize,
     String closeRoot) {
   private static final int VERSION = 1;
-
-  /** Every ballot answers every question, so yes and no add up to the ballots. */
-  public record Question(int number, String text, long yes, long no) {}
 
   /**
    * An authority's part in the count.
@@ -71,6 +72,8 @@ public record ElectionResult(
     if (yes == null) {
       throw new IllegalStateException("the record has no result yet: " + awaited(d, outcome));
     }
+    List<QuestionCount> counts = QuestionCount.all(d, outcome.ballots(), yes);
+    List<Wording> wordings = d.wordings();
     return new ElectionResult(
         VERSION,
         manifest.idHex(),
@@ -80,11 +83,9 @@ public record ElectionResult(
         d.closes(),
         d.members(),
         outcome.ballots(),
-        IntStream.range(0, yes.size())
-            .mapToObj(
-                q ->
-                    new Question(
-                        q + 1, d.questions().get(q), yes.get(q), outcome.ballots() - yes.get(q)))
+        d.ballotsForQuorum(),
+        IntStream.range(0, counts.size())
+            .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q)))
             .toList(),
         d.threshold(),
         IntStream.rangeClosed(1, d.authorities().size())

@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.audit.CountTable;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
-import org.quorate.organiser.ElectionResult.Question;
+import org.quorate.protocol.QuestionCount;
 import org.quorate.wire.Json;
 
 /** A result for programs, for spreadsheets, for print and for a terminal. */
@@ -30,12 +31,13 @@ public final class ResultFiles {
     lines.add(result.title());
     lines.add("Election id " + result.election());
     lines.add("Turnout " + Text.turnout(result.ballots(), result.members()));
-    lines.add("%10s %10s".formatted("yes", "no"));
-    for (Question q : result.questions()) {
-      lines.add(
-          "%10s %10s  %d. %s"
-              .formatted(Text.count(q.yes()), Text.count(q.no()), q.number(), q.text()));
+    if (result.quorum() > 0) {
+      lines.add(Text.quorum(result.ballots(), result.quorum()));
     }
+    lines.addAll(
+        CountTable.lines(
+            result.questions().stream().map(QuestionResult::text).toList(),
+            result.questions().stream().map(q -> q.count(result.ballots())).toList()));
     result.authorities().stream()
         .filter(ElectionResult.Authority::excluded)
         .forEach(
@@ -46,11 +48,38 @@ public final class ResultFiles {
     return lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
+  /** A row for each motion and each option. An option's votes stand under yes. */
   private static byte[] csv(ElectionResult result) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Csv csv = new Csv(bytes, "number", "question", "yes", "no", "ballots", "members");
-    for (Question q : result.questions()) {
-      csv.row(q.number(), q.text(), q.yes(), q.no(), result.ballots(), result.members());
+    Csv csv =
+        new Csv(
+            bytes,
+            "number",
+            "question",
+            "yes",
+            "no",
+            "ballots",
+            "members",
+            "abstain",
+            "decision",
+            "majority",
+            "option");
+    for (QuestionResult q : result.questions()) {
+      QuestionCount count = q.count(result.ballots());
+      boolean motion = !count.rule().hasOptions();
+      for (int row = 0; row < count.decisions().size(); row++) {
+        csv.row(
+            q.number(),
+            q.text(),
+            count.votes().get(row),
+            motion ? count.votes().get(1) : "",
+            result.ballots(),
+            result.members(),
+            q.abstain(),
+            count.decisions().get(row),
+            q.majority(),
+            motion ? "" : count.rule().options().get(row));
+      }
     }
     csv.flush();
     return bytes.toByteArray();

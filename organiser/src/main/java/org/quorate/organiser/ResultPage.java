@@ -6,13 +6,16 @@ import static java.util.stream.Collectors.joining;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.ElectionResult.Authority;
-import org.quorate.organiser.ElectionResult.Question;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionCount;
 
 /** The printable report: one HTML file, with no script and nothing to fetch. */
 final class ResultPage {
@@ -28,10 +31,15 @@ final class ResultPage {
             Map.entry("opens", Text.time(result.opens(), zone)),
             Map.entry("closes", Text.time(result.closes(), zone)),
             Map.entry("turnout", Text.turnout(result.ballots(), result.members())),
+            Map.entry(
+                "quorum",
+                result.quorum() == 0 ? "" : Text.quorum(result.ballots(), result.quorum()) + "."),
             Map.entry("turnoutBar", bar(result.ballots(), result.members(), "absent", "")),
             Map.entry(
                 "questions",
-                result.questions().stream().map(ResultPage::question).collect(joining())),
+                result.questions().stream()
+                    .map(q -> question(q, q.count(result.ballots())))
+                    .collect(joining())),
             Map.entry("threshold", result.threshold() + " of the " + result.authorities().size()),
             Map.entry(
                 "authorities",
@@ -48,26 +56,56 @@ final class ResultPage {
     }
   }
 
-  private static String question(Question q) {
-    long ballots = q.yes() + q.no();
-    String half = "<line x1=\"50%\" x2=\"50%\" y2=\"100%\"/>";
-    return """
-        <li>
-          <p dir="auto">%s</p>
-          %s
-          <p class="counts"><span class="%s">Yes %s (%s%%)</span> %s <span class="%s">No %s (%s%%)</span></p>
-        </li>
-        """
+  private static String question(QuestionResult q, QuestionCount count) {
+    StringBuilder html = new StringBuilder("<li>\n").append(words(q.text(), q.translations()));
+    List<QuestionResult.Option> options = q.options();
+    if (options == null) {
+      html.append(row(count, 0, "Yes", share("No", count, 1)));
+    } else {
+      for (int o = 0; o < options.size(); o++) {
+        String name = words(options.get(o).text(), options.get(o).translations());
+        html.append("<div class=\"option\">" + name + row(count, o, "Votes", "") + "</div>\n");
+      }
+    }
+    String abstained = q.mayAbstain() ? "Abstained: " + Text.count(q.abstain()) + ". " : "";
+    return html
+        + "<p class=\"note\">%sRule: %s.</p>\n</li>\n".formatted(abstained, count.rule().summary());
+  }
+
+  private static String words(String text, @Nullable Map<String, String> translations) {
+    StringBuilder html = new StringBuilder("<p dir=\"auto\">" + SafeText.html(text) + "</p>\n");
+    if (translations != null) {
+      translations.forEach(
+          (language, other) ->
+              html.append(
+                  "<p class=\"note\" lang=\"%s\" dir=\"auto\">%s</p>\n"
+                      .formatted(SafeText.html(language), SafeText.html(other))));
+    }
+    return html.toString();
+  }
+
+  /** The bar, votes and decision of a motion or an option. */
+  private static String row(QuestionCount count, int index, String label, String against) {
+    Majority majority = count.rule().majority();
+    String at = Text.percent(majority.numerator(), majority.denominator());
+    String rest = count.voting() == 0 || against.isEmpty() ? "absent" : "no";
+    return "%s\n<p class=\"counts\">%s <strong class=\"decision\">%s</strong> %s</p>\n"
         .formatted(
-            SafeText.html(q.text()),
-            bar(q.yes(), ballots, ballots == 0 ? "absent" : "no", half),
-            q.yes() > q.no() ? "more" : "",
-            Text.count(q.yes()),
-            Text.percent(q.yes(), ballots),
-            q.yes() == q.no() ? "<span>tied</span>" : "",
-            q.no() > q.yes() ? "more" : "",
-            Text.count(q.no()),
-            Text.percent(q.no(), ballots));
+            bar(
+                count.votes().get(index),
+                count.voting(),
+                rest,
+                "<line x1=\"%s%%\" x2=\"%s%%\" y2=\"100%%\"/>".formatted(at, at)),
+            share(label, count, index),
+            count.decisions().get(index),
+            against);
+  }
+
+  private static String share(String label, QuestionCount count, int index) {
+    long votes = count.votes().get(index);
+    return "<span>%s %s (%s%%)</span>"
+        .formatted(
+            label, Text.count(votes), Text.percent(votes, count.voting(), count.rule().majority()));
   }
 
   /** Drawn in SVG, which browsers print even with backgrounds off. The figures are beside it. */

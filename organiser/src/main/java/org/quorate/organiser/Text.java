@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.protocol.Majority;
 
 /** Keeps people's text inert in a spreadsheet, and shows numbers and times in one way. */
 public final class Text {
@@ -74,6 +75,11 @@ public final class Text {
    * two thirds, three quarters and the whole, and of what those leave.
    */
   static String percent(long part, long whole) {
+    return percent(part, whole, Majority.MORE_THAN_HALF);
+  }
+
+  /** The same, and on its true side of a majority too. */
+  static String percent(long part, long whole, Majority majority) {
     if (whole == 0) {
       return "0.0";
     }
@@ -81,16 +87,26 @@ public final class Text {
       BigDecimal shown =
           BigDecimal.valueOf(100 * part)
               .divide(BigDecimal.valueOf(whole), places, RoundingMode.HALF_UP);
-      BigDecimal twelfths = shown.multiply(new BigDecimal("0.12"));
-      if (Arrays.stream(MARKS)
-          .allMatch(
-              mark -> {
-                int side = Long.signum(12 * part - mark * whole);
-                return side == 0 || side == twelfths.compareTo(BigDecimal.valueOf(mark));
-              })) {
+      if (onItsSide(part, whole, shown, majority.numerator(), majority.denominator())
+          && Arrays.stream(MARKS).allMatch(mark -> onItsSide(part, whole, shown, mark, 12))) {
         return shown.toPlainString();
       }
     }
+  }
+
+  private static boolean onItsSide(
+      long part, long whole, BigDecimal percent, int above, int below) {
+    int side = Long.signum(below * part - above * whole);
+    return side == 0
+        || side
+            == percent
+                .multiply(BigDecimal.valueOf(below))
+                .compareTo(BigDecimal.valueOf(100L * above));
+  }
+
+  static String quorum(long ballots, long quorum) {
+    return "The quorum of %s ballots was %s"
+        .formatted(count(quorum), ballots >= quorum ? "met" : "not met");
   }
 
   static String turnout(long ballots, long members) {

@@ -13,9 +13,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.LocalElection;
+import org.quorate.protocol.Majority;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionRule;
 import org.quorate.reader.Outcome;
 import org.quorate.wire.Json;
+import tools.jackson.databind.JsonNode;
 
 class ResultFilesTest {
   private static final String ROOT = "ab".repeat(32);
@@ -57,8 +60,10 @@ class ResultFilesTest {
         result, Json.read(Files.readAllBytes(dir.resolve("result.json")), ElectionResult.class));
     assertEquals(
         List.of(
-            "\"1\",\"Merge?\",\"6\",\"2\",\"8\",\"10\"",
-            "\"2\",\"'" + HOSTILE + "\",\"4\",\"4\",\"8\",\"10\""),
+            "\"1\",\"Merge?\",\"6\",\"2\",\"8\",\"10\",\"0\",\"carried\",\"more than half\",\"\"",
+            "\"2\",\"'"
+                + HOSTILE
+                + "\",\"4\",\"4\",\"8\",\"10\",\"0\",\"tied\",\"more than half\",\"\""),
         Files.readAllLines(dir.resolve("result.csv")).subList(1, 3));
     String page = Files.readString(dir.resolve("result.html"));
     for (String part :
@@ -73,6 +78,60 @@ class ResultFilesTest {
       assertTrue(page.contains(part), part);
     }
     assertFalse(page.matches("(?s).*(<script|src=|href=|url\\().*"));
+  }
+
+  @Test
+  void aTwoThirdsMotionAndOptionsAreDecidedInEveryFile(@TempDir Path other) throws IOException {
+    List<QuestionRule> rules =
+        List.of(
+            QuestionRule.yesOrNo(true, Majority.atLeast(3, 5)),
+            QuestionRule.among(List.of("Ada", HOSTILE, "Cy"), 2, Majority.PLURALITY));
+    Manifest mixed =
+        LocalElection.offline(3, 4)
+            .members(10)
+            .questions(List.of("Merge?", "Directors"))
+            .rules(rules)
+            .create(other)
+            .folder()
+            .manifest();
+    ElectionResult result =
+        ElectionResult.of(
+            mixed,
+            new Outcome(
+                Outcome.State.FINAL,
+                10_010,
+                List.of(5999L, 4001L, 70L, 50L, 50L, 9900L),
+                List.of(1, 3),
+                List.of(),
+                List.of(),
+                10L,
+                ROOT,
+                null));
+
+    ResultFiles.write(result, other);
+
+    byte[] json = Files.readAllBytes(other.resolve("result.json"));
+    assertEquals(result, Json.read(json, ElectionResult.class));
+    JsonNode questions = Json.read(json, JsonNode.class).get("questions");
+    assertEquals(
+        "10 false \"lost\"",
+        questions.at("/0/abstain")
+            + " "
+            + questions.at("/0/carried")
+            + " "
+            + questions.at("/0/decision"));
+    assertEquals(
+        "{\"text\":\"Ada\",\"votes\":70,\"carried\":true,\"decision\":\"carried\"}",
+        questions.at("/1/options/0").toString());
+    assertFalse(questions.get(1).has("yes"));
+    assertEquals(
+        "2,Directors,50,,10010,10,9900,tied,plurality,'" + HOSTILE,
+        Files.readAllLines(other.resolve("result.csv")).get(3).replace("\"", ""));
+    String page = Files.readString(other.resolve("result.html"));
+    assertTrue(page.contains("Yes 5,999 (59.99%)</span> <strong class=\"decision\">lost"), page);
+    assertFalse(page.contains("<script"));
+    assertTrue(
+        ResultFiles.text(result).matches("(?s).*5,999 +4,001 +10  lost +1. Merge.*at least 3/5.*"));
   }
 
   @Test

@@ -55,6 +55,9 @@ public record Majority(int numerator, int denominator, boolean inclusive) {
     if (equals(MORE_THAN_HALF)) {
       return "more than half";
     }
+    if (equals(PLURALITY)) {
+      return "plurality";
+    }
     return (inclusive ? "at least " : "more than ") + numerator + "/" + denominator;
   }
 }
