@@ -55,7 +55,7 @@ class LabCommandsTest {
   @Test
   void badInputGetsItsCause() throws IOException {
     Path file = dir.resolve("file");
-    assertTrue(run(1, "coercion", "record", file, "--answers", "10").contains("18 digits"));
+    assertTrue(run(1, "coercion", "record", file, "--answers", "10").contains("has 18 questions"));
     assertTrue(
         run(1, "coercion", "record", file, "--answers", REAL, "--absent", "2,3,4,5")
             .contains("too few"));
