@@ -2,6 +2,7 @@ package org.quorate.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
 import org.quorate.board.Batch;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
@@ -33,6 +36,8 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.organiser.ElectionFile;
 import org.quorate.organiser.MemberList;
+import org.quorate.organiser.mail.MailMerge;
+import org.quorate.organiser.setup.Invitation;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
@@ -90,6 +95,7 @@ import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.SigningKey;
 import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
+import org.quorate.voter.terminal.Pasted;
 import org.quorate.wire.TlsIdentity;
 
 /** Every decoder of outside bytes, with a sample to start from. */
@@ -399,6 +405,38 @@ final class Decoders {
         utf8("Members\r\n\r\nMember ID;Name;E-mail\r\n007;\"Ng; Ada\";a@example.org\r\n8;Bo;\r\n"),
         input -> MemberList.of(Files.write(file, input)).check(Progress.NONE));
     add(
+        "member-workbook",
+        workbook(),
+        input -> MemberList.of(Files.write(file, input)).check(Progress.NONE));
+    add(
+        "pasted-code",
+        utf8(
+            "<https://a.example/?u=%2F%23"
+                + Credential.of(manifest, 1, new byte[16]).code(manifest)
+                + "&x>."),
+        input -> Credential.parse(manifest, Pasted.code(new String(input, UTF_8))));
+    add(
+        "pasted-receipt",
+        utf8(
+            "Hi\n> c2sp.org/tlog-proof@v1\n> index 1\n> %1$s=\n>\n> quorate/ab\n> 2\n> %1$s=\n>\n> — quorate/ab %2$s=\n"
+                .formatted("h".repeat(43), "s".repeat(91))),
+        input -> Pasted.receipt(new String(input, UTF_8)));
+    add(
+        "invitation",
+        utf8("quorate://a.example:7000/replica/" + "ab".repeat(32) + "/" + "cd".repeat(16)),
+        input -> Invitation.parse(new String(input, UTF_8)));
+    Path list = scratchFile();
+    add(
+        "mail-template",
+        utf8("Subject: {{title}}\n\nDear {{name|member}}, vote by {{closes}}.\n"),
+        input ->
+            new MailMerge(
+                    MemberList.of(Files.writeString(list, "member_id,name\n1,Al\n")),
+                    manifest,
+                    MailMerge.Kind.REMINDER,
+                    List.of(Files.write(file, input)))
+                .check(Progress.NONE));
+    add(
         "election-file",
         utf8(
             """
@@ -414,6 +452,19 @@ final class Decoders {
             address = "a:1"
             """),
         input -> ElectionFile.read(Files.write(file, input)));
+  }
+
+  private static byte[] workbook() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (Workbook book = new Workbook(bytes, "fuzz", "1.0")) {
+      Worksheet sheet = book.newWorksheet("Members");
+      sheet.value(0, 0, "Member No");
+      sheet.value(1, 0, 41);
+      sheet.style(1, 0).format("0000").set();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 
   private static Path scratchFile() {

@@ -15,7 +15,7 @@ import org.quorate.election.Zones;
 final class LocalTimes {
   private static final Pattern TIME =
       Pattern.compile(
-          "(?i)(\\d{4})-(\\d\\d?)-(\\d\\d?)(?:T|\\h+)(\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9}))?)?"
+          "(?i)(\\d{4})[-/](\\d\\d?)[-/](\\d\\d?)(?:T|\\h+)(\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9}))?)?"
               + "\\h*(Z|[-+]\\d\\d:?\\d\\d)?");
   private static final Pattern OFFSET = Pattern.compile("[-+](0\\d|1[0-4]):[0-5]\\d");
 

@@ -59,16 +59,19 @@ public final class MailServer {
           "give the sender as in 'Our Society <vote@example.org>'.", e);
     }
     domain = from.getAddress().substring(from.getAddress().lastIndexOf('@') + 1);
-    boolean startTls = !wrapped && !LOOPBACK.contains(address.getHost());
+    boolean local = !wrapped && LOOPBACK.contains(address.getHost());
     Properties p = new Properties();
-    p.put("mail.smtp.host", address.getHost());
     p.put(
         "mail.smtp.port",
         Integer.toString(address.getPort() > 0 ? address.getPort() : wrapped ? 465 : 587));
     p.put("mail.smtp.ssl.enable", Boolean.toString(wrapped));
-    p.put("mail.smtp.starttls.enable", Boolean.toString(startTls));
-    p.put("mail.smtp.starttls.required", Boolean.toString(startTls));
-    p.put("mail.smtp.ssl.checkserveridentity", "true");
+    p.put("mail.smtp.starttls.enable", Boolean.toString(!wrapped));
+    p.put("mail.smtp.starttls.required", Boolean.toString(!wrapped && !local));
+    p.put("mail.smtp.ssl.checkserveridentity", Boolean.toString(!local));
+    if (local) {
+      // A relay on this machine may insist on TLS, and as a rule has a self-signed certificate.
+      p.put("mail.smtp.ssl.trust", "*");
+    }
     p.put("mail.smtp.localhost", domain);
     p.put("mail.smtp.connectiontimeout", "30000");
     p.put("mail.smtp.timeout", "300000");

@@ -71,7 +71,7 @@ final class SmtpConnection implements AutoCloseable {
     }
     Session fresh = new Session(server);
     try {
-      fresh.connect(server.user, server.password);
+      fresh.connect(server.address.getHost(), server.user, server.password);
     } catch (AuthenticationFailedException e) {
       throw new IllegalStateException(server.address + " refused the login: " + reason(e), e);
     } catch (MessagingException e) {

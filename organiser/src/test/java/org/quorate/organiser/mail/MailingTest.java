@@ -61,6 +61,7 @@ class MailingTest {
   @TempDir Path dir;
   private SMTPServer server;
   private Mailing mailing;
+  private String host = "127.0.0.1";
   private String password = "right";
   private final List<Mail> inbox = new CopyOnWriteArrayList<>();
   private final List<String> rows = new ArrayList<>();
@@ -162,7 +163,7 @@ class MailingTest {
   }
 
   private Mailing mailing(Kind kind, double rate, int round, boolean resend) throws IOException {
-    URI address = URI.create("smtp://127.0.0.1:" + server.getPortAllocated());
+    URI address = URI.create("smtp://" + host + ":" + server.getPortAllocated());
     mailing =
         new Mailing(
             merge(kind),
@@ -282,6 +283,15 @@ class MailingTest {
     assertRefused("is damaged");
     rows.set(29, rows.get(29).replace(codes.get(29), "00000" + "-00000".repeat(7)));
     assertRefused("line 31: \"129\" has a code that is not of this election");
+  }
+
+  @Test
+  void aServerByAnyOtherAddressIsReachedThereAndMustOfferTls() throws IOException {
+    server.stop();
+    host = "127.0.0.2";
+    server = SMTPServer.port(0).bindAddress(InetAddress.getByName(host)).hostName("other").build();
+    server.start();
+    assertRefused("STARTTLS is required");
   }
 
   private void assertRefused(String complaint) {

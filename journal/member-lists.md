@@ -1,0 +1,49 @@
+# Who is a member, in a list that people keep
+
+## The problem
+
+Release 0.2.0 counted `Number of members,4`, a row of `#N/A` and a translated second header as members, and one person twice as
+`0041` and `41`. Each is a spare credential that nobody owns. Of 17 sample lists it miscounted 7. It also kept only
+three columns, and then erased the secret, so a list with its addresses under `Courriel` ended with codes and nowhere to send them.
+
+## Refuse, leave out or warn
+
+| option | verdict |
+|---|---|
+| Leave doubtful rows out, with a warning | A wrong guess takes away a vote, and warnings scroll past. It would also change which rows a version 1 secret covers |
+| Count them, with a warning | What 0.2.0 did for some. Nobody reads a warning above the number that they wanted |
+| Refuse by line, with `--keep-line` to overrule | Chosen. A wrong guess costs one option, and no row is ever dropped |
+
+Once the roll is made, the same doubts only warn. So a roll that 0.2.0 made with a footer in it still gets its codes.
+
+## Telling a footer from a member
+
+A list of words (total, sum, count) was the first attempt, and fails at the next language or export tool. A footer's first cell
+is instead unlike the other ids: it has no digit, or several words, or is a date. That is refused only at either end of the list,
+and only if the row has no address. In the middle it warns, since real lists have the odd `LIFE` member. The test runs one way: among
+user names, one with a digit is not odd.
+
+`007` and `7` are documented as different ids, and in some societies they are. They are refused as one person only if the names or the
+addresses agree, or if the ids look the same on a screen.
+
+Writing the tests turned up two ways to lose members in silence that no sample had. A sort that takes in the header leaves members above
+it, where they were taken for a title. Two stray quotes fold the rows between them into one cell. The first is now refused, and the second warns.
+
+The checks cost time: 4.2M rows take 11.8 s against 4.2 s, one run each in a 512 MiB heap on a busy machine. We left that, as a list is read a few times in an election.
+
+## A list that is sorted anew
+
+The secret holds only a hash of the ids in order. Dealing out codes by sorted id would accept any order, but needs a second version of the secret, and still
+cannot say what changed. So the ids go in a private file beside the secret, checked against that hash. Without the file, the original order works as before.
+
+## `+tag@example.org`
+
+An apostrophe keeps a spreadsheet from running a cell, and a mailer sends to the apostrophe too. An address made only of letters, digits and `._+-` has
+no bracket, bar or `!`, so it can call nothing, and is written as it is. A spreadsheet may show an error for it. Any other address that starts like a formula goes in `<` and `>`.
+
+The byte-order mark stays, because without it Excel garbles every accented name. Only the quote after it went, which is what strict readers refuse.
+
+## Workbooks
+
+We chose fastexcel-reader, which streams, over Apache POI, which is many times its size; POI was not tried. A cell holds 41 where the sheet shows `0041`, so the
+zeros of a cell's format are applied. 200,000 rows are checked in 1.8 s.
