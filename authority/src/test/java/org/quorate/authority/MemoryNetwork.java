@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.quorate.wire.Cancel;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Handler;
@@ -19,6 +20,12 @@ import org.quorate.wire.Response;
 
 /** A network without sockets, on which a test can put any handler at any address. */
 final class MemoryNetwork implements Network {
+  /** Takes requests, and neither answers nor times out. */
+  static final Handler STALLED = _ -> new CompletableFuture<>();
+
+  /** Requests that a handler is still working on. */
+  final AtomicInteger unanswered = new AtomicInteger();
+
   final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
@@ -42,9 +49,18 @@ final class MemoryNetwork implements Network {
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     Handler handler = handlers.get(to.address());
-    return handler == null
-        ? CompletableFuture.failedFuture(new IOException("nothing listens at " + to))
-        : handler.handle(request).copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    if (handler == null) {
+      return CompletableFuture.failedFuture(new IOException("nothing listens at " + to));
+    }
+    CompletableFuture<Response> reply = handler.handle(request);
+    if (handler.equals(STALLED)) {
+      return reply;
+    }
+    unanswered.incrementAndGet();
+    return reply
+        .whenComplete((_, _) -> unanswered.decrementAndGet())
+        .copy()
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override

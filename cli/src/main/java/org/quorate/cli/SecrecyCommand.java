@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import org.quorate.protocol.Manifest;
 import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Sharing;
 import org.quorate.protocol.lab.Answers;
+import org.quorate.protocol.lab.CarriedNotes;
 import org.quorate.protocol.lab.Coalition;
 import org.quorate.protocol.lab.Rehearsal;
 import org.quorate.reader.CertifiedLog;
@@ -107,7 +109,17 @@ final class SecrecyCommand implements Callable<Integer> {
     BallotLayout layout = election.manifest().parameters().layout();
     boolean[] real = Answers.random(layout, Entropy.secure());
     spec.commandLine().getOut().println("A member votes " + Answers.format(real) + ".");
-    return explain(election.manifest(), election, secrets, election.ballot(0, real));
+    int sealer = Collections.min(colluders);
+    CarriedNotes carried = CarriedNotes.of(election, real, sealer);
+    List<Integer> opened = carried.opened(Set.of(CarriedNotes.Found.DIFFIE_HELLMAN));
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Authority %d is her sealer and carries all her masks. Even given her Diffie-Hellman"
+                + " key it unwraps %d of them. With her ML-KEM key too it would unwrap %d.%n",
+            sealer, opened.size(), carried.opened(EnumSet.allOf(CarriedNotes.Found.class)).size());
+    int status = explain(election.manifest(), election, secrets, carried.ballot());
+    return opened.isEmpty() ? status : 1;
   }
 
   private int onRecord(Recorded where) throws IOException {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -24,13 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.Ballot;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
-import org.quorate.protocol.Parameters;
 import org.quorate.protocol.RelayFrame;
 import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Slot;
@@ -40,7 +37,6 @@ import org.quorate.wire.Response;
 
 /** The member against faulty authorities. */
 class BoothTest extends ClientFixture {
-  private final Parameters parameters = election.manifest.parameters();
 
   enum Fault {
     DEAD,
@@ -284,16 +280,5 @@ class BoothTest extends ClientFixture {
     return call.is("/relay")
         ? RelayFrame.decode(parameters, call.request().body()).jobs().getFirst().member()
         : decode(call).member();
-  }
-
-  private Set<Integer> slots(byte[] ballot, Slot.Kind kind) {
-    List<Slot> slots = Ballot.decode(parameters, ballot).slots();
-    Set<Integer> authorities = new TreeSet<>();
-    for (int j = 1; j <= slots.size(); j++) {
-      if (slots.get(j - 1).kind() == kind) {
-        authorities.add(j);
-      }
-    }
-    return authorities;
   }
 }

@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.quorate.protocol.Authentic;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.BoothRequest;
@@ -53,6 +54,7 @@ final class FakeAuthority {
 
   Response handle(Request http) {
     if (http.path().equals("/ready")) {
+      LockSupport.parkNanos(cluster.helloTakes.toNanos());
       return Response.ok(new byte[Long.BYTES]);
     }
     if (http.path().equals("/ballots") || http.path().startsWith("/members/")) {
@@ -81,6 +83,10 @@ final class FakeAuthority {
           case COMMIT -> sealer.commit(call(authentic)).getFirst().value().encode();
           case RESPOND -> sealer.respond(call(authentic)).getFirst().value().encode();
         });
+  }
+
+  byte[] pass(int member) {
+    return issuer.pass(member);
   }
 
   private byte[] deliver(byte[] openReply, MaskJob job, MaskOrder order) {

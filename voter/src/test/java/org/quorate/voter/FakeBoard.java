@@ -116,8 +116,16 @@ public final class FakeBoard {
     return Response.bytes(status, proven(position, 5).encode());
   }
 
+  /** A certified head of this size, with another root. */
+  synchronized byte[] forkedHead() {
+    return certify(new TreeHead(tree.size(), Merkle.leaf(new byte[1])), 5).note();
+  }
+
   private SignedHead head(int signers) {
-    TreeHead head = tree.head(tree.size());
+    return certify(tree.head(tree.size()), signers);
+  }
+
+  private SignedHead certify(TreeHead head, int signers) {
     var signatures = election.signers.stream().limit(signers).map(s -> s.sign(head, 1)).toList();
     return election.manifest.policy().assemble(head, signatures);
   }

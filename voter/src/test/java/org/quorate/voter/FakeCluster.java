@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ import org.quorate.wire.Response;
 public final class FakeCluster implements Network {
 
   /** A request to an authority or a replica, numbered from 1. */
-  public record Call(boolean toAuthority, int node, Request request) {
+  public record Call(boolean toAuthority, int node, Endpoint to, Request request) {
     public boolean is(String path) {
       return request.path().replaceFirst("^/ahead", "").startsWith(path);
     }
@@ -43,12 +44,16 @@ public final class FakeCluster implements Network {
   public final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   public volatile Conduct conduct = HONEST;
 
+  /** How long a server takes over her first request, by which she judges its later replies. */
+  volatile Duration helloTakes = Duration.ZERO;
+
   /** Whom each authority finds silent. */
   volatile IntFunction<List<Integer>> reports = _ -> List.of();
 
   /** What each authority hands out in place of an honest mask. */
   volatile BiFunction<Integer, MaskReply, MaskReply> masks = (_, honest) -> honest;
 
+  private final CompletableFuture<Response> forGood = new CompletableFuture<>();
   private final List<FakeAuthority> authorities;
 
   public FakeCluster(TestElection election) {
@@ -65,6 +70,16 @@ public final class FakeCluster implements Network {
     return new CompletableFuture<>();
   }
 
+  /** A reply that neither comes nor times out, so that a voter who waits for it hangs. */
+  CompletableFuture<Response> silentForGood() {
+    return forGood;
+  }
+
+  /** The pass that an authority gives a member. */
+  byte[] pass(int authority, int member) {
+    return authorities.get(authority - 1).pass(member);
+  }
+
   /** How many different ballots have been posted. */
   public long distinctBallots() {
     return calls.stream()
@@ -75,17 +90,37 @@ public final class FakeCluster implements Network {
   }
 
   @Override
+  @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-    Call call = new Call(to.address().charAt(0) == 'a', to.address().charAt(1) - '0', request);
+    Call call = new Call(to.address().charAt(0) == 'a', to.address().charAt(1) - '0', to, request);
     calls.add(call);
     Supplier<Response> honest =
         () ->
             call.toAuthority()
                 ? authorities.get(call.node() - 1).handle(request)
                 : board.handle(request);
-    return CompletableFuture.completedFuture(call)
-        .thenComposeAsync(_ -> conduct.answer(call, honest), Thread::startVirtualThread)
-        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    CompletableFuture<Response> reply = new CompletableFuture<>();
+    Cancel timer = after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
+    var _ =
+        CompletableFuture.completedFuture(call)
+            .thenComposeAsync(
+                _ -> {
+                  CompletableFuture<Response> answer = conduct.answer(call, honest);
+                  if (answer.equals(forGood)) {
+                    timer.cancel();
+                  }
+                  return answer;
+                },
+                Thread::startVirtualThread)
+            .whenComplete(
+                (response, failure) -> {
+                  timer.cancel();
+                  var _ =
+                      failure == null
+                          ? reply.complete(response)
+                          : reply.completeExceptionally(failure);
+                });
+    return reply;
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.quorate.protocol.PublicFiles;
 import org.quorate.protocol.Roll;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.Terms;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
@@ -23,7 +24,8 @@ import org.quorate.tlog.SigningKey;
 
 /**
  * Seven authorities and seven replicas, with all their secrets. Authority j is at {@code aJ:1} and
- * replica r at {@code rR:1}. Authority 2's table is wrong for two members.
+ * replica r at {@code rR:1}. Authority 7 has a second server. Authority 2's table is wrong for two
+ * members.
  */
 public final class TestElection implements PublicFiles {
   public static final int MEMBERS = 160;
@@ -40,6 +42,10 @@ public final class TestElection implements PublicFiles {
   private final List<byte[]> tables = new ArrayList<>();
 
   public TestElection() {
+    this(Definition.VERSION);
+  }
+
+  TestElection(int version) {
     List<Definition.Authority> authorities = new ArrayList<>();
     List<Definition.Replica> replicas = new ArrayList<>();
     List<SigningKey> noteKeys = new ArrayList<>();
@@ -51,7 +57,7 @@ public final class TestElection implements PublicFiles {
               "Authority " + n,
               secrets.getLast().publicKeys(),
               filled(n),
-              List.of(address),
+              n == 7 ? List.of(address, "a7:2") : List.of(address),
               address));
       SigningKey log = SigningKey.generate();
       SigningKey cosigner = SigningKey.generate();
@@ -81,6 +87,9 @@ public final class TestElection implements PublicFiles {
             null,
             authorities,
             replicas);
+    if (version == 1) {
+      definition = definition.with(1, Terms.NONE);
+    }
     credentials = Credential.generate(definition, 0, MEMBERS);
     roll = Roll.keys(definition, credentials);
     for (int j = 1; j <= 7; j++) {

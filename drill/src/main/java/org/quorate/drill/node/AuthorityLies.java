@@ -5,13 +5,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.quorate.drill.workload.Lie;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
@@ -30,6 +35,11 @@ final class AuthorityLies {
 
   static Map<Lie, Meddler> of(Manifest manifest, AuthoritySecrets secrets) {
     int number = numberOf(manifest, secrets);
+    List<Integer> others =
+        IntStream.rangeClosed(1, manifest.parameters().authorities())
+            .filter(j -> j != number)
+            .boxed()
+            .toList();
     return Map.of(
         Lie.BAD_MASK,
         new BadMask(
@@ -38,7 +48,16 @@ final class AuthorityLies {
         Lie.WRONG_SUM,
         new WrongSum(manifest, secrets),
         Lie.STALL,
-        new Stall());
+        new Stall(),
+        Lie.BAD_RELAY,
+        new BadRelay(manifest.parameters(), number),
+        Lie.FALSE_SILENCE,
+        new FalseSilence(
+            new ForgedNotes(
+                manifest,
+                number,
+                secrets,
+                mask -> new MaskNote(MaskNote.NO_PASS, others, mask.encode()))));
   }
 
   private static int numberOf(Manifest manifest, AuthoritySecrets secrets) {
@@ -102,6 +121,61 @@ final class AuthorityLies {
           new Opening(
               o.authority(), o.closeSize(), o.closeRoot(), plusOne(o.masks()), o.blinding());
       return wire.send(to, request.withBody(wrong.sign(manifest, secrets)), timeout);
+    }
+  }
+
+  /** Drops, swaps and spoils other authorities' notes, and makes up the board's refusals. */
+  private record BadRelay(Parameters parameters, int number) implements Meddler {
+    private static final List<Integer> REFUSALS = List.of(409, 410, 422);
+
+    @Override
+    public CompletableFuture<Response> incoming(Request request, Handler honest) {
+      String step = ForgedNotes.step(request);
+      if (step.equals("ballots") || request.path().startsWith("/members/")) {
+        int status = REFUSALS.get(ThreadLocalRandom.current().nextInt(REFUSALS.size()));
+        return Response.text(status, "the board refuses this ballot").now();
+      }
+      return honest
+          .handle(request)
+          .thenApply(
+              reply ->
+                  reply.status() == 200 && (step.equals("open") || step.equals("mask"))
+                      ? meddled(BoothRequest.decode(parameters, request.body()).step(), reply)
+                      : reply);
+    }
+
+    private Response meddled(BoothRequest.Step step, Response reply) {
+      Delivery real = Delivery.decode(parameters, step, reply.body());
+      List<byte[]> all = List.copyOf(real.notes().values());
+      SortedMap<Integer, byte[]> notes = new TreeMap<>();
+      ThreadLocalRandom random = ThreadLocalRandom.current();
+      real.notes()
+          .forEach(
+              (j, note) -> {
+                switch (j == number ? 0 : random.nextInt(4)) {
+                  case 0 -> notes.put(j, note);
+                  case 1 -> notes.put(j, all.get(random.nextInt(all.size())));
+                  case 2 -> {
+                    note[random.nextInt(note.length)] ^= 1;
+                    notes.put(j, note);
+                  }
+                  default -> {}
+                }
+              });
+      return Response.ok(real.withNotes(notes).encode());
+    }
+  }
+
+  /** Answers other authorities, with notes that call all of them silent, and never a voter. */
+  private record FalseSilence(ForgedNotes notes) implements Meddler {
+    private static final Set<String> VOTERS =
+        Set.of("ready", "open", "mask", "commit", "respond", "ballots");
+
+    @Override
+    public CompletableFuture<Response> incoming(Request request, Handler honest) {
+      return VOTERS.contains(ForgedNotes.step(request)) || request.path().startsWith("/members/")
+          ? Meddler.silence()
+          : notes.incoming(request, honest);
     }
   }
 

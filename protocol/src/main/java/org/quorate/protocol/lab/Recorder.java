@@ -71,7 +71,11 @@ public final class Recorder {
 
   /** The program's keys for its masks. They come from the seed, so the coercer knows them too. */
   static UnwrapKey unwrapKey(Setup setup) {
-    return UnwrapKey.draw(1, HashStream.of(setup.seed()).absorb(new byte[] {'F'})).getFirst();
+    return UnwrapKey.draw(1, keyStream(setup)).getFirst();
+  }
+
+  static HashStream keyStream(Setup setup) {
+    return HashStream.of(setup.seed()).absorb(new byte[] {'F'});
   }
 
   /** Steps 1 and 2: through the sealer, and directly where it delivers nothing. */

@@ -2,10 +2,12 @@ package org.quorate.protocol.lab;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -112,6 +114,18 @@ class CoercionTest {
         assertCaught(with(real, i, new Exchange(exchange.request(), nudged(exchange.reply()))));
       }
     }
+  }
+
+  /** So only the sealer, which is trusted for receipt-freeness anyway, may be her relay. */
+  @Test
+  void theRecordedSessionIsRelayedAndOnlyItsCarrierCouldTellTheForgedNotes() {
+    Transcript real = record(ELECTION, Program.HASH_IN_CHOICES, Set.of());
+    assertEquals(
+        List.of(1, 1, 1), real.exchanges().stream().map(e -> real.request(e).recipient()).toList());
+    Transcript forged = Forger.forge(real, CLAIMED).orElseThrow();
+    assertEquals(Optional.empty(), Coercer.objection(forged, null));
+    assertFalse(
+        Arrays.equals(real.exchanges().getFirst().reply(), forged.exchanges().getFirst().reply()));
   }
 
   @Test

@@ -50,6 +50,17 @@ class SecrecyTest {
   }
 
   @Test
+  void aSealerThatCarriedEveryMaskOpensNoneWithoutBothOfHerKeys() {
+    CarriedNotes carried = CarriedNotes.of(ELECTION, REAL, 1);
+    assertEquals(List.of(), carried.opened(Set.of()));
+    assertEquals(List.of(), carried.opened(Set.of(CarriedNotes.Found.DIFFIE_HELLMAN)));
+    assertEquals(List.of(), carried.opened(Set.of(CarriedNotes.Found.ML_KEM)));
+    assertEquals(7, carried.opened(Set.of(CarriedNotes.Found.values())).size());
+    assertEquals(
+        Optional.empty(), objection(coalition(ELECTION, carried.ballot(), 1, 2, 3), OTHER));
+  }
+
+  @Test
   void soCanAnOutsider() {
     assertEquals(Optional.empty(), objection(coalition(ELECTION, BALLOT), OTHER));
   }

@@ -1,0 +1,264 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.group.Entropy;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
+import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.UnwrapKey;
+import org.quorate.wire.Caller;
+import org.quorate.wire.Metrics;
+import org.quorate.wire.Pin;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+import org.quorate.wire.Routes;
+
+/** Authority 1 as a relay to the others, with time in the test's hands. */
+@Timeout(120)
+class RelayTest {
+  private static final List<Integer> ALL = List.of(1, 2, 3, 4, 5, 6, 7);
+  private static Fixture fixture;
+
+  private final TestClock clock = new TestClock(Fixture.OPENS);
+  private final AtomicLong uptime = new AtomicLong();
+  private final AtomicLong stamps = new AtomicLong();
+  private final MemoryNetwork network = new MemoryNetwork();
+  private final List<CastingServer> servers = new ArrayList<>();
+  private final List<Routes> routes = new ArrayList<>();
+  private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
+  private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
+  private Peers sealersPeers;
+
+  @BeforeAll
+  static void setUp(@TempDir Path folder) throws IOException {
+    fixture = new Fixture(folder, 200);
+  }
+
+  @BeforeEach
+  void start() {
+    Hours hours = new Hours(fixture.definition, clock);
+    BoardRelay board =
+        new BoardRelay(
+            (_, ballot) -> Response.text(200, "posted " + posted.add(ballot)).now(),
+            _ -> Response.text(404, "none").now());
+    for (int j : ALL) {
+      Authority self = fixture.authority(j);
+      Peers peers = new Peers(self, network, uptime::get);
+      sealersPeers = j == 1 ? peers : sealersPeers;
+      servers.add(new CastingServer(self, hours, peers, 2, 100, uptime::get, new Metrics()));
+      Routes own = new Routes();
+      routes.add(own);
+      servers.getLast().addTo(own, board);
+      self.listing().servers().forEach(at -> network.handlers.put(at, r -> own.handle(from(1, r))));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    servers.forEach(CastingServer::close);
+    network.close();
+  }
+
+  @Test
+  void oneServerGivesHerEveryMaskAndCarriesHerBallotOnce() {
+    assertEquals(421, get("/members/3").status());
+    Attempt voter = attempt(3, 1);
+    Map<Integer, MaskNote> notes = voter.unwrap(key, open(voter).join().body());
+    assertEquals(
+        List.of(404, 421), List.of(get("/members/3").status(), get("/members/3").status()));
+
+    Map<Integer, byte[]> masks = new HashMap<>();
+    notes.forEach((j, note) -> masks.put(j, note.mask()));
+    byte[] committed = voter.ask("/ahead/commit", voter.commitRequest(masks));
+    byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
+    var verifier = new BallotVerifier(fixture.manifest, fixture.election.folder());
+    assertTrue(verifier.verify(List.of(ballot)).getFirst().ok());
+
+    assertEquals(421, post(2, "/ballots", ballot).status());
+    assertEquals(200, post(1, "/ballots", ballot).status());
+    assertEquals(421, post(1, "/ballots", ballot).status());
+    assertEquals(1, posted.size());
+  }
+
+  @Test
+  void aFrameIsTakenOnlyOnItsSealersLinkAndSpendsNoneOfHerAllowance() {
+    MaskJob job = new MaskJob(3, 1, key.wrapKey().group(), key.wrapKey());
+    Request frame =
+        Request.post(Peers.PATH, new RelayFrame(1, Collections.nCopies(48, job)).encode());
+    assertEquals(403, routes.get(1).handle(frame).join().status());
+    assertEquals(403, routes.get(1).handle(from(3, frame)).join().status());
+    for (int i = 0; i < 10; i++) {
+      assertEquals(200, routes.get(1).handle(from(1, frame)).join().status());
+    }
+    Attempt voter = attempt(3, 2);
+    voter.finishFrom(voter.ask("/open", voter.openRequest()));
+  }
+
+  @Test
+  void aStalledAuthorityHoldsUpVotersOnlyUntilItIsFoundSilent() {
+    stall(address(4, 0));
+    CompletableFuture<Response> first = open(attempt(3, 1));
+    watchUntil(_ -> first.isDone());
+    watchUntil(peers -> peers.silent().equals(List.of(4)));
+
+    Attempt voter = attempt(4, 1);
+    byte[] reply = open(voter).join().body();
+    Map<Integer, MaskNote> notes = voter.unwrap(key, reply);
+    assertEquals(List.of(1, 2, 3, 5, 6, 7), List.copyOf(notes.keySet()));
+    assertEquals(List.of(4), notes.get(1).silent());
+    byte[] proofs = delivery(reply).standby();
+    StandbyProofs.decode(proofs).verify(fixture.manifest, 4);
+  }
+
+  @Test
+  void anAuthorityWithOneServerLeftIsNotSilent() {
+    stall(address(7, 0));
+    for (int member = 0; member < 8; member++) {
+      CompletableFuture<Response> reply = open(attempt(member, 1));
+      watchUntil(_ -> reply.isDone());
+      assertTrue(delivery(reply.join().body()).notes().containsKey(7));
+    }
+    network.handlers.remove(address(7, 0));
+    assertTrue(delivery(open(attempt(9, 1)).join().body()).notes().containsKey(7));
+    assertFalse(sealersPeers.silent().contains(7));
+  }
+
+  @Test
+  void anAuthorityThatRefusesIsSilentAtOnceAndBackWithItsFirstAnswer() {
+    var handler = network.handlers.remove(address(5, 0));
+    assertFalse(delivery(open(attempt(3, 1)).join().body()).notes().containsKey(5));
+    assertEquals(List.of(5), sealersPeers.silent());
+
+    network.handlers.put(address(5, 0), handler);
+    assertTrue(delivery(open(attempt(4, 1)).join().body()).notes().containsKey(5));
+    assertEquals(List.of(), sealersPeers.silent());
+  }
+
+  @Test
+  void aMemberWhoCameInTimeMayChangeSealerInTheGracePeriodAndNobodyElse() {
+    Attempt first = attempt(3, 1);
+    byte[] pass = first.unwrap(key, open(first).join().body()).get(2).pass();
+    clock.now = Fixture.CLOSES;
+
+    assertEquals(410, post(2, "/open", openRequest(attempt(3, 2), 2, MaskNote.NO_PASS)).status());
+    assertEquals(410, post(2, "/open", openRequest(attempt(4, 2), 2, pass)).status());
+    assertEquals(410, post(3, "/open", openRequest(attempt(3, 3), 3, pass)).status());
+    Attempt second = attempt(3, 2);
+    byte[] opened = second.ask("/open", openRequest(second, 2, pass));
+    MaskNote late = MaskNote.decode(fixture.manifest.parameters(), delivery(opened).notes().get(2));
+    assertTrue(IntStream.range(0, late.pass().length).allMatch(i -> late.pass()[i] == 0));
+    second.finishFrom(opened);
+  }
+
+  @Test
+  void aSealerWithFarMoreWaitingThanMostIsFloodingEvenWithTwoOthers() {
+    LinkShares shares = new LinkShares(7, 3);
+    for (int sealer = 1; sealer <= 3; sealer++) {
+      assertTrue(shares.enter(sealer, LinkShares.ALLOWANCE));
+      assertFalse(shares.enter(sealer, 1));
+    }
+    assertTrue(shares.enter(4, 200));
+    assertTrue(shares.enter(1, 400));
+  }
+
+  @Test
+  void aDistantServerIsNotSlowAndAShortPauseIsNotSilence() {
+    long ms = Duration.ofMillis(1).toNanos();
+    PeerServer server = new PeerServer(null);
+    server.answered(200 * ms);
+    assertEquals(10 * ms, server.excess(210 * ms));
+
+    server.judge(true, 0);
+    server.judge(true, PeerServer.SILENT_AFTER - 1);
+    assertFalse(server.isSilent());
+    server.judge(true, PeerServer.SILENT_AFTER);
+    server.judge(false, PeerServer.SILENT_AFTER + 1);
+    assertTrue(server.isSilent());
+    server.judge(false, PeerServer.SILENT_AFTER + 1 + PeerServer.RECOVERED_AFTER);
+    assertFalse(server.isSilent());
+  }
+
+  /** Lets time pass, but never while a server that is going to answer is still at work. */
+  private void watchUntil(Predicate<Peers> done) {
+    eventually(
+        "the sealer's judgement",
+        () -> {
+          if (network.unanswered.get() == 0 && !done.test(sealersPeers)) {
+            uptime.addAndGet(Peers.WATCH_EVERY.toNanos());
+            sealersPeers.watch();
+          }
+          return done.test(sealersPeers);
+        });
+  }
+
+  private void stall(String address) {
+    network.handlers.put(address, MemoryNetwork.STALLED);
+  }
+
+  private String address(int authority, int server) {
+    return fixture.definition.authority(authority).servers().get(server);
+  }
+
+  private Delivery delivery(byte[] opened) {
+    return Delivery.decode(fixture.manifest.parameters(), BoothRequest.Step.OPEN, opened);
+  }
+
+  private Attempt attempt(int member, int sealer) {
+    return new Attempt(fixture, member, sealer, this::post);
+  }
+
+  private byte[] openRequest(Attempt voter, int sealer, byte[] pass) {
+    return voter.openRequest(
+        new OpenRequest(stamps.incrementAndGet(), pass, MaskOrder.plain(sealer)));
+  }
+
+  private CompletableFuture<Response> open(Attempt voter) {
+    MaskOrder order = new MaskOrder(ALL, key.wrapKey());
+    byte[] request =
+        voter.openRequest(new OpenRequest(stamps.incrementAndGet(), MaskNote.NO_PASS, order));
+    return routes.getFirst().handle(Request.post("/open", request));
+  }
+
+  private Response post(int authority, String path, byte[] body) {
+    return routes.get(authority - 1).handle(Request.post(path, body)).join();
+  }
+
+  private Response get(String path) {
+    return routes.getFirst().handle(Request.get(path)).join();
+  }
+
+  private static Request from(int authority, Request request) {
+    Caller caller = new Caller(authority, Pin.of(fixture.definition.authority(authority).pin()));
+    return new Request(request.method(), request.path(), request.body(), Map.of(), caller);
+  }
+}
