@@ -22,6 +22,7 @@ import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Parameters;
 import org.quorate.reader.BallotPoster;
 import org.quorate.reader.BoardWatch;
+import org.quorate.reader.Directory;
 import org.quorate.reader.ElectionRepair;
 import org.quorate.reader.Endpoints;
 import org.quorate.reader.HeadTracker;
@@ -106,7 +107,8 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   private final Config config;
-  private final Network network;
+  private final Directory network;
+  private final DataFolder data;
   private final Authority self;
   private final Hours hours;
   private final long startedAt = System.nanoTime();
@@ -116,11 +118,19 @@ public final class AuthorityNode implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private AuthorityNode(Config config, Network network) {
+  private AuthorityNode(Config config, Network sockets) throws IOException {
     this.config = config;
-    this.network = network;
     this.self = Authority.of(config.election(), config.keys());
     this.hours = new Hours(self.definition(), config.clock());
+    data = DataFolder.open(config.data());
+    try {
+      data.claim("authority", self.manifest().idHex(), self.number());
+      network = Directory.ofNode(sockets, self.manifest(), config.election().dir(), data);
+    } catch (IOException | RuntimeException e) {
+      data.close();
+      throw e;
+    }
+    resources.push(data);
   }
 
   /**
@@ -176,8 +186,6 @@ public final class AuthorityNode implements AutoCloseable {
     if (!config.shards().isEmpty() && !addresses.contains(self.listing().counter())) {
       throw new IllegalArgumentException("only the process that runs the counter takes shards");
     }
-    DataFolder data = own(DataFolder.open(config.data()));
-    data.claim("authority", self.manifest().idHex(), self.number());
     Archive archive = new Archive(self, data, onFatal);
     own(Chore.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
@@ -190,21 +198,32 @@ public final class AuthorityNode implements AutoCloseable {
         serve(address, archive, board, files);
       }
     }
-    LOG.info("authority {} is serving at {} ({})", self.number(), addresses, Group.backend());
+    LOG.info(
+        "authority {} is serving at {} ({})",
+        self.number(),
+        addresses.stream().map(first -> network.place(first, self.keys().tls())).toList(),
+        Group.backend());
+  }
+
+  /** With those that notices have added, each of which runs on its own. */
+  private List<String> servers() {
+    return network.book().servers(self.number()).stream().map(Endpoint::address).toList();
   }
 
   private Set<String> addresses() {
-    List<String> servers = self.listing().servers();
+    List<String> servers = servers();
     return switch (config.part()) {
       case Part.All() -> {
-        Set<String> all = new LinkedHashSet<>(servers);
+        Set<String> all = new LinkedHashSet<>(self.listing().servers());
         all.add(self.listing().counter());
         yield all;
       }
       case Part.Server(int index) -> {
         if (index < 0 || index >= servers.size()) {
           throw new IllegalArgumentException(
-              "the definition lists servers 1 to " + servers.size() + " for this authority");
+              "this authority has servers 1 to "
+                  + servers.size()
+                  + ". Add one with quorate notice add-server.");
         }
         yield Set.of(servers.get(index));
       }
@@ -217,9 +236,10 @@ public final class AuthorityNode implements AutoCloseable {
   private void serve(String address, Archive archive, BoardWatch board, ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
-    CastingServer casting =
-        self.listing().servers().contains(address) ? startCasting(routes, metrics) : null;
-    Supplier<Health> outside = Surroundings.of(address, config.certificate(), board, metrics);
+    CastingServer casting = servers().contains(address) ? startCasting(routes, metrics) : null;
+    Supplier<Health> outside =
+        Surroundings.of(
+            network.place(address, self.keys().tls()), config.certificate(), board, metrics);
     Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
     if (address.equals(self.listing().counter())) {

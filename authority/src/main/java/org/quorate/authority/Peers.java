@@ -13,10 +13,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.RelayFrame;
-import org.quorate.reader.Endpoints;
+import org.quorate.reader.AddressBook;
+import org.quorate.reader.Directory;
 import org.quorate.wire.Futures;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
@@ -75,7 +77,8 @@ final class Peers {
   private final Network network;
   private final LongSupplier uptime;
   private final Map<Integer, List<PeerServer>> servers = new TreeMap<>();
-  private final long probeEvery;
+  private final Supplier<AddressBook> books;
+  private long probeEvery;
 
   /** Unanswered frames, oldest first. */
   private final Set<Call> calls = new LinkedHashSet<>();
@@ -88,10 +91,20 @@ final class Peers {
     this.uptime = uptime;
     for (int j = 1; j <= self.parameters().authorities(); j++) {
       if (j != self.number()) {
-        servers.put(
-            j, Endpoints.servers(self.definition(), j).stream().map(PeerServer::new).toList());
+        servers.put(j, new ArrayList<>());
       }
     }
+    books = Directory.books(network, self.definition());
+    addNewServers();
+  }
+
+  private void addNewServers() {
+    servers.forEach(
+        (j, known) ->
+            books.get().servers(j).stream()
+                .skip(known.size())
+                .map(PeerServer::new)
+                .forEach(known::add));
     int count = servers.values().stream().mapToInt(List::size).sum();
     probeEvery = Math.max(PROBE_EVERY, count * PROBE_SPACING);
   }
@@ -122,6 +135,7 @@ final class Peers {
     List<Call> givenUp = new ArrayList<>();
     synchronized (this) {
       long now = uptime.getAsLong();
+      addNewServers();
       judge(now);
       for (Call call : List.copyOf(calls)) {
         if (call.notes.isDone()) {

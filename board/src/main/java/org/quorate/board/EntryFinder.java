@@ -60,7 +60,7 @@ final class EntryFinder {
   }
 
   private int ownerIn(int replica, long bundle) {
-    return Endpoints.bundleOwner(replica, peers.workerCount(replica), bundle);
+    return Endpoints.bundleOwner(replica, peers.keeperCount(replica), bundle);
   }
 
   private boolean isFull(long bundle) {

@@ -21,6 +21,11 @@ public sealed interface Part {
 
   /** The places, from 0, of the workers that this process runs. */
   static List<Integer> workersOf(Part part, Definition.Replica own) {
+    return workersOf(part, own, own.workers().size());
+  }
+
+  /** The same, if notices have made it {@code all} workers. An added one runs on its own. */
+  static List<Integer> workersOf(Part part, Definition.Replica own, int all) {
     int count = own.workers().size();
     return switch (part) {
       case Whole _ -> IntStream.range(0, count).boxed().toList();
@@ -30,9 +35,9 @@ public sealed interface Part {
               .boxed()
               .toList();
       case OneWorker(int number) -> {
-        if (number < 1 || number > count) {
+        if (number < 1 || number > all) {
           throw new IllegalArgumentException(
-              "the definition gives this replica workers 1 to " + count);
+              "this replica has workers 1 to " + all + ". Add one with quorate notice add-worker.");
         }
         yield List.of(number - 1);
       }
@@ -40,8 +45,8 @@ public sealed interface Part {
   }
 
   static boolean hasSequencerOf(Part part, Definition.Replica own) {
-    return !(part instanceof OneWorker)
-        || own.workers().get(workersOf(part, own).getFirst()).peerAddress().equals(own.sequencer());
+    return !(part instanceof OneWorker(int number))
+        || workersOf(SEQUENCER, own).contains(number - 1);
   }
 
   /** See {@link #WHOLE}. */

@@ -1,7 +1,6 @@
 package org.quorate.board;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +8,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.quorate.protocol.Definition;
+import org.quorate.reader.AddressBook;
+import org.quorate.reader.Directory;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Network;
 import org.quorate.wire.Overloaded;
@@ -39,20 +41,16 @@ final class Peers {
   private final int self;
   private final Network network;
   private final Map<Pin, Integer> numbers = new HashMap<>();
-  private final List<List<Endpoint>> workers = new ArrayList<>();
+  private final Supplier<AddressBook> books;
   private final Map<Endpoint, Health> health = new ConcurrentHashMap<>();
 
   Peers(Definition definition, int self, Network network) {
     this.definition = definition;
     this.self = self;
     this.network = network;
+    books = Directory.books(network, definition);
     for (Definition.Replica replica : definition.replicas()) {
-      Pin pin = Pin.of(replica.pin());
-      workers.add(
-          replica.workers().stream()
-              .map(worker -> new Endpoint(worker.peerAddress(), pin))
-              .toList());
-      numbers.put(pin, workers.size());
+      numbers.put(Pin.of(replica.pin()), numbers.size() + 1);
     }
   }
 
@@ -61,7 +59,7 @@ final class Peers {
   }
 
   int count() {
-    return workers.size();
+    return definition.replicas().size();
   }
 
   Set<Pin> pins() {
@@ -82,13 +80,20 @@ final class Peers {
     return new Endpoint(entry.sequencer(), Pin.of(entry.pin()));
   }
 
+  /** With those that notices have added. */
   int workerCount(int replica) {
-    return workers.get(replica - 1).size();
+    return books.get().peerPorts(replica).size();
+  }
+
+  /** Only the definition's workers keep the record's bundles, so that none ever changes hands. */
+  int keeperCount(int replica) {
+    return definition.replica(replica).workers().size();
   }
 
   /** The worker whose lane it is, or with {@code skip} above 0 one that stands in for it. */
   Endpoint worker(int replica, int lane, int skip) {
-    return workers.get(replica - 1).get((lane + skip) % workerCount(replica));
+    List<Endpoint> all = books.get().peerPorts(replica);
+    return all.get((lane + skip) % all.size());
   }
 
   boolean shunned(Endpoint peer) {

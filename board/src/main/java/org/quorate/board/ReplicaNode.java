@@ -15,11 +15,12 @@ import org.quorate.base.Chore;
 import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
-import org.quorate.election.WarmUp;
 import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
 import org.quorate.reader.BoardWatch;
+import org.quorate.reader.Directory;
 import org.quorate.reader.ElectionRepair;
 import org.quorate.reader.Surroundings;
 import org.quorate.sequencer.Committee;
@@ -93,13 +94,17 @@ public final class ReplicaNode implements AutoCloseable {
     }
   }
 
-  private void assemble(Config config, Network network) throws IOException {
-    Replica replica = replica(config, network);
-    Definition.Replica own = config.election().definition().replica(replica.peers().self());
-    List<Integer> workers = Part.workersOf(config.part(), own);
+  private void assemble(Config config, Network sockets) throws IOException {
+    Manifest manifest = config.election().manifest();
+    int self = config.keys().numberIn(manifest.definition());
     DataFolder data = own(DataFolder.open(config.data()));
-    String election = replica.manifest().idHex();
-    data.claim("replica", election, replica.peers().self());
+    String election = manifest.idHex();
+    data.claim("replica", election, self);
+    Directory network = Directory.ofNode(sockets, manifest, config.election().dir(), data);
+    Replica replica = replica(config, network);
+    Definition.Replica own = manifest.definition().replica(self);
+    List<Definition.Worker> all = network.book().workers(self);
+    List<Integer> workers = Part.workersOf(config.part(), own, all.size());
     own(Chore.scrubWhole("scrub-data", data::scrub, config.onFatal()));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
     Supplier<Health> storage = files::health;
@@ -128,7 +133,8 @@ public final class ReplicaNode implements AutoCloseable {
       ordering = sequencer;
     }
     for (int index : workers) {
-      Definition.Worker addresses = own.workers().get(index);
+      Definition.Worker addresses = all.get(index);
+      String published = network.place(addresses.address(), config.keys().tls());
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
       own(worker).routePeers(peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes()));
@@ -141,12 +147,12 @@ public final class ReplicaNode implements AutoCloseable {
                   both(
                       storage,
                       Surroundings.of(
-                          addresses.address(), config.certificate(), board, replica.metrics())))));
+                          published, config.certificate(), board, replica.metrics())))));
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
           index + 1,
-          addresses.address());
+          published);
     }
     peerPorts.forEach(
         (address, routes) ->
@@ -162,7 +168,7 @@ public final class ReplicaNode implements AutoCloseable {
 
   /** When authorities fail, every voter needs their tables at once, so these are read ahead. */
   private static void prepare(ElectionFolder election) {
-    WarmUp.run(election.manifest().parameters());
+    Group.warmUp();
     for (int j = 1; j <= election.definition().authorities().size(); j++) {
       election.table(j).checkAll();
     }

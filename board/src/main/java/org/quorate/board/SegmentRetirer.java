@@ -65,7 +65,7 @@ final class SegmentRetirer {
   /** The least of the workers' own figures, or 0 if one of them does not answer. */
   private long settledInReplica() throws InterruptedException {
     long least = settledHere.getAsLong();
-    for (int sibling = 0; sibling < peers.workerCount(peers.self()); sibling++) {
+    for (int sibling = 0; sibling < peers.keeperCount(peers.self()); sibling++) {
       if (sibling != worker) {
         Endpoint endpoint = peers.worker(peers.self(), sibling, 0);
         try {

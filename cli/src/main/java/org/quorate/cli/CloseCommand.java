@@ -11,7 +11,7 @@ import org.quorate.organiser.Backup;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.ClosingOrder;
-import org.quorate.wire.HttpNetwork;
+import org.quorate.reader.Directory;
 import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +51,7 @@ final class CloseCommand implements Callable<Integer> {
     OfficerKeyring officer = OfficerKeyring.read(keys);
     Backup.requireOfficer(definition, officer);
     confirmation.require("Close \"" + SafeText.spelled(definition.title()) + "\" for good?");
-    try (Network network = HttpNetwork.client(1)) {
+    try (Network network = Directory.open(manifest, folder.dir)) {
       long position =
           new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofSeconds(seconds));
       System.out.println("Closed: the close entry is at log position " + position + ".");

@@ -29,6 +29,7 @@ public final class Main {
           AuthorityCommand.class,
           ReplicaCommand.class,
           StatusCommand.class,
+          NoticeCommand.class,
           VoteCommand.class,
           ReceiptCommand.class,
           CloseCommand.class,

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.quorate.audit.ElectionFiles;
 import org.quorate.audit.Monitor;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.Directory;
 import org.quorate.reader.PublicRecord;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
@@ -64,7 +65,7 @@ final class MonitorCommand implements Callable<Integer> {
       manifest = ElectionFiles.manifest(record, id.get());
     }
     Consumer<String> log = System.out::println;
-    try (Network network = HttpNetwork.client(1);
+    try (Network network = Directory.of(HttpNetwork.client(1), manifest);
         Monitor monitor = new Monitor(manifest, network, out, log)) {
       for (Path head : heads) {
         monitor.offer(head);

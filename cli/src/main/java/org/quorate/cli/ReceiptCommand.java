@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.Directory;
 import org.quorate.reader.PublicRecord;
 import org.quorate.voter.terminal.Pasted;
 import org.quorate.voter.terminal.ReceiptCheck;
@@ -52,7 +53,7 @@ final class ReceiptCommand {
     public Integer call() throws IOException {
       byte[] receipt = Pasted.receipt(SmallFile.readText(file, Pasted.MAX_BYTES));
       Manifest manifest = election.manifest();
-      try (Network network = HttpNetwork.client(1);
+      try (Network network = Directory.of(HttpNetwork.client(1), manifest);
           PublicRecord record =
               fromCopy
                   ? PublicRecord.at(election.source)

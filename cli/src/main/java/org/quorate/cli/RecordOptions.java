@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.quorate.audit.ElectionFiles;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.Directory;
 import org.quorate.reader.PublicRecord;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
@@ -66,7 +67,7 @@ final class RecordOptions {
   }
 
   private static int useReplicas(Manifest manifest, Use use) throws Exception {
-    try (Network network = HttpNetwork.client(NETWORK_THREADS);
+    try (Network network = Directory.of(HttpNetwork.client(NETWORK_THREADS), manifest);
         PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
       return use.with(record, Optional.of(manifest.idHex()));
     }

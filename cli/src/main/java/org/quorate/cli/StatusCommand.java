@@ -8,7 +8,7 @@ import org.quorate.organiser.ClusterStatus;
 import org.quorate.organiser.StatusProbe;
 import org.quorate.organiser.StatusTable;
 import org.quorate.protocol.Manifest;
-import org.quorate.wire.HttpNetwork;
+import org.quorate.reader.Directory;
 import org.quorate.wire.Json;
 import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
@@ -34,7 +34,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(folder.dir);
-    try (Network network = HttpNetwork.client(1)) {
+    try (Network network = Directory.open(manifest, folder.dir)) {
       ClusterStatus status = new StatusProbe(manifest, network).ask(Instant.now());
       System.out.println(
           json

@@ -22,6 +22,7 @@ import org.quorate.organiser.ClusterStatus.State;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.AuthorityStatus;
+import org.quorate.reader.Directory;
 import org.quorate.reader.Endpoints;
 import org.quorate.reader.ReplicaStatus;
 import org.quorate.wire.Endpoint;
@@ -60,15 +61,16 @@ public final class StatusProbe {
 
   private final Manifest manifest;
   private final Definition definition;
-  private final Network network;
+  private final Directory network;
 
   public StatusProbe(Manifest manifest, Network network) {
     this.manifest = manifest;
     this.definition = manifest.definition();
-    this.network = network;
+    this.network = Directory.of(network, manifest);
   }
 
   public ClusterStatus ask(Instant now) {
+    network.askBoard();
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var counters = numbers(definition.authorities()).mapToObj(this::askCounter).toList();
     var servers = numbers(definition.authorities()).mapToObj(this::askServers).toList();
@@ -114,7 +116,7 @@ public final class StatusProbe {
   }
 
   private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {
-    return Endpoints.workers(definition, replica).stream()
+    return network.book().publicPorts(replica).stream()
         .map(
             worker ->
                 askStatus(
@@ -131,7 +133,7 @@ public final class StatusProbe {
   }
 
   private List<CompletableFuture<Part>> askServers(int authority) {
-    return Endpoints.servers(definition, authority).stream()
+    return network.book().servers(authority).stream()
         .filter(server -> !server.address().equals(definition.authority(authority).counter()))
         .map(
             server ->
@@ -147,9 +149,19 @@ public final class StatusProbe {
                     .thenApply(
                         reply ->
                             new Part(
-                                "server", server.address(), reply.state(), null, reply.cause()))
+                                "server",
+                                reply.from().address(),
+                                reply.state(),
+                                null,
+                                reply.cause()))
                     .exceptionally(
-                        e -> new Part("server", server.address(), State.DOWN, null, cause(e))))
+                        e ->
+                            new Part(
+                                "server",
+                                network.book().place(server).address(),
+                                State.DOWN,
+                                null,
+                                cause(e))))
         .toList();
   }
 
@@ -158,16 +170,16 @@ public final class StatusProbe {
     return network
         .send(node, Request.get("/status"), TIMEOUT)
         .thenApply(response -> read(node, response, type, judge))
-        .exceptionally(e -> new Reply<>(node, State.DOWN, null, cause(e)));
+        .exceptionally(e -> new Reply<>(network.book().place(node), State.DOWN, null, cause(e)));
   }
 
-  private static <T> Reply<T> read(
+  private <T> Reply<T> read(
       Endpoint node, Response response, Class<T> type, Function<T, Reply<T>> judge) {
     if (response.status() == 503) {
-      return new Reply<>(node, State.STARTING, null, null);
+      return new Reply<>(network.book().place(node), State.STARTING, null, null);
     }
     if (response.status() != 200) {
-      return new Reply<>(node, State.DOWN, null, "HTTP " + response.status());
+      return new Reply<>(network.book().place(node), State.DOWN, null, "HTTP " + response.status());
     }
     return judge.apply(Json.read(response.body(), type));
   }
@@ -176,7 +188,10 @@ public final class StatusProbe {
   private <T> Reply<T> reply(Endpoint node, T status, @Nullable String election, Health health) {
     if (!manifest.idHex().equals(election)) {
       return new Reply<>(
-          node, State.WRONG_ELECTION, null, brief("it serves the election " + election));
+          network.book().place(node),
+          State.WRONG_ELECTION,
+          null,
+          brief("it serves the election " + election));
     }
     return new Reply<>(
         node, State.of(health.state()), status, health.ready() ? null : brief(health.cause()));

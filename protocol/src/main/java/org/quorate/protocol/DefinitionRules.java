@@ -22,7 +22,7 @@ final class DefinitionRules {
   private static final int MAX_REPLICAS = 64;
 
   /** Servers of one authority, or workers of one replica: the count is one byte. */
-  private static final int MAX_PROCESSES = 255;
+  static final int MAX_PROCESSES = 255;
 
   /** Keeps all sums of times far from overflow, in any language. */
   static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
@@ -132,7 +132,7 @@ final class DefinitionRules {
     }
   }
 
-  private static void address(String address, String who) {
+  static void address(String address, String who) {
     if (!ADDRESS.matcher(address).matches()) {
       throw new IllegalArgumentException("an address of " + who + " is not host:port");
     }

@@ -26,7 +26,8 @@ enum Format {
   RELAY_REPLY(0x28, "reply to a relay frame", 8192),
   AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
   PUBLIC_SUMS(0x31, "public sums", 1024),
-  PRIVATE_SUMS(0x32, "private sums", 192);
+  PRIVATE_SUMS(0x32, "private sums", 192),
+  NOTICE(0x40, "notice", 256);
 
   /** The first version of every format, and the only one of most. */
   static final int VERSION = 1;

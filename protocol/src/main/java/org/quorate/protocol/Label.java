@@ -34,6 +34,7 @@ enum Label {
   DEADLINE,
   EXTENSION,
   AMENDMENT,
+  NOTICE,
   OPENING;
 
   private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');

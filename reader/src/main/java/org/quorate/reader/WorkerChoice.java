@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.quorate.protocol.Definition;
 import org.quorate.wire.Endpoint;
@@ -70,6 +72,7 @@ public final class WorkerChoice {
   }
 
   private final List<List<Worker>> replicas = new ArrayList<>();
+  private final IntFunction<List<Endpoint>> listed;
   private final Network network;
   private final LongSupplier nanos;
   private long receipts;
@@ -81,25 +84,41 @@ public final class WorkerChoice {
   private long newestServed;
 
   public static WorkerChoice of(Definition definition, Network network) {
-    List<List<Endpoint>> workers =
-        IntStream.rangeClosed(1, definition.replicas().size())
-            .mapToObj(replica -> Endpoints.workers(definition, replica))
-            .toList();
-    return new WorkerChoice(workers, network, System::nanoTime);
+    Supplier<AddressBook> books = Directory.books(network, definition);
+    return new WorkerChoice(
+        definition.replicas().size(),
+        replica -> books.get().publicPorts(replica),
+        network,
+        System::nanoTime);
   }
 
   /** Takes each replica's workers, replica 1 first. */
   WorkerChoice(List<List<Endpoint>> workers, Network network, LongSupplier nanos) {
+    this(workers.size(), replica -> workers.get(replica - 1), network, nanos);
+  }
+
+  private WorkerChoice(
+      int count, IntFunction<List<Endpoint>> listed, Network network, LongSupplier nanos) {
+    this.listed = listed;
     this.network = network;
     this.nanos = nanos;
-    long now = nanos.getAsLong();
-    newestServed = now;
-    workers.forEach(own -> replicas.add(own.stream().map(e -> new Worker(e, now)).toList()));
+    newestServed = nanos.getAsLong();
+    IntStream.range(0, count).forEach(_ -> replicas.add(new ArrayList<>()));
+  }
+
+  /** A replica's workers, with any that it has added by now. */
+  private List<Worker> workersOf(int replica) {
+    List<Worker> own = replicas.get(replica - 1);
+    List<Endpoint> all = listed.apply(replica);
+    while (own.size() < all.size()) {
+      own.add(new Worker(all.get(own.size()), nanos.getAsLong()));
+    }
+    return own;
   }
 
   /** Whether some worker of the replica is not being avoided, and has room. */
   public synchronized boolean isQuick(int replica) {
-    for (Worker worker : replicas.get(replica - 1)) {
+    for (Worker worker : workersOf(replica)) {
       if (isQuick(worker)) {
         return true;
       }
@@ -152,14 +171,14 @@ public final class WorkerChoice {
 
   private int unanswered(int replica) {
     int sum = 0;
-    for (Worker worker : replicas.get(replica - 1)) {
+    for (Worker worker : workersOf(replica)) {
       sum += worker.unanswered;
     }
     return sum;
   }
 
   private Worker pick(int replica, long place) {
-    List<Worker> own = replicas.get(replica - 1);
+    List<Worker> own = workersOf(replica);
     Worker first = own.get(Math.floorMod(place, own.size()));
     if (isQuick(first)) {
       return first;

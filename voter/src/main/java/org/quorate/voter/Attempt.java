@@ -62,6 +62,9 @@ final class Attempt {
   /** Her answers changed after the commit, which she therefore never responds to. */
   record Changed(long hello) implements Ending {}
 
+  /** Her sealer has added servers, so she chooses among them afresh. */
+  record MoreServers() implements Ending {}
+
   record Failed(@Nullable Response refusal) implements Ending {}
 
   /** Ends the attempt. The cause is already among her suspicions. */
@@ -104,7 +107,14 @@ final class Attempt {
     boolean opened = false;
     try {
       hello = knownHello;
-      open(hedged);
+      if (parts.setting().home() && hello == NO_HELLO) {
+        int known = parts.servers().of(line.sealer).size();
+        sayHello(hedged);
+        if (parts.servers().of(line.sealer).size() > known) {
+          return new MoreServers();
+        }
+      }
+      open();
       opened = true;
       boolean[] answers = awaitMomentToCommit();
       byte[] response = commit(answers);
@@ -122,12 +132,9 @@ final class Attempt {
   }
 
   /** Opens the session, and fills what slots she can. */
-  private void open(boolean hedged) throws InterruptedException, NoReply, Spoiled {
+  private void open() throws InterruptedException, NoReply, Spoiled {
     long began = System.nanoTime();
     boolean home = parts.setting().home();
-    if (home && hello == NO_HELLO) {
-      sayHello(hedged);
-    }
     MaskOrder order = new MaskOrder(firstWanted(), null);
     UnwrapKey key = home || order.needsRelay(line.sealer) ? curve.drawKey() : null;
     order = new MaskOrder(order.wanted(), key == null ? null : key.wrapKey());

@@ -1,6 +1,7 @@
 package org.quorate.voter;
 
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.Directory;
 import org.quorate.wire.Network;
 
 /** What a client's voters share. None of it can put a slot on standby. */
@@ -14,14 +15,15 @@ record Parts(
     RetryBudget rounds,
     Counters counters) {
 
-  static Parts ofBooth(Manifest manifest, Network network, Curve curve) {
+  static Parts ofBooth(Manifest manifest, Network sockets, Curve curve) {
+    Directory network = Directory.of(sockets, manifest);
     Counters counters = new Counters();
     Board board = new Board(manifest, network, new ForkWatch(manifest, network), counters);
     return new Parts(
         manifest,
         Setting.BOOTH,
         curve,
-        new Servers(manifest.definition(), network),
+        new Servers(network),
         board,
         new Posting(manifest, network, board, counters),
         new RetryBudget(System::nanoTime),
@@ -29,14 +31,16 @@ record Parts(
   }
 
   /** The same booth, with other connections. */
-  Parts over(Network other) {
+  Parts over(Network sockets) {
+    Directory other = servers.directory().over(sockets);
     return with(setting, servers.over(other), board.over(other), other, rounds);
   }
 
   /** A member at home, who shares only arithmetic and what is gathered for reports. */
-  Parts apart(Network own, Setting home) {
+  Parts apart(Network sockets, Setting home) {
+    Directory own = servers.directory().apart(sockets);
     Board hers = new Board(manifest, own, board.forks(), counters);
-    return with(home, servers.apart(own), hers, own, new RetryBudget(System::nanoTime));
+    return with(home, new Servers(own), hers, own, new RetryBudget(System::nanoTime));
   }
 
   private Parts with(Setting where, Servers via, Board at, Network network, RetryBudget budget) {

@@ -98,6 +98,11 @@ final class Round {
               start(runner.sealer, runner.server, hello);
             }
           }
+          case Ended(Runner runner, Attempt.MoreServers _) -> {
+            if (leave(runner)) {
+              start(runner.sealer);
+            }
+          }
           case Ended(Runner runner, Attempt.Failed(Response refusal)) -> {
             nextStart = System.nanoTime() + (leave(runner) ? pauseAfter(refusal) : 0);
             if (heard.getOrDefault(Delay.AUTHORITIES_SAY_CLOSED, 0) >= threshold && !hasSession()) {
@@ -147,9 +152,13 @@ final class Round {
     Servers servers = parts.servers();
     int sealer =
         sealers.stream().filter(j -> !servers.avoids(j)).findFirst().orElse(sealers.getFirst());
-    long turn = (long) member.index() + member.suspicions.round();
-    start(sealer, servers.inOrder(sealer, turn).getFirst(), Attempt.NO_HELLO);
+    start(sealer);
     return true;
+  }
+
+  private void start(int sealer) {
+    long turn = (long) member.index() + member.suspicions.round();
+    start(sealer, parts.servers().inOrder(sealer, turn).getFirst(), Attempt.NO_HELLO);
   }
 
   private synchronized void start(int sealer, Endpoint server, long hello) {

@@ -5,12 +5,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import org.quorate.protocol.Definition;
-import org.quorate.reader.Endpoints;
+import org.quorate.reader.Directory;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
-import org.quorate.wire.Network;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 
@@ -22,37 +19,33 @@ final class Servers {
   /** Resends of a later step that was shed. The last comes over 3 s after the first. */
   private static final int MAX_RESENDS = 7;
 
-  private final List<List<Endpoint>> listed;
-  private final Network network;
+  private final Directory network;
   private final Window window = new Window();
   private final SlowServers slow;
   private final Pace pace;
 
-  Servers(Definition definition, Network network) {
-    this(
-        IntStream.rangeClosed(1, definition.authorities().size())
-            .mapToObj(j -> Endpoints.servers(definition, j))
-            .toList(),
-        network,
-        new SlowServers(),
-        new Pace(SessionTiming.NEXT_SERVER));
+  Servers(Directory network) {
+    this(network, new SlowServers(), new Pace(SessionTiming.NEXT_SERVER));
   }
 
-  private Servers(List<List<Endpoint>> listed, Network network, SlowServers slow, Pace pace) {
-    this.listed = listed;
+  private Servers(Directory network, SlowServers slow, Pace pace) {
     this.network = network;
     this.slow = slow;
     this.pace = pace;
   }
 
   /** Other connections, and the same measures. */
-  Servers over(Network other) {
-    return new Servers(listed, other, slow, pace);
+  Servers over(Directory other) {
+    return new Servers(other, slow, pace);
   }
 
-  /** Other connections, and nothing in common. */
-  Servers apart(Network own) {
-    return new Servers(listed, own, new SlowServers(), new Pace(SessionTiming.NEXT_SERVER));
+  Directory directory() {
+    return network;
+  }
+
+  /** An authority's servers, as far as this client knows. */
+  List<Endpoint> of(int authority) {
+    return network.book().servers(authority);
   }
 
   static boolean isBusy(Response response) {
@@ -70,7 +63,7 @@ final class Servers {
 
   /** An authority's servers from the one at {@code turn} on, with those that are avoided last. */
   List<Endpoint> inOrder(int authority, long turn) {
-    List<Endpoint> all = listed.get(authority - 1);
+    List<Endpoint> all = of(authority);
     if (all.size() == 1) {
       return all;
     }
@@ -84,7 +77,7 @@ final class Servers {
 
   /** Whether every server of an authority has lately kept voters here waiting. */
   boolean avoids(int authority) {
-    for (Endpoint server : listed.get(authority - 1)) {
+    for (Endpoint server : of(authority)) {
       if (!avoids(server)) {
         return false;
       }
@@ -94,7 +87,7 @@ final class Servers {
 
   /** Whether an authority keeps voters here waiting, though it answers the other authorities. */
   boolean needsRelay(int authority) {
-    return avoids(authority) && !slow.isReported(listed.get(authority - 1).getFirst());
+    return avoids(authority) && !slow.isReported(of(authority).getFirst());
   }
 
   void keptWaiting(Endpoint server) {
@@ -102,7 +95,7 @@ final class Servers {
   }
 
   void reportedSilent(int authority) {
-    listed.get(authority - 1).forEach(server -> slow.keptWaiting(server, true));
+    of(authority).forEach(server -> slow.keptWaiting(server, true));
   }
 
   /** One request, sent once. */

@@ -77,6 +77,11 @@ public record ListenOptions(
         address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy, local);
   }
 
+  public ListenOptions publishedAt(String other) {
+    return new ListenOptions(
+        other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, local);
+  }
+
   /** Binds exactly this {@code host:port} in place of the published address. */
   public ListenOptions boundTo(String other) {
     return new ListenOptions(

@@ -1,0 +1,155 @@
+package org.quorate.organiser;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.base.PendingFile;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Keyring;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Notice;
+import org.quorate.reader.AddressBook;
+import org.quorate.reader.Directory;
+import org.quorate.reader.Endpoints;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/** Signs an organisation's next notice, keeps it in the election folder and tells every node. */
+public final class NoticeDesk {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Path file;
+  private final Manifest manifest;
+  private final Definition definition;
+  private final Directory directory;
+
+  public NoticeDesk(Path election, Network network) throws IOException {
+    file = election.resolve(Directory.FILE);
+    manifest = ElectionFolder.readManifest(election);
+    definition = manifest.definition();
+    directory =
+        Directory.of(
+            network, manifest, Directory.read(manifest, new AddressBook(definition), file));
+  }
+
+  /** Safe to repeat. Returns what to tell the operator. */
+  public String publish(Keyring keys, Notice.Change change) throws IOException {
+    Notice.Party party =
+        switch (keys) {
+          case AuthorityKeyring own -> new Notice.Party(true, own.numberIn(definition));
+          case ReplicaKeyring own -> new Notice.Party(false, own.numberIn(definition));
+          default ->
+              throw new IllegalArgumentException("only an authority or a replica has addresses.");
+        };
+    directory.askBoard();
+    List<Notice.Change> changes = new ArrayList<>(directory.book().changes(party));
+    if (changes.isEmpty() || !changes.getLast().equals(change)) {
+      changes.add(change);
+    }
+    Notice notice =
+        keys instanceof ReplicaKeyring own
+            ? Notice.sign(manifest, party, changes, own.signing())
+            : Notice.sign(manifest, party.number(), changes, ((AuthorityKeyring) keys).secrets());
+    requireUsable(notice, change);
+    List<Endpoint> nodes = publicPorts();
+    List<Integer> statuses = post(nodes, notice);
+    long took = statuses.stream().filter(status -> status == 200).count();
+    if (statuses.stream().filter(status -> status == 409).count() > took) {
+      throw new IOException(
+          "the nodes hold a notice of yours that this one does not follow. Run this again.");
+    }
+    directory.adopt(book -> book.with(notice));
+    PendingFile.replace(file, directory.book().encode());
+    return "%d of %d processes took the notice%s It is also in %s.%n%s"
+        .formatted(
+            took,
+            nodes.size(),
+            took > 0
+                ? ", and the others get it from them."
+                : ". Nodes that start on this folder pass it on.",
+            file,
+            nextStep(party, change));
+  }
+
+  private void requireUsable(Notice notice, Notice.Change change) {
+    AddressBook book = directory.book().with(notice);
+    String address =
+        switch (change) {
+          case Notice.AddServer add -> add.address();
+          case Notice.AddWorker add -> add.address();
+          case Notice.Move move -> move.to();
+        };
+    long users =
+        publicPorts(book).filter(node -> book.place(node).address().equals(address)).count();
+    if (users > 1) {
+      throw new IllegalArgumentException("another organisation has the address " + address + ".");
+    }
+    if (users == 1) {
+      int colon = address.lastIndexOf(':');
+      BrowserAddress.fault(
+              address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)))
+          .ifPresent(
+              fault -> {
+                throw new IllegalArgumentException(
+                    "no browser could use " + address + ": " + fault);
+              });
+    }
+  }
+
+  private List<Endpoint> publicPorts() {
+    return publicPorts(directory.book()).toList();
+  }
+
+  private Stream<Endpoint> publicPorts(AddressBook book) {
+    Stream<Endpoint> authorities =
+        IntStream.rangeClosed(1, definition.authorities().size())
+            .boxed()
+            .flatMap(
+                j ->
+                    Stream.concat(
+                        book.servers(j).stream(), Stream.of(Endpoints.counter(definition, j))));
+    Stream<Endpoint> replicas =
+        IntStream.rangeClosed(1, definition.replicas().size())
+            .boxed()
+            .flatMap(r -> book.publicPorts(r).stream());
+    return Stream.concat(authorities, replicas).distinct();
+  }
+
+  private List<Integer> post(List<Endpoint> nodes, Notice notice) {
+    Request request = Request.post(Directory.PATH, notice.encode());
+    return nodes.stream()
+        .map(
+            node ->
+                directory
+                    .send(node, request, TIMEOUT)
+                    .thenApply(Response::status)
+                    .exceptionally(_ -> 0))
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .toList();
+  }
+
+  private String nextStep(Notice.Party party, Notice.Change change) {
+    AddressBook book = directory.book();
+    return switch (change) {
+      case Notice.AddServer _ ->
+          "Now start it: quorate authority run ... --server " + book.servers(party.number()).size();
+      case Notice.AddWorker _ ->
+          "Now start it: quorate replica run ... --worker " + book.workers(party.number()).size();
+      case Notice.Move move ->
+          "Now stop the process at %s, and start it at %s with the same options."
+              .formatted(move.from(), move.to());
+    };
+  }
+}

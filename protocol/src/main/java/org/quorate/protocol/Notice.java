@@ -1,0 +1,187 @@
+package org.quorate.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.SigningKey;
+import org.quorate.group.VerifyingKey;
+
+/**
+ * One organisation's word on where its processes are: every change since the definition, in order,
+ * under its own signature. It names no key, so it can change nothing about whom anyone trusts.
+ */
+public final class Notice {
+  /** The least body that every public port takes. */
+  public static final int MAX_BYTES = 4096;
+
+  /** An authority or a replica, by its number from 1. */
+  public record Party(boolean isAuthority, int number) {
+    @Override
+    public String toString() {
+      return (isAuthority ? "authority " : "replica ") + number;
+    }
+  }
+
+  public sealed interface Change {}
+
+  public record AddServer(String address) implements Change {}
+
+  public record AddWorker(String address, String peerAddress) implements Change {}
+
+  /** Whatever listens at one address now does so at another. */
+  public record Move(String from, String to) implements Change {}
+
+  private static final int ADD_SERVER = 1;
+  private static final int ADD_WORKER = 2;
+  private static final int MOVE = 3;
+
+  private final Party party;
+  private final List<Change> changes;
+  private final byte[] bytes;
+
+  /** Each of the party's addresses as it was first given, to where it is now. */
+  private final Map<String, String> places = new HashMap<>();
+
+  private Notice(Definition definition, Party party, List<Change> changes, byte[] bytes) {
+    this.party = party;
+    this.changes = List.copyOf(changes);
+    this.bytes = bytes;
+    if (bytes.length > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "an organisation's changes may take " + MAX_BYTES + " bytes in all");
+    }
+    int processes = list(definition);
+    for (Change change : changes) {
+      apply(change);
+      processes += change instanceof Move ? 0 : 1;
+    }
+    Parameters.within(processes, 1, DefinitionRules.MAX_PROCESSES, "the processes of " + party);
+  }
+
+  private int list(Definition definition) {
+    Consumer<String> place = address -> places.put(address, address);
+    if (party.isAuthority()) {
+      Definition.Authority own = definition.authority(party.number());
+      own.servers().forEach(place);
+      place.accept(own.counter());
+      return own.servers().size();
+    }
+    Definition.Replica own = definition.replica(party.number());
+    own.workers().forEach(worker -> List.of(worker.address(), worker.peerAddress()).forEach(place));
+    place.accept(own.sequencer());
+    return own.workers().size();
+  }
+
+  private void apply(Change change) {
+    if (!(change instanceof Move) && change instanceof AddServer != party.isAuthority()) {
+      throw new IllegalArgumentException("an authority adds servers, and a replica workers");
+    }
+    switch (change) {
+      case AddServer(String address) -> put(null, address);
+      case AddWorker(String address, String peerAddress) -> {
+        put(null, address);
+        put(null, peerAddress);
+      }
+      case Move(String from, String to) ->
+          put(
+              places.keySet().stream()
+                  .filter(first -> from.equals(places.get(first)))
+                  .findFirst()
+                  .orElseThrow(
+                      () -> new IllegalArgumentException(party + " has nothing at " + from)),
+              to);
+    }
+  }
+
+  private void put(@Nullable String first, String address) {
+    DefinitionRules.address(address, party.toString());
+    if (places.containsValue(address) || (first == null && places.containsKey(address))) {
+      throw new IllegalArgumentException(party + " has used the address " + address + " already");
+    }
+    places.put(first == null ? address : first, address);
+  }
+
+  public static Notice sign(
+      Manifest manifest, int authority, List<Change> changes, AuthoritySecrets secrets) {
+    return sign(manifest, new Party(true, authority), changes, secrets.signing());
+  }
+
+  /** Throws IllegalArgumentException if a change is not possible after those before it. */
+  public static Notice sign(Manifest manifest, Party party, List<Change> changes, SigningKey key) {
+    Writer out =
+        Writer.of(Format.NOTICE)
+            .u8(party.isAuthority() ? 1 : 0)
+            .u8(party.number())
+            .u16(changes.size());
+    for (Change change : changes) {
+      switch (change) {
+        case AddServer(String address) -> out.u8(ADD_SERVER).text(address);
+        case AddWorker(String address, String peer) -> out.u8(ADD_WORKER).text(address).text(peer);
+        case Move(String from, String to) -> out.u8(MOVE).text(from).text(to);
+      }
+    }
+    byte[] signature = key.sign(Label.NOTICE.text(), manifest.statement(out.bytes()));
+    return decode(manifest, out.raw(signature).bytes());
+  }
+
+  /** Checks everything, the signature too, or throws IllegalArgumentException. */
+  public static Notice decode(Manifest manifest, byte[] bytes) {
+    return Reader.whole(Format.NOTICE, bytes, in -> read(manifest, in, bytes.clone()));
+  }
+
+  private static Notice read(Manifest manifest, Reader in, byte[] bytes) {
+    Definition definition = manifest.definition();
+    Party party = new Party(in.flag(), in.u8());
+    int parties =
+        party.isAuthority() ? definition.authorities().size() : definition.replicas().size();
+    Parameters.within(party.number(), 1, parties, "a notice's signer");
+    List<Change> changes = new ArrayList<>();
+    for (int left = in.u16(); left > 0; left--) {
+      changes.add(
+          switch (in.u8()) {
+            case ADD_SERVER -> new AddServer(in.text());
+            case ADD_WORKER -> new AddWorker(in.text(), in.text());
+            case MOVE -> new Move(in.text(), in.text());
+            default -> throw in.malformed("it has a change of an unknown kind");
+          });
+    }
+    byte[] signature = in.signature();
+    VerifyingKey key =
+        party.isAuthority()
+            ? manifest.signingKey(party.number())
+            : VerifyingKey.decode(definition.replica(party.number()).signingKey());
+    if (!key.verifies(
+        Label.NOTICE.text(),
+        manifest.statement(bytes, bytes.length - Sizes.SIGNATURE),
+        signature)) {
+      throw in.malformed("it is not signed by " + party + " of this election");
+    }
+    return new Notice(definition, party, changes, bytes);
+  }
+
+  public Party party() {
+    return party;
+  }
+
+  public List<Change> changes() {
+    return changes;
+  }
+
+  /** Where the address that was first given as this one is now. */
+  public String place(String first) {
+    return places.getOrDefault(first, first);
+  }
+
+  /** Whether it has all of the other's changes, and more. Only such a notice replaces another. */
+  public boolean follows(Notice other) {
+    return changes.size() > other.changes.size()
+        && changes.subList(0, other.changes.size()).equals(other.changes);
+  }
+
+  public byte[] encode() {
+    return bytes.clone();
+  }
+}
