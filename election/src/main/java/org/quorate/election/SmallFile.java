@@ -13,7 +13,7 @@ import java.nio.file.Path;
 public final class SmallFile {
   private SmallFile() {}
 
-  /** The content as UTF-8 text, without the byte-order mark that some editors add. */
+  /** The content as UTF-8 text, with \n for every line ending and no byte-order mark. */
   public static String readText(Path file, int maxBytes) throws IOException {
     byte[] bytes = read(file, maxBytes);
     if (bytes.length > maxBytes) {
@@ -25,7 +25,8 @@ public final class SmallFile {
           .newDecoder()
           .decode(ByteBuffer.wrap(bytes))
           .toString()
-          .replaceFirst("^\uFEFF", "");
+          .replaceFirst("^\uFEFF", "")
+          .replaceAll("\r\n?", "\n");
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(file + " is not UTF-8 text. Save it as UTF-8.", e);
     }

@@ -37,9 +37,10 @@ final class Header {
           "no column is headed %s. The headings are %s."
               .formatted(Text.quoted(emailHeading), Text.quoted(row.texts())));
     }
-    List<Integer> found = headed.isEmpty() ? columnsOfAddresses() : List.of();
+    List<Integer> found = headed.isEmpty() ? columnsOfAddresses(0.5) : List.of();
     email = found.size() == 1 ? found.getFirst() : only(headed, "--email-column");
-    addressCandidates = found.size() > 1 ? found.stream().map(row::get).toList() : List.of();
+    addressCandidates =
+        email < 0 ? columnsOfAddresses(0).stream().map(row::get).toList() : List.of();
   }
 
   /**
@@ -134,7 +135,8 @@ final class Header {
             others.isEmpty() ? "" : ". Also kept: " + Text.quoted(others));
   }
 
-  private List<Integer> columnsOfAddresses() {
+  /** Those near whose top more than this share of the filled cells are addresses. */
+  private List<Integer> columnsOfAddresses(double share) {
     List<Cells> sample = source.top().stream().filter(r -> r.line() > row.line()).toList();
     return IntStream.range(0, width())
         .filter(
@@ -142,7 +144,7 @@ final class Header {
               List<String> cells =
                   sample.stream().map(r -> r.get(column)).filter(c -> !c.isEmpty()).toList();
               long addresses = cells.stream().filter(c -> MailAddress.in(c).isPresent()).count();
-              return 2 * addresses > cells.size();
+              return addresses > share * cells.size();
             })
         .boxed()
         .toList();

@@ -16,7 +16,8 @@ public final class Headings {
           "(member|members|membership)(id|no|nr|num|number|ref|reference)|mitglieds?(nummer|nr|id)"
               + "|(numero|no|n|num)(de|d|di)?(membre|adherent|socio|societaire)|lidnummer"
               + "|medlems(nummer|nr)|rhifaelod",
-          "id|(voter|user|customer|account|employee|contact)(id|no|number)|member");
+          "id|(voter|user|customer|account|employee|contact)(id|no|number)",
+          "member");
   static final List<Pattern> NAME =
       patterns("name|fullname|membername", "displayname|nom|nomcomplet|nombre|nome|naam|namn|enw");
   static final List<Pattern> FIRST_NAME =

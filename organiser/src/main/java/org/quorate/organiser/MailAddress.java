@@ -18,6 +18,8 @@ public final class MailAddress {
           "(?:[^<>@\\r\\n]*+(<))?(?i:mailto:)?(%1$s(?:\\.%1$s)*+)@(%2$s(?:\\.%2$s)++)(>?)"
               .formatted(ATOM, LABEL));
 
+  private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
+
   private MailAddress() {}
 
   /** The bare address, also out of {@code mailto:a@b.org} and {@code Name <a@b.org>}. */
@@ -25,7 +27,7 @@ public final class MailAddress {
     if (cell.indexOf('@') < 0 || cell.length() > MAX_CELL_CHARS) {
       return Optional.empty();
     }
-    Matcher parts = CELL.matcher(cell);
+    Matcher parts = CELL.matcher(INVISIBLE.matcher(cell).replaceAll(""));
     if (!parts.matches() || (parts.group(1) == null) != parts.group(4).isEmpty()) {
       return Optional.empty();
     }

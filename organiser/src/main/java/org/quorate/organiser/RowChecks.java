@@ -2,6 +2,7 @@ package org.quorate.organiser;
 
 import java.util.BitSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.RowSource.Cells;
 
 /** Notes what is wrong or odd in each row of a member list, taken by itself. */
@@ -25,6 +26,8 @@ final class RowChecks {
   private final BitSet filledColumns = new BitSet();
   private int count;
   private int swapped;
+  private int withAddress;
+  private @Nullable Member last;
 
   RowChecks(Header header, Findings findings) {
     this.header = header;
@@ -36,7 +39,7 @@ final class RowChecks {
         .forEach(this::inspectTitle);
     if (!header.addressCandidates.isEmpty()) {
       findings.addressWarnings.add(
-          "the columns %s all hold e-mail addresses. Name the members' own with --email-column"
+          "there are e-mail addresses under %s. Name the column of the members' own with --email-column"
               .formatted(Text.quoted(header.addressCandidates)));
     }
   }
@@ -75,6 +78,8 @@ final class RowChecks {
       }
     }
     boolean addressed = row.address().isPresent();
+    last = row;
+    withAddress += addressed ? 1 : 0;
     if (isWellFormed(row) && looksLikeAMember(row, addressed)) {
       oddIds.add(row, addressed);
       warnOfId(row);
@@ -168,13 +173,16 @@ final class RowChecks {
     findings.addressWarnings.add(
         row.about(
             row.email().isEmpty()
-                ? "has no e-mail address, and needs a letter"
+                ? "counts as a member, but has no e-mail address and needs a letter"
                 : "has %s, which is not one e-mail address. Correct it, or send a letter"
                     .formatted(Text.quoted(row.email()))));
   }
 
   void finish() {
     oddIds.finish();
+    if (last != null && isCount(last)) {
+      findings.doubt(last.line(), last.about("looks like the number of members above it"));
+    }
     if (count == 0 && findings.problems.isEmpty()) {
       findings.problems.add("there is no member below the header");
     }
@@ -183,6 +191,14 @@ final class RowChecks {
           "line %d: the addresses are among the names, and not under %s. Swap the headings"
               .formatted(header.row.line(), Text.quoted(header.row.get(header.email))));
     }
+  }
+
+  /** A last row whose id is the count, and which lacks what the other rows have. */
+  private boolean isCount(Member row) {
+    boolean bare = row.cells.filledFrom(0) == 1 && filledColumns.cardinality() > 1;
+    return count > 1
+        && row.id().replaceAll("[ ,.]", "").equals(Integer.toString(count - 1))
+        && (bare || (row.address().isEmpty() && withAddress == count - 1));
   }
 
   int count() {

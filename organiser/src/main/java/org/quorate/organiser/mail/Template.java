@@ -47,7 +47,7 @@ record Template(String source, Locale language, String subject, String body) {
   }
 
   private static Template parse(String source, Locale language, String text) {
-    Matcher parts = PARTS.matcher(text.replaceAll("\\r\\n?", "\n"));
+    Matcher parts = PARTS.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
           source
