@@ -7,7 +7,7 @@ import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
 const folder = scratch();
 
 test("both verifiers give the generator's verdict on each spoiled record", AT_ONCE, async (t) => {
-  await succeed(`${HOME}web/verifier/test/write-spoiled.sh`, folder);
+  await succeed(`${HOME}scripts/run-test-program`, "SpoiledRecords", `${folder}/records`);
   const verdicts: Record<string, Report & { entry: number | null }> = JSON.parse(
     readFileSync(`${folder}/records/expected.json`, "utf8"),
   );

@@ -38,13 +38,17 @@ final class TestElection {
   final Manifest manifest;
 
   TestElection(Path folder, int members) throws IOException {
-    election =
+    this(
         LocalElection.offline(AUTHORITIES, 4)
             .members(members)
             .questions(QUESTIONS)
             .threshold(4)
             .answersPerLane(10)
-            .create(folder);
+            .create(folder));
+  }
+
+  TestElection(LocalElection election) {
+    this.election = election;
     manifest = election.folder().manifest();
   }
 

@@ -115,7 +115,8 @@ public final class Rehearsal implements PublicFiles {
 
   private static Rehearsal of(
       Definition definition, List<AuthoritySecrets> secrets, RandomGenerator random) {
-    List<Credential> credentials = Credential.generate(definition, 0, definition.members(), random);
+    List<Credential> credentials =
+        Credential.generate(definition, 0, definition.rollSize(), random);
     List<MemberKey> keys = MemberKey.derive(definition, credentials);
     List<Column> tables =
         IntStream.rangeClosed(1, secrets.size())

@@ -1,0 +1,273 @@
+package org.quorate.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.quorate.election.LocalElection;
+import org.quorate.group.Entropy;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseSignature;
+import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Languages;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.OpenReply;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.PrivateSums;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.Result;
+import org.quorate.protocol.Term;
+import org.quorate.protocol.VerifiedBallot;
+import org.quorate.protocol.Wording;
+import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.protocol.lab.RehearsalBooth;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.MerkleTree;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
+import org.quorate.wire.Json;
+
+/** {@code main VERSION SCRATCH OUT} writes one version's vectors, with new keys. */
+public final class MakeVectors {
+  private static final int MEMBERS = 6;
+  private static final Instant CLOSES = Instant.parse("2030-05-14T20:00:00Z");
+  private static final Instant EXTENDED = Instant.parse("2030-05-14T22:00:00Z");
+
+  private final boolean first;
+  private final TestElection parties;
+  private final Rehearsal election;
+  private final Manifest manifest;
+  private final Map<String, String> formats = new TreeMap<>();
+  private final List<byte[]> log = new ArrayList<>();
+  private final List<byte[]> ballots = new ArrayList<>();
+
+  private MakeVectors(int version, Path scratch) throws IOException {
+    first = version == 1;
+    parties = new TestElection(plan(version).create(scratch));
+    Definition plain = parties.manifest.definition();
+    Definition definition =
+        first ? plain : plain.with(Term.QUORUM, 3).with(Term.REGISTRARS, 1).with(Term.SPARES, 2);
+    List<AuthoritySecrets> secrets =
+        IntStream.rangeClosed(1, 5).mapToObj(parties::secrets).toList();
+    election = Rehearsal.of(definition, secrets).withTable(5, new byte[32 * definition.rollSize()]);
+    manifest = election.manifest();
+  }
+
+  public static void main(String[] args) throws IOException {
+    new MakeVectors(Integer.parseInt(args[0]), Path.of(args[1])).write(Path.of(args[2]));
+  }
+
+  private static LocalElection.Builder plan(int version) {
+    List<String> questions = List.of("Accounts?", "Merge?", "Chair", "Directors");
+    LocalElection.Builder plan =
+        LocalElection.offline(5, 4)
+            .version(version)
+            .title("Vectors")
+            .questions(questions)
+            .members(MEMBERS)
+            .answersPerLane(3)
+            .opens(Instant.parse("2030-05-01T09:00:00Z"))
+            .closes(CLOSES);
+    List<String> three = List.of("A", "B", "C");
+    List<String> four = List.of("A", "B", "C", "D");
+    Wording french =
+        new Wording(
+            "fr",
+            "Vecteurs",
+            List.of("Comptes ?", "Fusion ?", "Présidence", "Conseil"),
+            List.of(List.of(), List.of(), three, four));
+    return version == 1
+        ? plan
+        : plan.languages(new Languages("en", List.of(french)))
+            .rules(
+                List.of(
+                    QuestionRule.PLAIN,
+                    QuestionRule.yesOrNo(true, Majority.atLeast(2, 3)),
+                    QuestionRule.among(three, 1, Majority.MORE_THAN_HALF),
+                    QuestionRule.among(four, 3, Majority.PLURALITY)));
+  }
+
+  private void write(Path out) throws IOException {
+    setUp();
+    String code = election.credential(2).code(manifest);
+    String answers = first ? "yes,no,no,yes" : "yes,abstain,2,1+4";
+    String keyRandom = HexFormat.of().formatHex(Entropy.bytes(128));
+    // Her coefficients, a nonce for each bit that is sent, and six more scalars.
+    int scalars = 2 * manifest.parameters().lanes() + (first ? 4 : 12) + 6;
+    String commitRandom = HexFormat.of().formatHex(Entropy.bytes(64 * scalars));
+    cast(new VectorSession(manifest, code, keyRandom, commitRandom), answers);
+    vote(0, first ? "no,no,yes,yes" : "no,yes,2,1+2+3");
+    if (!first) {
+      amendAndExtend();
+    }
+    vote(first ? 1 : MEMBERS, first ? "yes,no,yes,yes" : "yes,no,abstain,abstain");
+    close();
+    count();
+    record(out.resolve("record"));
+
+    // From the three ballots above, and not from any tally.
+    List<Long> yes =
+        first ? List.of(2L, 0L, 2L, 3L) : List.of(2L, 1L, 1L, 0L, 2L, 0L, 2L, 1L, 1L, 1L, 1L);
+    String decisions =
+        first
+            ? "carried;lost;carried;carried"
+            : "carried;lost;lost,carried,lost;carried,tied,tied,tied";
+    Vectors vectors =
+        new Vectors(
+            manifest.idHex(),
+            code,
+            answers,
+            keyRandom,
+            commitRandom,
+            3,
+            yes,
+            Arrays.stream(decisions.split(";")).map(each -> List.of(each.split(","))).toList(),
+            formats);
+    Files.writeString(
+        out.resolve("vectors.json"),
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(vectors) + "\n");
+  }
+
+  private void setUp() {
+    log.add(put("manifest", manifest.encode()));
+    put("definition", manifest.definition().encode());
+    List<byte[]> roots = IntStream.rangeClosed(1, 5).mapToObj(manifest::tableRoot).toList();
+    put("draft", new Manifest.Draft(manifest.definition(), manifest.rollRoot(), roots).encode());
+    put("roll_proof", election.rollProof(2).encode());
+    put("standby_proofs", election.standbyProofs(2, List.of(4, 5)).encode());
+    for (int j = 1; j <= 5; j++) {
+      put("secrets_" + j, election.secrets(j).encode());
+    }
+    put("erased_secrets", election.secrets(1).erased().encode());
+  }
+
+  private void cast(VectorSession session, String answers) {
+    RehearsalBooth booth = new RehearsalBooth(election, VectorSession.AWAY);
+    byte[] ballot =
+        session.cast(
+            answers,
+            (request, reply, step, j, bytes) ->
+                put(reply, booth.ask(step, j, put(request, bytes))));
+    add(put("ballot", ballot));
+    Parameters parameters = manifest.parameters();
+    Delivery opened =
+        Delivery.decode(
+            parameters,
+            BoothRequest.Step.OPEN,
+            HexFormat.of().parseHex(formats.get("open_delivery")));
+    byte[] id = OpenReply.decode(parameters, put("open_reply", opened.openReply())).session();
+    MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
+    put("relay_frame", new RelayFrame(1, List.of(job)).encode());
+    byte[] note = opened.notes().get(3);
+    put("relay_reply", RelayFrame.encodeReply(List.of(note)));
+    byte[] unwrapped = session.key.wrapping(manifest, job, 3, note).unwrap(note);
+    put("mask_reply", MaskNote.decode(parameters, unwrapped).mask());
+    put("commit_mismatch", new CommitReply.Mismatch(booth.sealerSecret()).encode());
+  }
+
+  private void vote(int member, String answers) {
+    add(election.ballot(member, AnswerText.parse(manifest.parameters().layout(), answers)));
+  }
+
+  private void add(byte[] ballot) {
+    ballots.add(ballot);
+    log.add(ballot);
+  }
+
+  private void amendAndExtend() {
+    Amendment amendment = new Amendment(1, MEMBERS);
+    MemberKey registrar = election.key(manifest.definition().registrarIndex(1));
+    log.add(put("amendment", amendment.encode(List.of(amendment.sign(manifest, registrar)))));
+    List<ExtensionSignature> signatures =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(j -> ExtensionSignature.sign(manifest, j, election.secrets(j), EXTENDED))
+            .toList();
+    put("extension_signature", signatures.getFirst().encode());
+    log.add(put("extension", Extension.of(manifest, signatures).encode()));
+  }
+
+  private void close() {
+    TreeHead head = TestElection.tree(log).head(log.size());
+    put(
+        "ordered_close",
+        Close.ordered(manifest, parties.election.officerKeys().signing(), CLOSES, head)
+            .encode(manifest));
+    Close close = Close.scheduled();
+    if (!first) {
+      List<CloseSignature> signatures =
+          IntStream.rangeClosed(2, 4)
+              .mapToObj(j -> CloseSignature.sign(manifest, j, election.secrets(j), EXTENDED, head))
+              .toList();
+      put("close_signature", signatures.getFirst().encode());
+      close = Close.scheduled(manifest, signatures);
+    }
+    log.add(put("scheduled_close", close.encode(manifest)));
+  }
+
+  /** The result rests on the authorities whose slots were not fresh. */
+  private void count() {
+    List<VerifiedBallot> verified =
+        new BallotVerifier(manifest, election).verify(ballots).stream().map(Result::value).toList();
+    PublicSums sums = new PublicSums(manifest.parameters());
+    sums.add(verified);
+    put("public_sums", sums.encode());
+    for (int j : List.of(1, 4)) {
+      PrivateSums own = new PrivateSums(manifest, j, election.secrets(j));
+      own.add(verified);
+      put("private_sums_" + j, own.encode());
+    }
+    byte[] root = TestElection.tree(log).root(log.size()).bytes();
+    log.addAll(election.openings(ballots, log.size(), root).reversed());
+    put("opening", log.getLast());
+  }
+
+  private void record(Path folder) throws IOException {
+    parties.write(folder, manifest, log, 1, 2, 3);
+    TestElection.put(folder.resolve("roll"), column("roll", election.roll()));
+    for (int j = 1; j <= 5; j++) {
+      TestElection.put(folder.resolve("tables/" + j), column("table", election.table(j)));
+    }
+    MerkleTree tree = TestElection.tree(log);
+    SignedHead head = parties.signHead(manifest, tree.head(3), 1, 2, 4);
+    put("receipt", new Receipt(1, tree.inclusion(1, 3), head).encode());
+    TreeHead other = TestElection.tree(List.of(log.get(0), log.get(2), log.get(1))).head(3);
+    ForkEvidence fork = ForkEvidence.atOneSize(head, parties.signHead(manifest, other, 2, 3, 4));
+    put("fork_evidence", fork.withContext(manifest.encode()).encode());
+  }
+
+  private static byte[] column(String kind, byte[] entries) {
+    byte[] file = Arrays.copyOf(("quorate-" + kind + "/1\n").getBytes(UTF_8), 32 + entries.length);
+    System.arraycopy(entries, 0, file, 32, entries.length);
+    return file;
+  }
+
+  private byte[] put(String name, byte[] bytes) {
+    formats.put(name, HexFormat.of().formatHex(bytes));
+    return bytes;
+  }
+}

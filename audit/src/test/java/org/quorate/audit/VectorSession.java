@@ -1,0 +1,101 @@
+package org.quorate.audit;
+
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.Step;
+import org.quorate.protocol.UnwrapKey;
+import org.quorate.protocol.Voter;
+import org.quorate.protocol.VoterSession;
+
+/**
+ * The vectors' session, from fixed random bytes. Authority 1 seals and relays for 3, she asks 2
+ * herself, 4 is on standby, and 5 has a wrong table.
+ */
+final class VectorSession {
+  static final Set<Integer> AWAY = Set.of(4, 5);
+
+  /** Takes each request under its name, and gives the reply. */
+  interface Authorities {
+    byte[] ask(String request, String reply, BoothRequest.Step step, int authority, byte[] bytes);
+  }
+
+  private final Manifest manifest;
+  private final Voter voter;
+  private final VoterSession session;
+  final UnwrapKey key;
+
+  VectorSession(Manifest manifest, String code, String keyRandom, String commitRandom) {
+    this.manifest = manifest;
+    voter = new Voter(manifest);
+    MemberKey member =
+        MemberKey.derive(manifest, List.of(Credential.parse(manifest, code))).getFirst();
+    session = voter.begin(member, 1, reading(commitRandom));
+    key = UnwrapKey.draw(1, reading(keyRandom)).getFirst();
+  }
+
+  /** Returns her ballot. */
+  byte[] cast(String answers, Authorities authorities) {
+    Parameters parameters = manifest.parameters();
+    OpenRequest open =
+        new OpenRequest(1, MaskNote.NO_PASS, new MaskOrder(List.of(1, 3), key.wrapKey()));
+    byte[] reply =
+        authorities.ask(
+            "open_request", "open_delivery", BoothRequest.Step.OPEN, 1, step(voter::open, open));
+    Delivery opened = Delivery.decode(parameters, BoothRequest.Step.OPEN, reply);
+    var _ = step(voter::takeOpen, opened.openReply());
+    take(opened);
+    byte[] mask =
+        step(voter::requestMasks, Map.of(2, new MaskOrder(List.of(2), key.wrapKey()))).get(2);
+    reply = authorities.ask("mask_request", "mask_delivery", BoothRequest.Step.MASK, 2, mask);
+    take(Delivery.decode(parameters, BoothRequest.Step.MASK, reply));
+    session.wantStandby(AWAY);
+    var _ = step(voter::takeStandby, opened.standby());
+    byte[] commit = step(voter::commit, AnswerText.parse(parameters.layout(), answers));
+    reply = authorities.ask("commit_request", "commit_reply", BoothRequest.Step.COMMIT, 1, commit);
+    byte[] respond = step(voter::respond, reply);
+    reply = authorities.ask("respond_request", "seal_reply", BoothRequest.Step.RESPOND, 1, respond);
+    return step(voter::finish, reply);
+  }
+
+  private void take(Delivery delivery) {
+    Map<Integer, byte[]> masks = new TreeMap<>();
+    step(voter::unwrap, new Voter.Wrapped(key, delivery.notes()))
+        .forEach((j, note) -> masks.put(j, MaskNote.decode(manifest.parameters(), note).mask()));
+    var _ = step(voter::takeMasks, masks);
+  }
+
+  private <I, O> O step(Function<List<Voter.In<I>>, List<Step<O>>> step, I value) {
+    return step.apply(List.of(new Voter.In<>(session, value))).getFirst().value();
+  }
+
+  private static RandomGenerator reading(String hex) {
+    ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(hex));
+    return new RandomGenerator() {
+      @Override
+      public void nextBytes(byte[] out) {
+        bytes.get(out);
+      }
+
+      @Override
+      public long nextLong() {
+        return bytes.getLong();
+      }
+    };
+  }
+}

@@ -1,0 +1,223 @@
+package org.quorate.audit;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Authenticator;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseSignature;
+import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.OpenReply;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.PrivateSums;
+import org.quorate.protocol.PublicFiles;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.Result;
+import org.quorate.protocol.RollProof;
+import org.quorate.protocol.SealReply;
+import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.VerifiedBallot;
+import org.quorate.reader.PublicRecord;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Receipt;
+import org.quorate.wire.Json;
+
+/** Today's code reads the frozen bytes, and writes the same ones. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
+class VectorsTest {
+  @Parameter int version;
+  private Path record;
+  private Vectors vectors;
+  private Manifest manifest;
+  private PublicFiles files;
+
+  @BeforeEach
+  void read() throws IOException {
+    Path folder = Path.of("../testdata/vectors/version-" + version);
+    record = folder.resolve("record");
+    vectors = Json.read(Files.readAllBytes(folder.resolve("vectors.json")), Vectors.class);
+    manifest = Manifest.decode(vectors.bytes("manifest"));
+    List<byte[]> columns = new ArrayList<>();
+    for (int k = 0; k <= 5; k++) {
+      columns.add(Files.readAllBytes(record.resolve(k == 0 ? "roll" : "tables/" + k)));
+    }
+    files =
+        new PublicFiles() {
+          @Override
+          public byte[] rollKey(int member) {
+            return standbyEntry(0, member);
+          }
+
+          @Override
+          public byte[] standbyEntry(int column, int member) {
+            return Arrays.copyOfRange(columns.get(column), 32 * (member + 1), 32 * (member + 2));
+          }
+        };
+  }
+
+  @Test
+  void theSameSecretsGiveTheSameSetUp() {
+    assertEquals(vectors.id(), manifest.idHex());
+    Definition definition = manifest.definition();
+    assertEquals(version, definition.version());
+    same("definition", definition.encode());
+    Manifest.Draft draft = Manifest.Draft.decode(vectors.bytes("draft"));
+    same(
+        "manifest",
+        draft
+            .seal(IntStream.rangeClosed(1, 5).mapToObj(j -> draft.sign(j, secrets(j))).toList())
+            .encode());
+    same("erased_secrets", secrets(1).erased().encode());
+    assertArrayEquals(
+        files.standbyEntry(4, 2),
+        StandbyTable.entries(definition, 4, secrets(4), 2, files.rollKey(2)));
+    assertEquals(vectors.code(), Credential.parse(manifest, vectors.code()).code(manifest));
+    RollProof proof = RollProof.decode(vectors.bytes("roll_proof"));
+    proof.verify(manifest, 2);
+    same("roll_proof", proof.encode());
+    same("standby_proofs", StandbyProofs.decode(vectors.bytes("standby_proofs")).encode());
+  }
+
+  @Test
+  void theSameRandomBytesGiveTheSameRequestsAndBallot() {
+    byte[] ballot =
+        new VectorSession(manifest, vectors.code(), vectors.keyRandom(), vectors.commitRandom())
+            .cast(
+                vectors.answers(),
+                (request, reply, _, j, bytes) -> {
+                  sameButSignature(request, bytes);
+                  BoothRequest frozen =
+                      BoothRequest.decode(manifest.parameters(), vectors.bytes(request));
+                  assertTrue(
+                      new Authenticator(manifest, j, files)
+                          .authenticate(List.of(frozen))
+                          .getFirst()
+                          .ok());
+                  return vectors.bytes(reply);
+                });
+    sameButSignature("ballot", ballot);
+  }
+
+  @Test
+  void eachMessageIsWrittenAsItWasRead() {
+    Parameters p = manifest.parameters();
+    same("open_reply", OpenReply.decode(p, vectors.bytes("open_reply")).encode());
+    same("mask_reply", MaskReply.decode(p, vectors.bytes("mask_reply")).encode());
+    same("commit_reply", CommitReply.decode(p, vectors.bytes("commit_reply")).encode());
+    same("commit_mismatch", CommitReply.decode(p, vectors.bytes("commit_mismatch")).encode());
+    same("seal_reply", SealReply.decode(p, vectors.bytes("seal_reply")).encode());
+    same(
+        "open_delivery",
+        Delivery.decode(p, BoothRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
+    same(
+        "mask_delivery",
+        Delivery.decode(p, BoothRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
+    RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
+    same("relay_frame", frame.encode());
+    same("relay_reply", RelayFrame.encodeReply(frame.decodeReply(p, vectors.bytes("relay_reply"))));
+    for (String close : List.of("ordered_close", "scheduled_close")) {
+      same(close, Close.decode(manifest, vectors.bytes(close)).encode(manifest));
+    }
+    sameButSignature(
+        "opening", Opening.decode(manifest, vectors.bytes("opening")).sign(manifest, secrets(1)));
+    if (version > 1) {
+      assertEquals(
+          new Amendment(1, 6), Amendment.decode(manifest, files, vectors.bytes("amendment")));
+      Extension extension = Extension.decode(manifest, vectors.bytes("extension"));
+      same("extension", extension.encode());
+      same(
+          "extension_signature",
+          ExtensionSignature.sign(manifest, 1, secrets(1), extension.deadline()).encode());
+      same(
+          "close_signature",
+          CloseSignature.decode(manifest, vectors.bytes("close_signature")).encode());
+    }
+  }
+
+  @Test
+  void theRecordGivesTheSameSumsAndDecisions() throws IOException {
+    List<VerifiedBallot> ballots = new ArrayList<>();
+    AuditReport report;
+    try (PublicRecord source = PublicRecord.folder(record)) {
+      report = new Audit(source).election(vectors.id()).run();
+    }
+    assertTrue(report.ok(), report.text());
+    assertEquals(vectors.ballots(), report.ballots());
+    assertEquals(vectors.yes(), report.yes());
+    assertEquals(
+        vectors.decisions().toString(),
+        report.questions().stream().map(QuestionCount::decisions).toList().toString());
+
+    int size = (int) report.size();
+    byte[] bundle = Files.readAllBytes(record.resolve("tile/entries/000.p/" + size));
+    new BallotVerifier(manifest, files)
+        .verify(EntryBundle.decode(bundle, size)).stream()
+            .filter(Result::ok)
+            .forEach(verdict -> ballots.add(verdict.value()));
+    PublicSums sums = new PublicSums(manifest.parameters());
+    sums.add(ballots);
+    same("public_sums", sums.encode());
+    for (int j : List.of(1, 4)) {
+      PrivateSums own = new PrivateSums(manifest, j, secrets(j));
+      own.add(ballots);
+      same("private_sums_" + j, own.encode());
+    }
+  }
+
+  @Test
+  void theReceiptAndTheEvidenceHold() {
+    same(
+        "receipt",
+        Receipt.verify(vectors.bytes("receipt"), vectors.bytes("ballot"), manifest.policy())
+            .encode());
+    ForkEvidence fork = ForkEvidence.verify(vectors.bytes("fork_evidence"), manifest.policy());
+    assertEquals(Set.of(2, 4), fork.doubleSigners());
+    same("fork_evidence", fork.encode());
+  }
+
+  private AuthoritySecrets secrets(int authority) {
+    return AuthoritySecrets.decode(vectors.bytes("secrets_" + authority));
+  }
+
+  private void same(String format, byte[] bytes) {
+    assertArrayEquals(vectors.bytes(format), bytes, format);
+  }
+
+  /** A signature's nonce is new every time. */
+  private void sameButSignature(String format, byte[] bytes) {
+    byte[] frozen = vectors.bytes(format);
+    assertArrayEquals(
+        Arrays.copyOf(frozen, frozen.length - 64), Arrays.copyOf(bytes, bytes.length - 64), format);
+  }
+}

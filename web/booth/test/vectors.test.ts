@@ -1,0 +1,105 @@
+// The page's protocol against testdata/vectors, whose README describes the session.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { type TestContext, test } from "node:test";
+import { bytesToHex, bytesToNumberLE, hexToBytes } from "@noble/curves/utils.js";
+import { at, type Bytes, concat, fromUtf8 } from "../src/protocol/bytes.ts";
+import { readCode } from "../src/protocol/credential.ts";
+import { readAmendment, readClose, readExtension } from "../src/protocol/entries.ts";
+import { encodeScalars } from "../src/protocol/group.ts";
+import { readManifest } from "../src/protocol/manifest.ts";
+import { answersOf, type Choice, decide } from "../src/protocol/questions.ts";
+import { type Delivery, readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
+import { Session } from "../src/protocol/session.ts";
+import { leafHash } from "../src/tlog/merkle.ts";
+import { checkLeaf, readReceipt } from "../src/tlog/receipt.ts";
+import { ROOT } from "./support/programs.ts";
+
+/** Runs `work` with these as the first random bytes that it draws, all of which it must use. */
+function drawing<T>(t: TestContext, bytes: Bytes, work: () => T): T {
+  let used = 0;
+  const fake = t.mock.method(crypto, "getRandomValues", (out: Bytes) => {
+    out.set(bytes.subarray(used, used + out.length));
+    used += out.length;
+    return out;
+  });
+  const value = work();
+  fake.mock.restore();
+  assert.ok(used >= bytes.length);
+  return value;
+}
+
+for (const version of [1, 2]) {
+  const file = `${ROOT}testdata/vectors/version-${version}/vectors.json`;
+  const vectors = JSON.parse(readFileSync(file, "utf8"));
+  const frozen = (format: string): Bytes => hexToBytes(vectors.formats[format]);
+  const manifest = readManifest(frozen("manifest"), vectors.id);
+
+  test(`the same random bytes give version ${version}'s requests and ballot`, (t) => {
+    const sameButSignature = (format: string, bytes: Bytes) =>
+      assert.equal(
+        bytesToHex(bytes.slice(0, -64)),
+        bytesToHex(frozen(format).slice(0, -64)),
+        format,
+      );
+    const member = readCode(manifest, vectors.code);
+    assert.ok("member" in member);
+    const session = new Session(manifest, member, 1);
+    const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
+    const take = ({ notes }: Delivery) => {
+      for (const [j, wrapped] of notes) {
+        const note = key.unwrap(session.name, j, wrapped);
+        assert.ok(note && session.takeMask(j, note.maskReply));
+      }
+    };
+
+    const ticket = new Uint8Array(32).fill(1, 7, 8);
+    sameButSignature("open_request", session.openRequest(ticket, key.order([1, 3])));
+    const { openReply, delivery } = readOpened(manifest, frozen("open_delivery"));
+    session.takeOpenReply(openReply);
+    take(delivery);
+    sameButSignature("mask_request", session.maskRequest(2, key.order([2])));
+    take(readMasks(manifest, frozen("mask_delivery")));
+    session.takeStandby([4, 5], delivery.standbyProofs);
+
+    // The page draws her coefficients last, and the salt as 32 bytes.
+    const random = hexToBytes(vectors.commit_random);
+    const coefficients = 64 * (manifest.threshold - 1) * manifest.lanes;
+    const salt = encodeScalars(bytesToNumberLE(random.slice(-64)));
+    drawing(t, concat(random.slice(coefficients, -64), salt), () => session.prepare());
+    const choices = (vectors.answers as string)
+      .split(",")
+      .map((word) =>
+        /^\d/.test(word) ? word.split("+").map((n) => Number(n) - 1) : (word as Choice),
+      );
+    const answers = answersOf(manifest.layout, choices);
+    const commit = drawing(t, random.slice(0, coefficients), () => session.commit(answers));
+    sameButSignature("commit_request", commit);
+    sameButSignature("respond_request", session.respond(frozen("commit_reply")));
+    sameButSignature("ballot", session.finish(frozen("seal_reply")));
+  });
+
+  test(`version ${version}'s receipt, entries and counts are read`, () => {
+    const receipt = readReceipt(manifest, fromUtf8(frozen("receipt")));
+    checkLeaf(receipt, leafHash(frozen("ballot")));
+    assert.equal(receipt.position, 1);
+    const counts = decide(manifest.layout, manifest.ballotsForQuorum, vectors.ballots, vectors.yes);
+    assert.deepEqual(
+      counts.map(({ decisions }) => decisions),
+      vectors.decisions,
+    );
+
+    const [closes, extended] = ["20", "22"].map((hour) => Date.parse(`2030-05-14T${hour}:00Z`));
+    assert.deepEqual(
+      ["scheduled_close", "ordered_close"].map((format) => readClose(manifest, frozen(format), 9)),
+      [
+        { position: 9, byOfficer: false, time: version === 1 ? closes : extended },
+        { position: 9, byOfficer: true, time: version === 1 ? undefined : closes },
+      ],
+    );
+    if (version === 1) return;
+    assert.equal(readExtension(frozen("extension")), extended);
+    assert.deepEqual(readAmendment(frozen("amendment")), { revoked: 1, activates: true });
+    assert.equal(at(at(manifest.wordings, 1).questions, 2), "Présidence");
+  });
+}
