@@ -3,17 +3,19 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
+import english from "./static/texts.json" with { type: "json" };
 
 const here = (path: string) => fileURLToPath(new URL(path, import.meta.url));
 
 export const STATIC = here("static");
 
-/** The oldest browsers that work. start.ts tells older ones so, and docs/members.md lists them. */
-const OLDEST = ["chrome87", "firefox85", "safari14.1", "ios14.5"];
+/** The oldest browsers that work. old-browser.js tells older ones so. */
+const OLDEST = ["chrome98", "firefox94", "safari15.4"];
 
 const SCRIPTS = [
-  { name: "page.js", source: "src/main.ts" },
-  { name: "worker.js", source: "src/worker.ts" },
+  { name: "page.js", source: "src/main.ts", target: OLDEST },
+  { name: "worker.js", source: "src/worker.ts", target: OLDEST },
+  { name: "old-browser.js", source: "src/old-browser.ts", target: "es2015" },
 ];
 
 /** Each script's text, by its file name. */
@@ -23,16 +25,17 @@ export async function bundle(): Promise<Map<string, string>> {
 May include Comlink (Copyright 2019 Google LLC, https://www.apache.org/licenses/LICENSE-2.0),
 and the @noble libraries, under this licence:\n\n${licence.trim()}\n*/`;
   const scripts = new Map<string, string>();
-  for (const { name, source } of SCRIPTS) {
+  for (const { name, source, target } of SCRIPTS) {
     const { outputFiles } = await build({
       absWorkingDir: here("."),
       entryPoints: [source],
       bundle: true,
       minify: true,
       format: "iife",
-      target: OLDEST,
+      target,
+      define: { TOO_OLD: JSON.stringify(english["error.old"]) },
       legalComments: "none",
-      banner: { js: banner },
+      banner: { js: target === OLDEST ? banner : "" },
       write: false,
     });
     scripts.set(name, outputFiles.map((file) => file.text).join(""));

@@ -1,6 +1,6 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
+import { isTooOld } from "./device/browser.ts";
 import { startClient } from "./device/worker-link.ts";
-import { Invalid } from "./protocol/bytes.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { Frame, type PageName } from "./ui/frame.ts";
 import { Language, type SiteTexts } from "./ui/language.ts";
@@ -23,7 +23,7 @@ async function start(): Promise<void> {
   const prefix = relay || "https://";
   const bytes = ownFile("manifest").then(async (file) => new Uint8Array(await file.arrayBuffer()));
   const client = startClient(bytes, election, prefix);
-  client.catch(() => {}); // Whoever uses the client reports its failure.
+  client.catch(() => {}); // It is awaited below.
   const texts: SiteTexts = await (await ownFile("texts.json")).json();
   useTexts(texts); // For an error in the manifest.
   const language = new Language(readManifest(await bytes, election), texts);
@@ -37,11 +37,16 @@ async function start(): Promise<void> {
     receipt: (screen) => receiptPage(site, screen),
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
   }).mount(page as PageName, language.links());
+  await client;
 }
 
-start().catch((error: unknown) => {
+/** Without the right manifest, signed by all, there is no page. */
+function fail(error: unknown): void {
+  console.error(error);
   const screen = new Screen("Quorate");
   document.body.replaceChildren(screen.element);
-  screen.showFailure(error instanceof Invalid ? "error.id" : "error.load");
-  console.error(error);
-});
+  // By name, since the worker's errors lose their class on the way.
+  screen.showFailure((error as Error).name === "Invalid" ? "error.id" : "error.load");
+}
+
+if (!isTooOld()) start().catch(fail);

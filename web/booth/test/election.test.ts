@@ -353,7 +353,7 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
     yes,
   );
   assert.equal(await page.locator("body img, body script").count(), 0);
-  await page.getByRole("main").getByText("The returning officer closed the voting").waitFor();
+  await page.getByRole("main").getByText("The returning officer closed the voting on").waitFor();
   await scan(page, "result-phone");
   await checkReceipt(page, receiptFile());
   await page.getByText("It is in the count").waitFor();

@@ -1,6 +1,8 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
 import { at, type Bytes, equal } from "../protocol/bytes.ts";
-import { readCode } from "../protocol/credential.ts";
+import { readCode } from "../protocol/code.ts";
+import { memberKey } from "../protocol/credential.ts";
+import { checkSignature } from "../protocol/group.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import { readReceipt } from "../tlog/receipt.ts";
 import { movesDeadline } from "./attempt.ts";
@@ -22,12 +24,19 @@ export class Client {
   private made: Made | undefined;
   private greeted: number | undefined;
 
-  /** `roundTrip` is what the page knows of her link, in milliseconds. */
+  /**
+   * Throws Invalid unless every authority has signed the manifest. `roundTrip` is what the page knows
+   * of her link, in milliseconds.
+   */
   constructor(
     manifest: Manifest,
     network: Network,
     private readonly roundTrip: number,
   ) {
+    const { draft, signatures } = manifest.signed;
+    for (const [i, { signingKey }] of manifest.authorities.entries()) {
+      checkSignature(signingKey, "manifest", draft, at(signatures, i));
+    }
     this.board = new Board(manifest, network);
   }
 
@@ -45,8 +54,9 @@ export class Client {
 
   /** Her finished ballot once she has cast, or at any time the board's proof that none is needed. */
   async make(code: string, observer: Observer): Promise<Bytes | Verdict> {
-    const key = readCode(this.board.manifest, code);
-    if ("slip" in key) throw new Error("the code is mistyped");
+    const read = readCode(this.board.manifest, code);
+    if ("slip" in read) throw new Error("the code is mistyped");
+    const key = memberKey(this.board.manifest, read);
     const roundTrip = Math.min(this.roundTrip, LONGEST_ROUND_TRIP);
     this.visit = new Visit(this.board, key, roundTrip, observer, this.greeted);
     const end = await makeBallot(this.visit);

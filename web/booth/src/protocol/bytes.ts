@@ -6,7 +6,9 @@ export { concatBytes as concat, equalBytes as equal };
 export type Bytes = Uint8Array;
 
 /** Bytes from elsewhere that do not decode, or do not prove what they should. */
-export class Invalid extends Error {}
+export class Invalid extends Error {
+  override name = "Invalid";
+}
 
 export function check(holds: boolean, cause: string): asserts holds {
   if (!holds) throw new Invalid(cause);

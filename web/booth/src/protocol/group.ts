@@ -1,8 +1,10 @@
 // ristretto255, the protocol's hashes, and Schnorr signatures.
+import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE, randomBytes } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
-import { at, type Bytes, check, concat, Invalid, times, u8, u16, utf8 } from "./bytes.ts";
+import { at, type Bytes, check, concat, Invalid, times, u16, utf8 } from "./bytes.ts";
+import { hash, labelled } from "./hash.ts";
 
 export const Point = ristretto255.Point;
 export type Point = InstanceType<typeof Point>;
@@ -47,17 +49,14 @@ export function secretSum(...all: Term[]): Point {
   );
 }
 
-/** A linear combination of values that are, or will be, public. */
+/** A linear combination of values that are, or will be, public. The terms share their doublings. */
 export function publicSum(...all: Term[]): Point {
-  return all.reduce((sum, [scalar, base]) => sum.add(base.multiplyUnsafe(mod(scalar))), Point.ZERO);
+  return mulAddUnsafe(
+    Point,
+    all.map(([, base]) => base),
+    all.map(([scalar]) => mod(scalar)),
+  );
 }
-
-function labelled(label: string, fields: Bytes[]): Bytes {
-  const text = utf8(`quorate/1/${label}`);
-  return concat(u8(text.length), text, ...fields);
-}
-
-export const hash = (label: string, ...fields: Bytes[]): Bytes => sha512(labelled(label, fields));
 
 export function hashToScalar(label: string, ...fields: Bytes[]): Scalar {
   return reduceWide(hash(label, ...fields));

@@ -1,7 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { at, type Bytes, check, concat, header, Reader, Tag, times } from "./bytes.ts";
-import { checkSignature } from "./group.ts";
 import { layoutOf, PLAIN, readRule } from "./questions.ts";
 import { readWordings } from "./wording.ts";
 
@@ -28,7 +27,7 @@ export type Manifest = Readonly<ReturnType<typeof readManifest>>;
 
 const SIGNATURE_BYTES = 64;
 
-/** Refuses a manifest with any other id before reading it, and then checks every signature. */
+/** Refuses a manifest with any other id before reading it. The client checks the signatures. */
 export function readManifest(entry: Bytes, idHex: string) {
   const id: Bytes = sha256(entry);
   check(bytesToHex(id) === idHex, "the manifest is of another election");
@@ -39,9 +38,7 @@ export function readManifest(entry: Bytes, idHex: string) {
     input.bytes32(); // The roll's root.
     const tableRoots = authorities.map(input.bytes32);
     const draft = concat(header(Tag.draft), entry.slice(2, -SIGNATURE_BYTES * authorities.length));
-    for (const { signingKey } of authorities) {
-      checkSignature(signingKey, "manifest", draft, input.raw(SIGNATURE_BYTES));
-    }
+    const signatures = authorities.map(() => input.raw(SIGNATURE_BYTES));
     const { threshold, version } = definition;
     const faults = Math.floor((replicas.length - 1) / 3);
     return {
@@ -50,6 +47,7 @@ export function readManifest(entry: Bytes, idHex: string) {
       idHex,
       definitionHash: sha256(definitionBytes) as Bytes,
       tableRoots,
+      signed: { draft, signatures },
       lanes: Math.ceil(layout.answers / answersPerLane),
       /** How many slots may be other than fresh. */
       maxStandby: Math.min(

@@ -2,7 +2,8 @@
 import { gcm } from "@noble/ciphers/aes.js";
 import { ml_kem768 } from "@noble/post-quantum/ml-kem.js";
 import { type Bytes, check, concat, Invalid, Reader, Tag, times, u8 } from "./bytes.ts";
-import { decodePoint, hash, Point, randomScalar, secretSum } from "./group.ts";
+import { decodePoint, Point, randomScalar, secretSum } from "./group.ts";
+import { hash } from "./hash.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 
 export const PASS_BYTES = 24;

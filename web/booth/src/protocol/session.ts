@@ -22,7 +22,6 @@ import {
   decodePoint,
   encodeScalars,
   expand,
-  hash,
   Point,
   publicSum,
   randomScalar,
@@ -32,6 +31,7 @@ import {
   type Term,
   terms,
 } from "./group.ts";
+import { hash } from "./hash.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 import { allBits, complete } from "./questions.ts";
 import { combine, dot, pack, plus, share, weights } from "./sharing.ts";

@@ -8,7 +8,6 @@ import {
   decodePoint,
   decodeScalar,
   expand,
-  hash,
   hashToScalar,
   mod,
   Point,
@@ -16,6 +15,7 @@ import {
   secretSum,
   terms,
 } from "./group.ts";
+import { hash } from "./hash.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 import { dot } from "./sharing.ts";
 

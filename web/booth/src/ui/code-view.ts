@@ -1,4 +1,4 @@
-import { CODE_LETTERS, type Mistyped } from "../protocol/credential.ts";
+import { CODE_LETTERS, type Mistyped } from "../protocol/code.ts";
 import { actions, type Child, form, h, hint, submit } from "./dom.ts";
 import { MAX_PASTED_CODE } from "./pasted.ts";
 import type { View } from "./screen.ts";

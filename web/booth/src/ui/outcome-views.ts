@@ -3,9 +3,10 @@ import type { Outcome } from "../device/casting.ts";
 import type { HeldReceipt } from "../device/saved-ballots.ts";
 import { actions, button, type Child, h, hint, notice } from "./dom.ts";
 import type { View } from "./screen.ts";
+import type { Site } from "./site.ts";
 import { number, t } from "./texts.ts";
 
-export interface Ending {
+export interface Conclusion {
   readonly outcome: Outcome;
   /** She chose answers in this tab that no ballot in the log holds. */
   readonly unusedAnswers: boolean;
@@ -14,7 +15,10 @@ export interface Ending {
   readonly finish: () => void;
 }
 
-export function outcomeView({ outcome, unusedAnswers, news, finish }: Ending): View {
+export function outcomeView(
+  site: Site,
+  { outcome, unusedAnswers, news, finish }: Conclusion,
+): View {
   const only = (label: "receipt.finish" | "again") => actions(button(t(label), finish));
   switch (outcome.kind) {
     case "cast":
@@ -27,7 +31,7 @@ export function outcomeView({ outcome, unusedAnswers, news, finish }: Ending): V
           h("p", {}, t("cast.text")),
           outcome.kind === "cast-earlier" && notice("warn", t("cast.earlier")),
           news,
-          ...receiptParts(outcome.receipt, finish),
+          ...receiptParts(site, outcome.receipt, finish),
         ],
       };
     case "already-voted":
@@ -38,7 +42,7 @@ export function outcomeView({ outcome, unusedAnswers, news, finish }: Ending): V
           unusedAnswers && notice("warn", t("voted.unused")),
           h("p", {}, t("voted.text")),
           news,
-          ...receiptParts(outcome.receipt, finish),
+          ...receiptParts(site, outcome.receipt, finish),
         ],
       };
     case "closed":
@@ -57,9 +61,21 @@ export function outcomeView({ outcome, unusedAnswers, news, finish }: Ending): V
   }
 }
 
-function receiptParts(receipt: HeldReceipt, finish: () => void): Child[] {
-  const href = URL.createObjectURL(new Blob([receipt.proof], { type: "application/octet-stream" }));
-  const download = `receipt-${receipt.position}.tlog-proof`;
+/** Words that she can read, and then the proof. */
+function receiptFile(site: Site, { position, proof }: HeldReceipt): Blob {
+  const words = [
+    t("receipt.file.title", { title: site.manifest.title }),
+    t("receipt.file.saved", { time: site.moment(Date.now()) }),
+    `${t("receipt.position")}: ${number(position)}`,
+    t("receipt.secret"),
+    t("receipt.file.check", { address: new URL("receipt.html", location.href).href }),
+  ];
+  return new Blob([`${words.join("\n")}\n\n${proof}`], { type: "text/plain;charset=utf-8" });
+}
+
+function receiptParts(site: Site, receipt: HeldReceipt, finish: () => void): Child[] {
+  const href = URL.createObjectURL(receiptFile(site, receipt));
+  const download = `receipt-${receipt.position}.txt`;
   return [
     h(
       "dl",

@@ -1,5 +1,5 @@
 // Takes a code or a receipt out of what people paste: a link, or the text of a mail.
-import { CODE_LETTERS } from "../protocol/credential.ts";
+import { CODE_LETTERS } from "../protocol/code.ts";
 
 /** Room for a link that a mail filter has wrapped in its own. */
 export const MAX_PASTED_CODE = 4000;

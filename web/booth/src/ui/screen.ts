@@ -49,6 +49,9 @@ export class Screen {
     document.title = `${t(this.title)} – ${this.electionTitle}`;
     if (focus) this.heading?.focus({ preventScroll: true });
     window.scrollTo(0, 0);
+    // At a high zoom the header fills the window, and a new view would go unnoticed below it.
+    const hidden = (this.heading?.getBoundingClientRect().bottom ?? 0) > window.innerHeight;
+    if (focus && hidden) this.element.scrollIntoView();
   }
 
   showFailure(why: Key): void {

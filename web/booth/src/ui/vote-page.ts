@@ -5,7 +5,7 @@ import { hasEnded } from "../device/known-ending.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
 import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
 import { at } from "../protocol/bytes.ts";
-import { type Mistyped, readCode } from "../protocol/credential.ts";
+import { type Mistyped, readCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
@@ -215,7 +215,9 @@ export class VotePage {
     this.tab.update({ code: undefined });
     const news = h("div", { role: "status" });
     const unusedAnswers = this.tab.visit.answered === true;
-    this.screen.show(outcomeView({ outcome, unusedAnswers, news, finish: () => this.restart({}) }));
+    this.screen.show(
+      outcomeView(this.site, { outcome, unusedAnswers, news, finish: () => this.restart({}) }),
+    );
     const compares = !justCast || Math.random() < COMPARES_HEADS;
     if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
     if (!justCast) this.run(this.tellOfClose(outcome, news));

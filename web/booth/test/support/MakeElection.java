@@ -14,8 +14,8 @@ import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.Wording;
 
 /**
- * Sets up an election of 4 replicas for the browser tests, and prints its id and the members' codes.
- * Arguments: folder, members, hours until it opens, a file with the title and the questions, the
+ * Sets up an election for the browser tests, and prints its id and the members' codes.
+ * Arguments: folder, members, hours until it opens, a file with the title and the questions between form feeds, the
  * authorities' addresses, the replicas' public and peer addresses in turn, the version, and
  * whether its three questions are of mixed kinds, with a French translation.
  */
@@ -23,7 +23,7 @@ final class MakeElection {
   public static void main(String[] args) throws Exception {
     int members = Integer.parseInt(args[1]);
     Instant opens = Instant.now().plus(Duration.ofHours(Long.parseLong(args[2])));
-    List<String> texts = Files.readAllLines(Path.of(args[3]));
+    List<String> texts = List.of(Files.readString(Path.of(args[3])).split("\f"));
     var authorities = List.of(args[4].split(",")).stream().map(AuthorityAddresses::single).toList();
     String[] addresses = args[5].split(",");
     List<ReplicaAddresses> replicas = new ArrayList<>();

@@ -5,27 +5,32 @@ import axe from "axe-core";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 
 /** How long a test waits for the page. It only catches one that is stuck. */
-const PATIENCE = Number(process.env.PATIENCE_MS ?? 60_000);
+export const PATIENCE = Number(process.env.PATIENCE_MS ?? 60_000);
 
-function findChromium(): string {
+const PROGRAMS = {
+  CHROMIUM: ["chromium", "chromium-browser", "google-chrome"],
+  FIREFOX: ["firefox-esr", "firefox"],
+};
+
+/** The program that this variable of the environment names, or else the one on the path. */
+export function findBrowser(variable: keyof typeof PROGRAMS): string {
   const onPath = (process.env.PATH ?? "")
     .split(delimiter)
-    .flatMap((folder) =>
-      ["chromium", "chromium-browser", "google-chrome"].map((n) => join(folder, n)),
-    );
-  const found = process.env.CHROMIUM ?? onPath.find(existsSync);
-  if (found === undefined) throw new Error("install Chromium, or set CHROMIUM to its path");
-  return found;
+    .flatMap((folder) => PROGRAMS[variable].map((name) => join(folder, name)));
+  const found = process.env[variable] ?? onPath.find(existsSync);
+  if (found) return found;
+  throw new Error(`install ${PROGRAMS[variable][0]}, or set ${variable} to its path`);
 }
 
 /** `trusted` is the hash of the one extra certificate that the browser accepts. */
-function settings(trusted?: string) {
+export function settings(trusted?: string, more: string[] = []) {
   const trust = trusted ? [`--ignore-certificate-errors-spki-list=${trusted}`] : [];
   const quiet = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
-  return { executablePath: findChromium(), args: [...quiet, ...trust] };
+  return { executablePath: findBrowser("CHROMIUM"), args: [...quiet, ...trust, ...more] };
 }
 
-export const launch = (trusted?: string): Promise<Browser> => chromium.launch(settings(trusted));
+export const launch = (trusted?: string, args?: string[]): Promise<Browser> =>
+  chromium.launch(settings(trusted, args));
 
 /** A page in a browser of its own, which keeps its storage in that folder. */
 export async function launchOnDisk(folder: string, trusted: string): Promise<Page> {
@@ -102,14 +107,15 @@ export async function cast(page: Page): Promise<number> {
   return Math.round(Number(await took));
 }
 
+export const AXE_RUN =
+  "axe.run({ preload: false }).then((r) => r.violations.map((v) => v.id + ': ' + v.nodes[0].html))";
+
 /** Fails on any axe finding in either colour scheme, or on a page wider than its window. */
 export async function scan(page: Page, name: string): Promise<void> {
   await page.evaluate(axe.source);
   for (const colorScheme of ["dark", "light"] as const) {
     await page.emulateMedia({ colorScheme });
-    const found = await page.evaluate(
-      "axe.run({ preload: false }).then((r) => r.violations.map((v) => v.id + ': ' + v.nodes[0].html))",
-    );
+    const found = await page.evaluate(AXE_RUN);
     assert.deepEqual(found, [], `${name}, ${colorScheme}`);
   }
   const width = await page.evaluate(() => document.documentElement.scrollWidth);

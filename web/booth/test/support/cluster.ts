@@ -28,6 +28,8 @@ export interface Plan {
   readonly questions: string[];
   readonly members: number;
   readonly authorities: number;
+  /** 4 by default. */
+  readonly replicas?: number;
   readonly opensInHours?: number;
   /** Of the definition. */
   readonly version?: 1 | 2;
@@ -44,6 +46,8 @@ const TYPES: Record<string, string> = {
   ".css": "text/css",
 };
 
+export const typeOf = (name: string) => TYPES[extname(name)] ?? "text/plain";
+
 export class Cluster {
   id = "";
   codes: string[] = [];
@@ -57,7 +61,7 @@ export class Cluster {
   private readonly server = createServer(async (request, response) => {
     const name = new URL(request.url ?? "", this.site).pathname.replace(/\/$/, "/index.html");
     const file = await readFile(this.path("site", name)).catch(() => undefined);
-    response.writeHead(file ? 200 : 404, { "content-type": TYPES[extname(name)] ?? "text/plain" });
+    response.writeHead(file ? 200 : 404, { "content-type": typeOf(name) });
     response.end(file);
   });
 
@@ -66,13 +70,13 @@ export class Cluster {
   }
 
   async setUp(plan: Plan): Promise<void> {
-    const free = await freeAddresses(plan.authorities + 8);
-    const [authorities, replicas] = [free.slice(8), free.slice(0, 8)];
+    const free = await freeAddresses(plan.authorities + 2 * (plan.replicas ?? 4));
+    const [authorities, replicas] = [free.slice(0, plan.authorities), free.slice(plan.authorities)];
     for (const [i, address] of authorities.entries()) {
       this.addresses.set(`authority-${i + 1}`, address);
     }
-    times(4, (i) => this.addresses.set(`replica-${i + 1}`, at(replicas, 2 * i)));
-    writeFileSync(this.path("texts"), [plan.title, ...plan.questions].join("\n"));
+    times(replicas.length / 2, (i) => this.addresses.set(`replica-${i + 1}`, at(replicas, 2 * i)));
+    writeFileSync(this.path("texts"), [plan.title, ...plan.questions].join("\f"));
     const printed = await java(
       `${ROOT}web/booth/test/support/MakeElection.java`,
       ...[this.path("made"), plan.members, plan.opensInHours ?? 0, this.path("texts")].map(String),

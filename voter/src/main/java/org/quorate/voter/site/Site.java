@@ -41,7 +41,7 @@ public final class Site {
             .replace("{{origins}}", origins);
     PAGES.forEach(
         (name, page) -> files.put(name, template.replace("{{page}}", page).getBytes(UTF_8)));
-    for (String name : List.of("page.js", "worker.js", "page.css")) {
+    for (String name : List.of("page.js", "worker.js", "old-browser.js", "page.css")) {
       files.put(name, resource(name));
     }
     files.put("texts.json", texts);
