@@ -1,7 +1,8 @@
 // The Web Worker's script. device/worker-link.ts is its other end.
 import { expose, proxy, type Remote } from "comlink";
 import { Client } from "./client/client.ts";
-import { type Call, type Network, NO_REPLY, type Reply } from "./client/network.ts";
+import { type Call, httpNetwork, type Network, NO_REPLY, type Reply } from "./client/network.ts";
+import { followNotices } from "./client/notices.ts";
 import type { Bytes } from "./protocol/bytes.ts";
 import { readManifest } from "./protocol/manifest.ts";
 
@@ -26,9 +27,11 @@ function networkOf(page: Remote<Requests>): Network {
   };
 }
 
-function connect(manifest: Bytes, electionId: string, roundTrip: number, page: Requests) {
-  const network = networkOf(page as unknown as Remote<Requests>);
-  return proxy(new Client(readManifest(manifest, electionId), network, roundTrip));
+function connect(entry: Bytes, electionId: string, roundTrip: number, page: Requests) {
+  const manifest = readManifest(entry, electionId);
+  const listed = networkOf(page as unknown as Remote<Requests>);
+  const network = followNotices(manifest, listed, httpNetwork("https://"));
+  return proxy(new Client(manifest, network, roundTrip));
 }
 
 export type Connect = typeof connect;

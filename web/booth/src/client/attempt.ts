@@ -33,6 +33,8 @@ export interface Progress {
 export type AttemptEnd =
   | { readonly kind: "made"; readonly ballot: Bytes; readonly sealer: Sealer }
   | { readonly kind: "changed"; readonly sealer: Sealer }
+  /** Her sealer has added servers, so she chooses among them afresh. */
+  | { readonly kind: "more-servers" }
   | { readonly kind: "failed"; readonly refusal?: Reply };
 
 /** Ends an attempt that has been dropped, or whose cause is among her suspicions already. */
@@ -64,7 +66,7 @@ export class Attempt {
   async run(hedged: boolean): Promise<AttemptEnd> {
     const { suspicions, intent } = this.visit;
     try {
-      await this.open(hedged);
+      if (!(await this.open(hedged))) return { kind: "more-servers" };
       const answers = await this.awaitMomentToCommit();
       const response = await this.commit(answers);
       const sealer = { ...this.sealer, hello: this.hello };
@@ -89,12 +91,14 @@ export class Attempt {
     }
   }
 
-  /** Opens the session, fills what slots she can, and does all that needs no answers. */
-  private async open(hedged: boolean): Promise<void> {
+  /** Opens the session, fills what slots she can, and does all that needs no answers. False for more-servers. */
+  private async open(hedged: boolean): Promise<boolean> {
     const { visit, session, sealer } = this;
+    const known = visit.servers(sealer.authority).length;
     const connected = this.hello === undefined && this.sayHello(hedged);
     const key = new UnwrapKey(visit.manifest); // While the connection is being made.
     await connected;
+    if (visit.servers(sealer.authority).length > known) return false;
     const wanted = this.all().filter((j) => !visit.suspicions.liedInMask.has(j));
     const request = session.openRequest(visit.ticket(sealer.authority), key.order(wanted));
     const reply = await this.queue(visit.path("/open"), request, this.relayed());
@@ -109,6 +113,7 @@ export class Attempt {
     }
     visit.observer.delayed(undefined);
     session.prepare();
+    return true;
   }
 
   private async sayHello(hedged: boolean): Promise<void> {

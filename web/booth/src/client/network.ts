@@ -9,6 +9,8 @@ export interface Reply {
   readonly hint: number;
   /** The node is overloaded, and says that she is in a queue. */
   readonly queued: boolean;
+  /** Names the set of notices that the node has, if it has any. */
+  readonly notices?: string | null;
   /** Milliseconds from the request to the end of the reply. */
   readonly took: number;
 }
@@ -65,8 +67,9 @@ export function httpNetwork(prefix: string): Network {
       });
       const hint = Number(response.headers.get("retry-after-ms")) || 0;
       const [status, queued] = [response.status, response.headers.has("queue")];
+      const notices = response.headers.get("notices");
       const bytes = await bounded(response, limit);
-      return { status, body: bytes, hint, queued, took: performance.now() - start };
+      return { status, body: bytes, hint, queued, notices, took: performance.now() - start };
     } catch {
       abort();
       return NO_REPLY;

@@ -55,6 +55,7 @@ export class Round {
         if (end.kind === "made") return end;
         this.drop(runner);
         if (end.kind === "changed") this.start(end.sealer);
+        else if (end.kind === "more-servers") this.startAt(runner.sealer.authority);
         else nextStart = performance.now() + this.pauseAfter(end.refusal);
         // An honest one is among them, so she asks the board and waits for no silent sealer.
         if (this.said("closed") && this.running.every(({ stage }) => stage < Stage.opened)) break;
@@ -84,8 +85,12 @@ export class Round {
       .sealers()
       .find((j) => running.every(({ sealer }) => sealer.authority !== j));
     if (authority === undefined) return running.length > 0;
-    this.start({ authority, address: at(visit.servers(authority), 0) });
+    this.startAt(authority);
     return true;
+  }
+
+  private startAt(authority: number): void {
+    this.start({ authority, address: at(this.visit.servers(authority), 0) });
   }
 
   private start(sealer: Sealer): void {

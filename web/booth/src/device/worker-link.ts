@@ -1,5 +1,6 @@
 // Starts the client in a Web Worker, so that its arithmetic never holds up the page. The worker
-// sends its requests through this thread, where the page's content security policy applies.
+// sends its requests through this thread, where the page's content security policy applies, except
+// those to addresses that a signed notice gives.
 import { proxy, type Remote, wrap } from "comlink";
 import type { Client } from "../client/client.ts";
 import { httpNetwork } from "../client/network.ts";

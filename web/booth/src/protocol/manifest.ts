@@ -17,6 +17,7 @@ export interface Authority {
 
 export interface Replica {
   readonly name: string;
+  readonly signingKey: Bytes;
   readonly logKey: Bytes;
   readonly cosignerKey: Bytes;
   readonly workers: string[];
@@ -122,10 +123,10 @@ function readAuthority(input: Reader): Authority {
 
 function readReplica(input: Reader): Replica {
   const name = input.text();
-  input.bytes32(); // The consensus key.
+  const signingKey = input.bytes32();
   const [logKey, cosignerKey] = [input.bytes32(), input.bytes32()];
   input.bytes32(); // The TLS pin.
   const workers = times(input.u8(), () => at([input.text(), input.text()], 0));
   input.text(); // The sequencer's address.
-  return { name, logKey, cosignerKey, workers };
+  return { name, signingKey, logKey, cosignerKey, workers };
 }

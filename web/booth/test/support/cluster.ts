@@ -56,6 +56,8 @@ export class Cluster {
   /** Names the nodes' certificate to Chromium, which then trusts that one alone. */
   certificateHash = "";
   readonly addresses = new Map<NodeName, string>();
+  /** For a process that a notice adds: its options in place of --keys. */
+  readonly added = new Map<NodeName, string[]>();
   private readonly folder = mkdtempSync(join(tmpdir(), "quorate-booth-"));
   private readonly running = new Map<NodeName, ChildProcess>();
   private readonly server = createServer(async (request, response) => {
@@ -103,12 +105,17 @@ export class Cluster {
     return this.path("made", "election");
   }
 
+  keys(name: NodeName): string {
+    return this.path("made", "keys", `${name}.key`);
+  }
+
   async start(...names: NodeName[]): Promise<void> {
     for (const name of names) {
       const log = openSync(this.path(`${name}.log`), "a");
       const args = [
         ...[at(name.split("-"), 0), "run", "--election", this.election, "--threads", "1"],
-        ...["--keys", this.path("made", "keys", `${name}.key`), "--data", this.path(name)],
+        ...(this.added.get(name) ?? ["--keys", this.keys(name)]),
+        ...["--data", this.path(name)],
         ...["--certificate", this.path("cert.pem"), "--certificate-key", this.path("key.pem")],
       ];
       this.running.set(name, startQuorate(args, log));

@@ -1,0 +1,266 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.authority.AuthorityNode;
+import org.quorate.board.Part;
+import org.quorate.board.ReplicaNode;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.LocalElection;
+import org.quorate.election.PortBlock;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Notice;
+import org.quorate.reader.Directory;
+import org.quorate.reader.Endpoints;
+import org.quorate.voter.Verdict;
+import org.quorate.voter.VotingClient;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.ForwardingNetwork;
+import org.quorate.wire.Handler;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Listener;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.TlsIdentity;
+
+/** Capacity is added and moved under a running election, with no other process restarted. */
+@Timeout(180)
+class NoticeCommandTest {
+  private static final int MEMBERS = 600;
+
+  @TempDir Path dir;
+  private final PortBlock ports = PortBlock.reserve();
+  private final Map<String, List<AutoCloseable>> running = new LinkedHashMap<>();
+  private final Map<String, AtomicInteger> served = new ConcurrentHashMap<>();
+  private final HttpNetwork network = HttpNetwork.client(1);
+  private LocalElection election;
+  private VotingClient booth;
+  private Path operators;
+  private int voted;
+
+  NoticeCommandTest() throws IOException {}
+
+  @BeforeEach
+  void start() throws IOException {
+    election =
+        LocalElection.builder(
+                Stream.generate(ports::nextAddress)
+                    .limit(3)
+                    .map(AuthorityAddresses::single)
+                    .toList(),
+                Stream.generate(
+                        () -> ReplicaAddresses.single(ports.nextAddress(), ports.nextAddress()))
+                    .limit(4)
+                    .toList())
+            .members(MEMBERS)
+            .questions(1)
+            .opens(Instant.now().plusSeconds(4))
+            .create(dir.resolve("made"));
+    // The operators' copy, so that nodes can learn of a notice only from each other.
+    operators = dir.resolve("operators");
+    election.folder().copyTo(operators);
+    for (int r = 1; r <= 4; r++) {
+      replica("replica-" + r, r, Part.WHOLE);
+    }
+    for (int j = 1; j <= 3; j++) {
+      authority("authority-" + j, j, new org.quorate.authority.Part.All());
+    }
+    booth = new VotingClient(election.folder().manifest(), network, 2);
+    vote(booth);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    booth.close();
+    network.close();
+    for (String name : List.copyOf(running.keySet())) {
+      stop(name);
+    }
+    ports.close();
+  }
+
+  private void stop(String name) throws Exception {
+    for (AutoCloseable part : running.remove(name)) {
+      part.close();
+    }
+  }
+
+  private Network counting(String name, TlsIdentity identity) {
+    return new ForwardingNetwork(HttpNetwork.node(identity, 1)) {
+      @Override
+      public Listener listen(ListenOptions options, Handler handler) {
+        return super.listen(
+            options,
+            request -> {
+              count(name + " " + request.path().replaceAll(".*/", "")).incrementAndGet();
+              return handler.handle(request);
+            });
+      }
+    };
+  }
+
+  private AtomicInteger count(String what) {
+    return served.computeIfAbsent(what, _ -> new AtomicInteger());
+  }
+
+  private void replica(String name, int number, Part part) throws IOException {
+    ReplicaKeyring keys = election.replicaKeys(number);
+    Network own = counting(name, keys.tls());
+    var config =
+        new ReplicaNode.Config(
+            election.folder(), keys, dir.resolve(name), part, Clock.systemUTC(), null);
+    running.put(name, List.of(ReplicaNode.start(config, own), own));
+  }
+
+  private void authority(String name, int number, org.quorate.authority.Part part)
+      throws IOException {
+    AuthorityKeyring keys = election.authorityKeys(number);
+    Network own = counting(name, keys.tls());
+    var config = AuthorityNode.Config.of(election.folder(), keys, dir.resolve(name)).withThreads(1);
+    running.put(name, List.of(AuthorityNode.start(config.withPart(part), own), own));
+  }
+
+  private void vote(VotingClient client) {
+    Credential credential = election.credentials().credential(voted++);
+    assertInstanceOf(
+        Verdict.Receipt.class,
+        client.vote(credential, new boolean[] {true}, client.anyReplica()).join());
+  }
+
+  private void voteUntilServed(Supplier<VotingClient> voter, String... requests) {
+    List.of(requests).forEach(served::remove);
+    while (Stream.of(requests).anyMatch(request -> count(request).get() == 0)) {
+      assertTrue(voted < MEMBERS, () -> "never used: " + served);
+      vote(voter.get());
+    }
+  }
+
+  private VotingClient atHome() {
+    return booth.atHome(network.withOwnConnections());
+  }
+
+  private String notice(int status, Path keys, String... words) {
+    List<Object> line = new ArrayList<>(List.of("notice"));
+    line.addAll(List.of(words));
+    line.addAll(List.of("--election", operators, "--keys", keys));
+    return Cli.run(status, line.toArray());
+  }
+
+  @Test
+  void anAddedServerAndWorkerAreUsedByBoothsMembersAtHomeAndOtherNodes() throws Exception {
+    String server = ports.nextAddress();
+    for (int again = 0; again < 2; again++) {
+      assertTrue(
+          notice(0, election.authorityKeyFile(2), "add-server", server).contains("--server 2"));
+    }
+    authority("server", 2, new org.quorate.authority.Part.Server(1));
+    assertTrue(
+        notice(
+                0,
+                election.replicaKeyFile(3),
+                "add-worker",
+                ports.nextAddress(),
+                ports.nextAddress())
+            .contains("--worker 2"));
+    replica("worker", 3, Part.worker(2));
+
+    voteUntilServed(() -> booth, "server respond", "worker ballots");
+    voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
+    assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
+
+    Cli.run(0, "close", "--election", operators, "--keys", election.officerKeyFile(), "--yes");
+    while (!Cli.run(0, "status", "--election", operators)
+        .contains("3 of 3 authorities have opened")) {
+      Thread.sleep(100);
+    }
+    String audit = Cli.run(0, "audit", operators, "--replicas", "--json");
+    assertTrue(audit.replaceAll("\\s", "").contains("\"yes\":[" + voted + "]"), audit);
+  }
+
+  @Test
+  void movedNodesAreFoundEvenByOneThatWasDownAtTheTime() throws Exception {
+    Definition definition = election.folder().definition();
+    stop("replica-4");
+    Definition.Replica first = definition.replica(1);
+    notice(0, election.replicaKeyFile(1), "move", first.sequencer(), ports.nextAddress());
+    notice(
+        0,
+        election.replicaKeyFile(1),
+        "move",
+        first.workers().getFirst().address(),
+        ports.nextAddress());
+    notice(
+        0,
+        election.authorityKeyFile(1),
+        "move",
+        definition.authority(1).counter(),
+        ports.nextAddress());
+    stop("replica-1");
+    stop("authority-1");
+    replica("replica-4", 4, Part.WHOLE);
+    replica("replica-1", 1, Part.WHOLE);
+    authority("authority-1", 1, new org.quorate.authority.Part.All());
+    // Now no ballot gets a receipt unless the moved replica and the late one reach each other.
+    stop("replica-2");
+    voteUntilServed(() -> booth, "authority-1 respond", "replica-1 ballots");
+    voteUntilServed(this::atHome, "authority-1 relay", "replica-1 ballots");
+  }
+
+  @Test
+  void onlyAnOrganisationsOwnKeyChangesItsAddresses() {
+    Manifest manifest = election.folder().manifest();
+    String others = manifest.definition().authority(1).counter();
+    Path keys = election.authorityKeyFile(2);
+    assertTrue(notice(1, keys, "move", others, "127.0.0.1:2000").contains("has nothing at"));
+    assertTrue(notice(1, keys, "add-server", others).contains("another organisation"));
+    assertTrue(notice(1, keys, "add-server", "a.example:10080").contains("no browser"));
+    assertTrue(
+        notice(1, keys, "add-worker", "a.example:1", "a.example:2").contains("adds servers"));
+    assertTrue(
+        notice(1, election.officerKeyFile(), "add-server", "a.example:443").contains("only an"));
+
+    var secrets = election.authorityKeys(2).secrets();
+    var add = new Notice.AddServer(ports.nextAddress());
+    var more = new Notice.AddServer(ports.nextAddress());
+    byte[] newer = Notice.sign(manifest, 2, List.of(add, more), secrets).encode();
+    byte[] renumbered = newer.clone();
+    renumbered[3] = 1;
+    assertEquals(400, post(renumbered));
+    assertEquals(200, post(newer));
+    assertEquals(409, post(Notice.sign(manifest, 2, List.of(add), secrets).encode()));
+  }
+
+  private int post(byte[] notice) {
+    Endpoint worker = Endpoints.worker(election.folder().definition(), 1, 0);
+    return network
+        .send(worker, Request.post(Directory.PATH, notice), Duration.ofSeconds(30))
+        .join()
+        .status();
+  }
+}

@@ -1,0 +1,98 @@
+// Follows the notices by which organisations add servers and workers, or change their addresses.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { at, type Bytes, check, concat, Reader, times } from "../protocol/bytes.ts";
+import { checkSignature } from "../protocol/group.ts";
+import type { Manifest } from "../protocol/manifest.ts";
+import type { Call, Network, Reply } from "./network.ts";
+
+const NOTICE = 0x40;
+const [ADD_SERVER, MOVE] = [1, 3];
+const MAX_NOTICE_BYTES = 4096;
+const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}$/;
+
+/** One server is asked no more often, whatever it claims to have, and has this long to answer. */
+const ASK_EVERY = 2000;
+
+/**
+ * A network on which each process keeps one name for good: its address in the manifest, or a made-up
+ * name that is added to the manifest's lists. So no notice can redirect another organisation's.
+ *
+ * The page's content security policy allows the manifest's addresses only, so any other is reached
+ * by `beyond`, and only once its owner's signature has been checked here.
+ */
+export function followNotices(manifest: Manifest, listed: Network, beyond: Network): Network {
+  const places = new Map<string, string>();
+  const applied = new Map<string, number>();
+  const seen = new Set<string>();
+  const askedAt = new Map<string, number>();
+
+  function send(call: Call): Promise<Reply> {
+    const address = places.get(call.address);
+    return address === undefined ? listed(call) : beyond({ ...call, address });
+  }
+
+  function apply(notice: Bytes): void {
+    const input = Reader.of(NOTICE, notice);
+    const [isAuthority, number] = [input.u8() === 1, input.u8()];
+    const party = `${isAuthority ? "authority" : "replica"}-${number}`;
+    const changes = times(input.u16(), () => {
+      const kind = input.u8();
+      return { kind, addresses: times(kind === ADD_SERVER ? 1 : 2, input.text) };
+    });
+    const known = applied.get(party) ?? 0;
+    if (changes.length <= known) return;
+
+    const own = isAuthority
+      ? at(manifest.authorities, number - 1)
+      : at(manifest.replicas, number - 1);
+    const signed = concat(manifest.id, notice.slice(0, -64));
+    checkSignature(own.signingKey, "notice", signed, input.raw(64));
+    check(input.rest().length === 0, "extra bytes");
+    check(
+      changes.every(({ addresses }) => addresses.every((a) => ADDRESS.test(a))),
+      "not host:port",
+    );
+
+    const [names, others] = "servers" in own ? [own.servers, [own.counter]] : [own.workers, []];
+    for (const { kind, addresses } of changes.slice(known)) {
+      const first = at(addresses, 0);
+      if (kind === MOVE) {
+        // Nothing is found for an address that only other replicas use.
+        const name = [...names, ...others].find((name) => (places.get(name) ?? name) === first);
+        if (name !== undefined) places.set(name, at(addresses, 1));
+      } else {
+        places.set(`${party}/${names.length + 1}`, first);
+        names.push(`${party}/${names.length + 1}`);
+      }
+    }
+    applied.set(party, changes.length);
+  }
+
+  async function ask(address: string): Promise<void> {
+    askedAt.set(address, performance.now());
+    const parties = manifest.authorities.length + manifest.replicas.length;
+    const limit = parties * (2 + MAX_NOTICE_BYTES);
+    const { status, body } = await send({ address, path: "/notices", timeout: ASK_EVERY, limit });
+    if (status !== 200) return;
+    try {
+      const input = new Reader(body);
+      for (let left = body.length, count = 0; left > 0 && count < parties; count++) {
+        const notice = input.raw(input.u16());
+        left -= 2 + notice.length;
+        apply(notice);
+      }
+      seen.add(bytesToHex(sha256(body).slice(0, 16)));
+    } catch {
+      // Another server will have them.
+    }
+  }
+
+  // An answer that names new notices is held until they are in, so that its reader can use them.
+  return async (call) => {
+    const reply = await send(call);
+    const lately = performance.now() - (askedAt.get(call.address) ?? -ASK_EVERY) < ASK_EVERY;
+    if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address);
+    return reply;
+  };
+}

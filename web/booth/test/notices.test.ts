@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { type Network, NO_REPLY } from "../src/client/network.ts";
+import { followNotices } from "../src/client/notices.ts";
+import { at } from "../src/protocol/bytes.ts";
+import { answer, cast, launch, newDevice, PHONE } from "./support/browser.ts";
+import { Cluster, type NodeName } from "./support/cluster.ts";
+import { manifestOf } from "./support/member.ts";
+import { freeAddresses, quorate } from "./support/programs.ts";
+
+test("pages written before a notice use the servers that it adds or moves", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.close());
+  await cluster.setUp({ title: "More", questions: ["Agreed?"], members: 4, authorities: 2 });
+  const replicas: NodeName[] = ["replica-1", "replica-2", "replica-3", "replica-4"];
+  await cluster.start(...replicas, "authority-1", "authority-2");
+  const notice = (name: NodeName, ...words: string[]) =>
+    quorate("notice", ...words, "--election", cluster.election, "--keys", cluster.keys(name));
+
+  const free = await freeAddresses(3);
+  for (const j of [1, 2]) {
+    await notice(`authority-${j}`, "add-server", at(free, j));
+    cluster.addresses.set(`authority-${10 + j}`, at(free, j));
+    cluster.added.set(`authority-${10 + j}`, [
+      "--keys",
+      cluster.keys(`authority-${j}`),
+      "--server=2",
+    ]);
+  }
+  const old = String(cluster.addresses.get("replica-1"));
+  await notice("replica-1", "move", old, at(free, 0));
+  await cluster.start("authority-11", "authority-12");
+
+  const browser = await launch(cluster.certificateHash);
+  t.after(() => browser.close());
+  const page = await newDevice(browser, PHONE);
+  const sealers: string[] = [];
+  page.context().on("request", (request) => {
+    if (request.url().endsWith("/respond")) sealers.push(new URL(request.url()).host);
+  });
+  // An odd member prefers the second of two servers.
+  await page.goto(`${cluster.site}#${cluster.codes[1]}`);
+  await answer(page, () => true);
+  await cast(page);
+  assert.ok(
+    sealers.some((host) => free.includes(host)),
+    `sealed at ${sealers}`,
+  );
+
+  const signed = readFileSync(`${cluster.election}/notices`);
+  const reached = async (notices: Uint8Array) => {
+    const manifest = manifestOf(cluster);
+    const asked: string[] = [];
+    const network: Network = async ({ address }) => {
+      asked.push(address);
+      return { ...NO_REPLY, status: 200, body: notices, notices: "new" };
+    };
+    const following = followNotices(manifest, network, network);
+    for (let i = 0; i < 2; i++) await following({ address: old, path: "/", timeout: 1 });
+    return asked.at(-1);
+  };
+  assert.equal(await reached(signed), at(free, 0));
+  const forged = signed.toString("latin1").replace(at(free, 0), at(free, 1));
+  assert.equal(await reached(Buffer.from(forged, "latin1")), old);
+});
