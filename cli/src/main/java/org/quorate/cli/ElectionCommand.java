@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "election",
     description = "Set up an election, from its file to a manifest that all authorities signed.",
-    subcommands = {CoordinateCommand.class, JoinCommand.class},
+    subcommands = {CoordinateCommand.class, JoinCommand.class, ExtendCommand.class},
     footer = {
       "%nOver the network, with one command each:",
       "  organiser   quorate election coordinate election.toml --election election \\",

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.Charset;
@@ -16,7 +17,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "roll",
-    description = "Check the member list, publish the roll, and issue the members' codes.",
+    description = "Check the member list, publish the roll, issue codes, and amend them later.",
+ subcommands = {HelpDeskCommands.Replace.class, HelpDeskCommands.Add.class, HelpDeskCommands.Revoke.class, HelpDeskCommands.Waiting.class, HelpDeskCommands.LookUp.class},
     footer = {"%nExample:", "  quorate roll check members.csv"})
 final class RollCommand {
   static final class ListOptions {
@@ -119,7 +121,7 @@ final class RollCommand {
   @Command(
       name = "issue",
       description =
-          "Registrar: once the manifest is signed, write the mail-merge file and erase the secret.",
+          "Registrar: once the manifest is signed, write the mail-merge file of codes.",
       footer = {
         "%nExample:",
         "  quorate roll issue members.csv --election election --secret roll.secret \\",
@@ -142,8 +144,13 @@ final class RollCommand {
       throws IOException {
     report(options.registrar().issueCodes(site, out));
     System.out.printf(
-        "%s is erased, so %s holds the only copy of the codes.%nDelete it once they are sent: whoever has a code can vote with it.%n",
-        options.secret, out);
+        "%s holds the only copy of the codes.%nDelete it once they are sent: whoever has a code can vote with it.%n",
+        out);
+    System.out.printf(
+        Files.exists(options.secret)
+            ? "%s now holds only the spare codes and who is where in the roll. Keep it private, for `quorate roll replace`, and overwrite its older backups.%n"
+            : "%s is erased.%n",
+        options.secret);
   }
 
   static void report(MemberList.Checked list) {

@@ -1,5 +1,6 @@
 package org.quorate.election;
 
+import org.quorate.base.PendingFile;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -64,6 +65,11 @@ public final class CredentialSeed {
   public static void erase(Path file) throws IOException {
     Path real = file.toRealPath();
     Fields.scrub(real, () -> Files.delete(real));
+  }
+
+  /** Commits another file in place of a seed's, and overwrites the seed's blocks. */
+  public static void replace(Path file, PendingFile successor) throws IOException {
+    Fields.scrub(file, successor::commit);
   }
 
   public boolean isForList(byte[] digest) {

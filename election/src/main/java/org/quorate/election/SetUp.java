@@ -196,7 +196,7 @@ public final class SetUp {
     columns[j] = null;
     ColumnFile.Kind kind = ColumnFile.Kind.of(j);
     try (Progress.Task task = startCurveWork(what)) {
-      ColumnFile.write(dir.resolve(columnName(j)), kind, definition.members(), source, task);
+      ColumnFile.write(dir.resolve(columnName(j)), kind, definition.rollSize(), source, task);
     }
   }
 
@@ -239,10 +239,10 @@ public final class SetUp {
   }
 
   private Progress.Task startCurveWork(String what) {
-    if (definition.members() >= WARM_UP_MEMBERS) {
+    if (definition.rollSize() >= WARM_UP_MEMBERS) {
       Group.warmUp();
     }
-    return progress.start(what, definition.members());
+    return progress.start(what, definition.rollSize());
   }
 
   private void requireUnfinished() {

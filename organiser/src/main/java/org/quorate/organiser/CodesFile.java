@@ -18,17 +18,14 @@ final class CodesFile {
 
   private final Csv out;
   private final int[] others;
-  private final String site;
-  private final List<Wording> wordings;
-  private final Map<String, String> linkStarts = new HashMap<>();
+  private final Links links;
 
   /** A column with neither a heading nor any of the {@code filled} cells is left out. */
-  CodesFile(OutputStream stream, Header header, BitSet filled, URI site, List<Wording> wordings)
+  CodesFile(OutputStream stream, Header header, BitSet filled, Links links)
       throws IOException {
     others =
         header.otherColumns().filter(c -> filled.get(c) || !header.row.get(c).isEmpty()).toArray();
-    this.site = site.toASCIIString();
-    this.wordings = wordings;
+    this.links = links;
     List<String> headings = new ArrayList<>(FIXED);
     Set<String> taken = new HashSet<>(FIXED.stream().map(Headings::key).toList());
     for (int column : others) {
@@ -44,34 +41,19 @@ final class CodesFile {
   }
 
   void add(Member member, String code) throws IOException {
-    // In angle brackets, an address that a spreadsheet would run is the same to a mailer.
-    String email =
-        member
-            .address()
-            .map(a -> Text.cell(a).equals(a) ? a : "<" + a + ">")
-            .orElse(member.email());
+    String email = addressCell(member.email());
     List<String> cells =
         new ArrayList<>(
-            List.of(member.id(), member.name(), email, code, linkStart(member.language()) + code));
+            List.of(member.id(), member.name(), email, code, links.to(code, member.language())));
     for (int column : others) {
       cells.add(member.cells.get(column));
     }
     out.row(cells.toArray());
   }
 
-  /** The link names her language, if the election has several and one of them is hers. */
-  private String linkStart(String language) {
-    if (wordings.size() == 1) {
-      return site + "#";
-    }
-    return linkStarts.computeIfAbsent(
-        language,
-        cell ->
-            Wording.find(wordings, cell)
-                .map(
-                    found ->
-                        site + (site.contains("?") ? "&" : "?") + "lang=" + found.language() + "#")
-                .orElse(site + "#"));
+  /** In angle brackets, an address that a spreadsheet would run is the same to a mailer. */
+  static String addressCell(String cell) {
+    return MailAddress.in(cell).map(a -> Text.cell(a).equals(a) ? a : "<" + a + ">").orElse(cell);
   }
 
   void flush() throws IOException {

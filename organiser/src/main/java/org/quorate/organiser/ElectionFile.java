@@ -1,5 +1,6 @@
 package org.quorate.organiser;
 
+import org.quorate.protocol.Term;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,14 @@ public final class ElectionFile {
 
   private static final int DEFAULT_GRACE_SECONDS = 300;
 
+  /** By default the spares are 2% of the members, and at least ten. */
+  private static final int MEMBERS_PER_SPARE = 50;
+
+  private static final int DEFAULT_LEAST_SPARES = 10;
+
+  /** A larger roll may have a spare for each member. */
+  private static final int MAX_SPARES_OF_SMALL_ROLL = 1000;
+
   private static final Set<String> SETTINGS =
       Set.of(
           "version",
@@ -52,7 +61,10 @@ public final class ElectionFile {
           "grace_seconds",
           "threshold",
           "answers_per_lane",
-          "allow_fewer_replicas",
+ "minimum_turnout",
+ "spare_codes",
+ "registrars",
+ "allow_fewer_replicas",
           "officer_card",
           "invite_officer",
           "authority",
@@ -158,7 +170,7 @@ public final class ElectionFile {
                 : null,
             authorities,
             replicas);
-    definition = paper.addTo(definition);
+    definition = paper.addTo(withRollTerms(definition));
     requireEnoughReplicas(definition);
     if (definition.replicas().size() > MAX_REPLICAS) {
       throw new IllegalArgumentException(
@@ -167,6 +179,28 @@ public final class ElectionFile {
     requireOwnAddresses(definition);
     requireBrowsersCanConnect(definition);
     return definition;
+  }
+
+  private Definition withRollTerms(Definition plain) {
+    int members = plain.members();
+    int turnout = top.number("minimum_turnout", plain.minimumTurnout());
+    if (turnout < 0 || turnout > members) {
+      throw top.wrong("minimum_turnout", "is a number of ballots, from 0 to " + members + ".");
+    }
+    int least = Math.max(DEFAULT_LEAST_SPARES, Math.ceilDiv(members, MEMBERS_PER_SPARE));
+    int spares = top.number("spare_codes", least);
+    int most = Math.max(MAX_SPARES_OF_SMALL_ROLL, members);
+    if (spares < 0 || spares > most) {
+      throw top.wrong("spare_codes", "must be from 0 to " + most + ".");
+    }
+    int registrars = top.number("registrars", 1);
+    if (registrars != 1) {
+      throw top.wrong("registrars", "must be 1.");
+    }
+    return plain
+        .with(Term.MINIMUM_TURNOUT, turnout)
+        .with(Term.REGISTRARS, registrars)
+        .with(Term.SPARES, spares);
   }
 
   private void requireEnoughReplicas(Definition definition) {

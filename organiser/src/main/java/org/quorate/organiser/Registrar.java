@@ -1,5 +1,7 @@
 package org.quorate.organiser;
 
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
@@ -30,7 +32,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   /** Rows whose credentials are derived in one call. */
   private static final int ROWS_AT_ONCE = 1024;
 
-  private static final Set<String> LOOPBACK = Set.of("localhost", "127.0.0.1", "[::1]");
+  
 
   /** Makes the secret and the roll. Run again with the same secret, it writes the same roll. */
   public MemberList.Checked publishRoll() throws IOException {
@@ -58,14 +60,14 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   }
 
   /**
-   * Writes the mail-merge file and then erases the secret. Nothing is written unless the manifest
+   * Writes the mail-merge file, and then puts a {@link Register} in place of the seed. Where the roll cannot be amended it just erases the seed. Nothing is written unless the manifest
    * is signed and every code has its key in the manifest's roll. The codes work under that
    * manifest's id alone.
    *
    * @param site the address of the voting page
    */
   public MemberList.Checked issueCodes(URI site, Path out) throws IOException {
-    requireSafe(site);
+    Links.requireSafe(site);
     ElectionFolder.requireOutside(election, out);
     if (Files.exists(out)) {
       throw new FileAlreadyExistsException(out.toString());
@@ -85,20 +87,26 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
             .toArray();
     Manifest manifest = ElectionFolder.openAndCheck(election, progress).manifest();
     setUp.checkRollMatches(seed);
-    try (PendingFile file = PendingFile.openSecret(out)) {
-      CodesFile codes =
-          new CodesFile(
-              file.stream(),
-              list.header(),
-              checked.filledColumns(),
-              site,
-              manifest.definition().wordings());
-      Issue issue = new Issue(seed, manifest, places, codes);
+    Path real = secret.toRealPath();
+    boolean amendable = manifest.definition().registrars() > 0;
+    try (PendingFile file = PendingFile.openSecret(out);
+        PendingFile successor = PendingFile.openSecret(real)) {
+      Links links = new Links(site, manifest.definition().wordings());
+      CodesFile codes = new CodesFile(file.stream(), list.header(), checked.filledColumns(), links);
+      OutputStream register = new BufferedOutputStream(successor.stream());
+      if (amendable) {
+        Register.writeHead(register, manifest, seed, 1);
+      }
+      Issue issue = new Issue(seed, manifest, places, codes, register);
       list.forEach("Writing the codes", progress, issue::add);
       issue.finish(checked.digest());
       file.commitNew();
+      if (amendable) {
+        CredentialSeed.replace(real, successor);
+      } else {
+        CredentialSeed.erase(real);
+      }
     }
-    CredentialSeed.erase(secret);
     Files.deleteIfExists(ids.file());
     return checked;
   }
@@ -109,27 +117,15 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
           secret
               + " does not exist. Name the secret that `quorate roll publish` made, or its backup. If the codes were issued already, it was erased then: use that file of codes.");
     }
+    if (Register.isRegister(secret)) {
+      throw new IllegalStateException(
+          "the codes were issued already, and cannot be made again: use that file of codes. For a"
+              + " member who has lost hers, use `quorate roll replace`.");
+    }
     return CredentialSeed.read(secret, setUp.definition());
   }
 
-  private static void requireSafe(URI site) {
-    boolean secure =
-        site.getHost() != null
-            && ("https".equals(site.getScheme())
-                || ("http".equals(site.getScheme()) && LOOPBACK.contains(site.getHost())));
-    if (!secure || site.getRawFragment() != null) {
-      throw new IllegalArgumentException(
-          "the voting page's address must start with https:// and hold no #, as in"
-              + " https://vote.example.org/");
-    }
-    Optional<String> fault =
-        LOOPBACK.contains(site.getHost())
-            ? Optional.empty()
-            : BrowserAddress.fault(site.getHost(), site.getPort());
-    if (fault.isPresent()) {
-      throw new IllegalArgumentException("the voting page's address will not do: " + fault.get());
-    }
-  }
+  
 
   /** Gives each row of the list the code of its place in the roll. */
   private static final class Issue {
@@ -137,11 +133,13 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     private final Manifest manifest;
     private final int[] places;
     private final CodesFile out;
+ private final OutputStream register;
     private final MessageDigest digest = Sha256.digest();
     private final List<Member> waiting = new ArrayList<>();
     private int written;
 
-    Issue(CredentialSeed seed, Manifest manifest, int[] places, CodesFile out) {
+    Issue(CredentialSeed seed, Manifest manifest, int[] places, CodesFile out, OutputStream register) {
+ this.register = register;
       this.seed = seed;
       this.manifest = manifest;
       this.places = places;
@@ -163,6 +161,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       }
       write();
       out.flush();
+ register.flush();
     }
 
     private void write() throws IOException {
@@ -170,6 +169,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
           seed.credentials(Arrays.copyOfRange(places, written, written + waiting.size()));
       for (int i = 0; i < waiting.size(); i++) {
         out.add(waiting.get(i), credentials.get(i).code(manifest));
+ Register.writeMember(register, Holder.of(waiting.get(i)).at(places[written + i]));
       }
       written += waiting.size();
       waiting.clear();

@@ -129,7 +129,7 @@ final class Repeats {
   }
 
   /** An id without its letter case, leading zeros, punctuation and invisible marks. */
-  private static String idKey(String id) {
+  static String idKey(String id) {
     return PLAIN_NUMBER.matcher(id).matches()
         ? id
         : SPELLING.matcher(visible(id).toLowerCase(Locale.ROOT)).replaceAll("");

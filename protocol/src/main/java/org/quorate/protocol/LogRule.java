@@ -237,6 +237,18 @@ public final class LogRule {
     return amendments;
   }
 
+  /** A copy of the set of revoked credentials. */
+  public synchronized BitSet revoked() {
+    return (BitSet) revoked.clone();
+  }
+
+  /** The spares that have been activated, by roll index. */
+  public synchronized BitSet activated() {
+    BitSet byIndex = new BitSet();
+    activated.stream().forEach(spare -> byIndex.set(limits.members() + spare));
+    return byIndex;
+  }
+
   /** A copy of the set of members who have voted. */
   public synchronized BitSet voted() {
     return (BitSet) voted.clone();

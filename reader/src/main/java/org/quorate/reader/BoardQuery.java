@@ -56,21 +56,25 @@ public record BoardQuery(Manifest manifest, Network network) {
     return List.copyOf(round.answers.values());
   }
 
-  /** The highest certified head among a quorum's answers. */
-  public SignedHead highestHead(Duration patience) throws IOException {
+  /** As {@link #ask}, but fails unless a quorum answers. */
+  public <T> List<T> askQuorum(Request request, Function<Response, T> read, Duration patience)
+      throws IOException {
     int quorum = manifest.definition().quorum();
-    List<SignedHead> heads =
-        ask(
-            Request.get("/checkpoint"),
-            reply -> manifest.policy().verify(reply.body()),
-            quorum,
-            patience);
-    if (heads.size() < quorum) {
+    List<T> answers = ask(request, read, quorum, patience);
+    if (answers.size() < quorum) {
       throw new IOException(
           "%d replicas answered within %d s, and the board needs %d. See `quorate status`."
-              .formatted(heads.size(), patience.toSeconds(), quorum));
+              .formatted(answers.size(), patience.toSeconds(), quorum));
     }
-    return heads.stream().max(Comparator.comparingLong(SignedHead::size)).orElseThrow();
+    return answers;
+  }
+
+  /** The highest certified head among a quorum's answers. */
+  public SignedHead highestHead(Duration patience) throws IOException {
+    return askQuorum(Request.get("/checkpoint"), reply -> manifest.policy().verify(reply.body()), patience)
+        .stream()
+        .max(Comparator.comparingLong(SignedHead::size))
+        .orElseThrow();
   }
 
   /** The close entry, if one of a quorum proves it in time. */

@@ -1,0 +1,233 @@
+package org.quorate.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Progress;
+import org.quorate.organiser.Amender;
+import org.quorate.organiser.Amender.Action;
+import org.quorate.organiser.HelpDesk;
+import org.quorate.organiser.Holder;
+import org.quorate.organiser.Links;
+import org.quorate.organiser.MemberList;
+import org.quorate.organiser.NewCodesFile;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code roll} commands for when the codes are out. */
+final class HelpDeskCommands {
+  private static final String AGAIN = "%nIf it is interrupted, run it again: it makes no second code.";
+
+  private HelpDeskCommands() {}
+
+  abstract static class Desk implements Callable<Integer> {
+    @Mixin ElectionCommand.Folder folder;
+
+    @Option(
+        names = "--secret",
+        required = true,
+        paramLabel = "FILE",
+        description = "The registrar's private file, as `roll issue` left it.")
+    private Path secret;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        defaultValue = "30",
+        description = "How long to wait for the board. Default: 30.")
+    private int seconds;
+
+    abstract int run(HelpDesk desk) throws IOException;
+
+    @Override
+    public Integer call() throws IOException {
+      try (Network network = HttpNetwork.client(1)) {
+        Duration patience = Duration.ofSeconds(seconds);
+        return run(
+            HelpDesk.of(
+                folder.dir, secret, network, patience, text -> System.err.println("note: " + text)));
+      }
+    }
+  }
+
+  abstract static class Amend extends Desk {
+    @Parameters(arity = "0..1", paramLabel = "ID", description = "The member's id.")
+    private @Nullable String id;
+
+    @Option(
+        names = "--list",
+        paramLabel = "FILE",
+        description = "A member list of all those to amend, in place of one id.")
+    private @Nullable Path list;
+
+    @Option(
+        names = "--encoding",
+        paramLabel = "NAME",
+        description = "The list's encoding, such as windows-1252. Default: UTF-8.")
+    private Charset encoding = UTF_8;
+
+    boolean isList() {
+      return list != null;
+    }
+
+    List<Holder> members(String name, String email) throws IOException {
+      if (id != null && list == null) {
+        return List.of(Holder.named(id, name, email));
+      }
+      if (id != null || list == null) {
+        throw new IllegalArgumentException("give either a member's id or --list FILE.");
+      }
+      MemberList rows = new MemberList(list, encoding, "", "", "", Set.of());
+      var _ = rows.check(Progress.NONE);
+      List<Holder> members = new ArrayList<>();
+      rows.forEach("Reading the list", Progress.NONE, row -> members.add(Holder.of(row)));
+      return members;
+    }
+
+    static int report(String done, Amender.Report report) {
+      report.refusals().forEach(refusal -> System.err.println("quorate: " + refusal));
+      System.err.printf("%s: %d. Spare codes left: %d.%n", done, report.done(), report.sparesLeft());
+      return report.refusals().isEmpty() ? 0 : 1;
+    }
+  }
+
+  abstract static class GiveCodes extends Amend {
+    @Option(
+        names = "--site",
+        required = true,
+        paramLabel = "URL",
+        description = "The voting page's address.")
+    private URI site;
+
+    @Option(
+        names = "--out",
+        paramLabel = "FILE",
+        description = "The mail-merge CSV to make, in place of printing. Needed with --list.")
+    private @Nullable Path out;
+
+    @Option(names = "--name", paramLabel = "TEXT", description = "Her name, for reminders.")
+    private String name = "";
+
+    @Option(names = "--email", paramLabel = "ADDRESS", description = "Her address, likewise.")
+    private String email = "";
+
+    Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
+      Links links = new Links(site, desk.board().manifest().definition().wordings());
+      if (out != null) {
+        ElectionFolder.requireOutside(folder.dir, out);
+        return amender.run(members(name, email), NewCodesFile.at(out, links));
+      }
+      if (isList()) {
+        throw new IllegalArgumentException("with --list, name the file for the codes with --out.");
+      }
+      return amender.run(members(name, email), codes -> print(codes, links));
+    }
+
+    private static void print(List<Amender.NewCode> codes, Links links) throws IOException {
+      for (Amender.NewCode fresh : codes) {
+        System.out.println("Code  " + fresh.code());
+        System.out.println("Link  " + links.to(fresh.code(), fresh.holder().language()));
+      }
+      if (System.out.checkError()) {
+        throw new IOException("the code could not be printed. Run this again to get it.");
+      }
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description = "Registrar: revoke a member's code and print a new one, unless she has voted.",
+      footer = {
+        AGAIN,
+        "%nExample:",
+        "  quorate roll replace 0042 --election election --secret roll.secret \\",
+        "    --site https://vote.example.org/"
+      })
+  static final class Replace extends GiveCodes {
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      return report("Codes replaced", give(desk, new Amender(desk, Action.REPLACE, false)));
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Registrar: give a spare code to a member who was left off the list.",
+      footer = {
+        AGAIN,
+        "%nExample:",
+        "  quorate roll add --list late.csv --election election --secret roll.secret \\",
+        "    --site https://vote.example.org/ --out late-codes.csv"
+      })
+  static final class Add extends GiveCodes {
+    @Option(
+        names = "--another-person",
+        description = "Add her although a member has a like id, as 7 is like 007.")
+    private boolean anotherPerson;
+
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      return report("Members added", give(desk, new Amender(desk, Action.ADD, anotherPerson)));
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Registrar: take a member off the roll, unless she has voted.",
+      footer = {"%nExample:", "  quorate roll revoke 0042 --election election --secret roll.secret"})
+  static final class Revoke extends Amend {
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      Amender amender = new Amender(desk, Action.REVOKE, false);
+      return report("Codes revoked", amender.run(members("", ""), _ -> {}));
+    }
+  }
+
+  @Command(
+      name = "waiting",
+      description = "Registrar: print the current members who have not voted, as CSV.",
+      footer = {
+        "%nExample:",
+        "  quorate roll waiting --election election --secret roll.secret > remind.csv"
+      })
+  static final class Waiting extends Desk {
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      int count = desk.writeWaiting(System.out);
+      if (System.out.checkError()) {
+        throw new IOException("the list could not be written whole.");
+      }
+      System.err.println("Members who have not voted: " + count + ".");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "lookup",
+      description = "Registrar: say whether a member has voted, by her id alone.",
+      footer = {"%nExample:", "  quorate roll lookup 0042 --election election --secret roll.secret"})
+  static final class LookUp extends Desk {
+    @Parameters(paramLabel = "ID", description = "The member's id.")
+    private String id;
+
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      System.out.println(desk.lookUp(Holder.named(id, "", "").id()));
+      return 0;
+    }
+  }
+}

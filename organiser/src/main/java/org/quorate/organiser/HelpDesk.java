@@ -1,0 +1,106 @@
+package org.quorate.organiser;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quorate.election.ElectionFolder;
+import org.quorate.organiser.Register.Change;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.BoardQuery;
+import org.quorate.reader.CredentialStates;
+import org.quorate.wire.Network;
+
+/**
+ * What a registrar can find out while voting is open, from her {@link Register} and the board.
+ *
+ * @param patience how long to wait for the board at each step
+ */
+public record HelpDesk(BoardQuery board, Path secret, Duration patience, Consumer<String> warn) {
+  public static HelpDesk of(
+      Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
+      throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election);
+    if (manifest.definition().registrars() == 0) {
+      throw new IllegalStateException(
+          "this election was defined by release 0.2.0, so its registrar has kept no list of"
+              + " members' places, and its roll cannot be amended.");
+    }
+    return new HelpDesk(new BoardQuery(manifest, network), secret, patience, warn);
+  }
+
+  /** Writes the current members who have not voted as CSV, and returns how many they are. */
+  public int writeWaiting(OutputStream out) throws IOException {
+    try (Register register = open(List.of())) {
+      CredentialStates states = catchUp(register);
+      Csv csv = new Csv(out, "member_id", "name", "email", "language");
+      int[] count = {0};
+      register.forEachMember(
+          holder -> {
+            if (!states.voted().get(holder.index()) && !states.revoked().get(holder.index())) {
+              csv.row(holder.id(), holder.name(), CodesFile.addressCell(holder.email()), holder.language());
+              count[0]++;
+            }
+          });
+      csv.flush();
+      return count[0];
+    }
+  }
+
+  /** Says in a sentence where a member stands. */
+  public String lookUp(String id) throws IOException {
+    try (Register register = open(List.of(id))) {
+      CredentialStates states = catchUp(register);
+      Holder holder = require(register, id);
+      String who = Text.quoted(id) + (holder.name().isEmpty() ? "" : ", " + Text.quoted(holder.name()) + ",");
+      if (!holder.hasCode() || states.revoked().get(holder.index())) {
+        return who + " has no code: it was revoked.";
+      }
+      if (states.voted().get(holder.index())) {
+        return who + " has voted.";
+      }
+      boolean spare = holder.index() >= board.manifest().definition().members();
+      return who
+          + (states.closed() ? " did not vote." : " has not voted.")
+          + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
+    }
+  }
+
+  Register open(Collection<String> ids) throws IOException {
+    return Register.open(secret, board.manifest(), ids);
+  }
+
+  static Holder require(Register register, String id) {
+    return register
+        .find(id)
+        .orElseThrow(
+            () -> {
+              Holder like = register.byLikeness().get(Repeats.idKey(id));
+              return new IllegalArgumentException(
+                  "there is no member %s.%s"
+                      .formatted(
+                          Text.quoted(id),
+                          like == null ? "" : " Did you mean " + Text.quoted(like.id()) + "?"));
+            });
+  }
+
+  /** Asks the board, and records what it shows of any changes that were interrupted. */
+  CredentialStates catchUp(Register register) throws IOException {
+    CredentialStates states = CredentialStates.ask(board, patience);
+    List<Change> logged = new ArrayList<>();
+    for (Change change : register.pending().values()) {
+      int revoke = change.holder().index();
+      if ((revoke == Amendment.NONE || states.revoked().get(revoke))
+          && (change.activate() == Amendment.NONE || states.activated().get(change.activate()))) {
+        logged.add(change);
+      }
+    }
+    register.logged(logged);
+    return states;
+  }
+}

@@ -1,0 +1,161 @@
+package org.quorate.organiser;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ExtensionFiles;
+import org.quorate.election.Zones;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.BoardQuery;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.Outcome;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.Json;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
+/**
+ * One authority's signature on a later deadline. It goes into the election folder, to every counter
+ * and to the board, so it needs neither the board nor any other authority to be up.
+ */
+public final class LaterClose {
+  /** How long to wait for nodes that may well be down. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private final Path dir;
+  private final Manifest manifest;
+  private final Definition definition;
+  private final AuthorityKeyring keys;
+  private final int self;
+  private final Instant deadline;
+  private final Network network;
+  private final BoardQuery board;
+
+  /** {@code closes} is a time in the election's zone, as in an election file. */
+  public LaterClose(Path dir, AuthorityKeyring keys, String closes, Network network)
+      throws IOException {
+    this.dir = dir;
+    this.manifest = ElectionFolder.readManifest(dir);
+    this.definition = manifest.definition();
+    this.keys = keys;
+    this.self = keys.numberIn(definition);
+    this.deadline = LocalTimes.time(closes, definition.zone()).truncatedTo(ChronoUnit.MILLIS);
+    this.network = network;
+    this.board = new BoardQuery(manifest, network);
+  }
+
+  /** The new deadline, in words. */
+  public String deadline() {
+    return text(deadline);
+  }
+
+  /**
+   * Refuses what any node that answers shows to be a mistake. It signs nothing.
+   *
+   * @return whether the deadline is still to be moved
+   */
+  public boolean check(Instant now) throws IOException {
+    if (definition.version() == 1) {
+      throw new IllegalStateException(
+          "this election was defined by release 0.2.0, whose deadline cannot be moved.");
+    }
+    var own = send(Endpoints.counter(definition, self), Request.get("/result"));
+    Optional<Instant> proven = board.provenDeadline(PATIENCE);
+    boolean closedHere =
+        own.join()
+            .filter(reply -> reply.status() == 200)
+            .map(reply -> Json.read(reply.body(), Outcome.class).state() != Outcome.State.OPEN)
+            .orElse(false);
+    if (closedHere || board.closed(PATIENCE).isPresent()) {
+      throw new IllegalStateException("the election has closed, and cannot be reopened.");
+    }
+    if (proven.equals(Optional.of(deadline))) {
+      return false;
+    }
+    Instant current = proven.orElse(definition.closes());
+    if (!deadline.isAfter(current)) {
+      throw new IllegalArgumentException(
+          "the deadline is %s, and can only be moved later.".formatted(text(current)));
+    }
+    if (!deadline.isAfter(now)) {
+      throw new IllegalArgumentException(deadline() + " has passed. Choose a later time.");
+    }
+    return true;
+  }
+
+  /** Signs and sends it, and says in sentences where the extension stands. */
+  public List<String> sign() throws IOException, InterruptedException {
+    ExtensionSignature signature = ExtensionSignature.sign(manifest, self, keys.secrets(), deadline);
+    ExtensionFiles files = new ExtensionFiles(manifest, dir);
+    files.write(signature);
+    Request post = Request.post("/extension/signatures", signature.encode());
+    Map<Integer, CompletableFuture<Optional<Response>>> counters = new TreeMap<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      counters.put(j, send(Endpoints.counter(definition, j), post));
+    }
+    board.ask(post, Response::status, definition.quorum(), PATIENCE);
+    counters.values().forEach(CompletableFuture::join);
+    Optional<Response> own = counters.getOrDefault(self, done()).join();
+
+    List<String> lines = new ArrayList<>();
+    lines.add("Authority %d has signed the deadline %s.".formatted(self, deadline()));
+    int[] signers =
+        own.filter(reply -> reply.status() == 200)
+            .map(reply -> Json.read(reply.body(), int[].class))
+            .orElse(new int[0]);
+    if (signers.length == 0) {
+      lines.add(
+          ("Your counter did not take it, and must have it before the board passes the old deadline."
+                  + " It reads it from %s. If it runs on another copy of that folder, copy the file"
+                  + " there, or run this again once it is up.")
+              .formatted(files.file(signature)));
+    } else if (signers.length < definition.threshold()) {
+      lines.add(
+          "It takes effect once %d authorities have signed this very time. So far: %d."
+              .formatted(definition.threshold(), signers.length));
+    } else {
+      lines.add(
+          awaitLogged()
+              ? "The board has logged the extension. It is in effect."
+              : "Enough authorities have signed. It takes effect as soon as the board is running.");
+    }
+    return lines;
+  }
+
+  private static CompletableFuture<Optional<Response>> done() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private boolean awaitLogged() throws IOException, InterruptedException {
+    for (long end = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() - end < 0; ) {
+      if (board.provenDeadline(PATIENCE).filter(at -> !at.isBefore(deadline)).isPresent()) {
+        return true;
+      }
+      Thread.sleep(POLL);
+    }
+    return false;
+  }
+
+  private CompletableFuture<Optional<Response>> send(Endpoint to, Request request) {
+    return network.send(to, request, PATIENCE).handle((reply, _) -> Optional.ofNullable(reply));
+  }
+
+  private String text(Instant time) {
+    return Zones.text(time, definition.zone());
+  }
+}
