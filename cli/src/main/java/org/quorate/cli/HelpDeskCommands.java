@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 
 /** The {@code roll} commands for when the codes are out. */
 final class HelpDeskCommands {
-  private static final String AGAIN = "%nIf it is interrupted, run it again: it makes no second code.";
+  private static final String AGAIN =
+      "%nIf it is interrupted, run it again: it makes no second code.";
 
   private HelpDeskCommands() {}
 
@@ -59,7 +60,11 @@ final class HelpDeskCommands {
         Duration patience = Duration.ofSeconds(seconds);
         return run(
             HelpDesk.of(
-                folder.dir, secret, network, patience, text -> System.err.println("note: " + text)));
+                folder.dir,
+                secret,
+                network,
+                patience,
+                text -> System.err.println("note: " + text)));
       }
     }
   }
@@ -100,7 +105,8 @@ final class HelpDeskCommands {
 
     static int report(String done, Amender.Report report) {
       report.refusals().forEach(refusal -> System.err.println("quorate: " + refusal));
-      System.err.printf("%s: %d. Spare codes left: %d.%n", done, report.done(), report.sparesLeft());
+      System.err.printf(
+          "%s: %d. Spare codes left: %d.%n", done, report.done(), report.sparesLeft());
       return report.refusals().isEmpty() ? 0 : 1;
     }
   }
@@ -188,7 +194,10 @@ final class HelpDeskCommands {
   @Command(
       name = "revoke",
       description = "Registrar: take a member off the roll, unless she has voted.",
-      footer = {"%nExample:", "  quorate roll revoke 0042 --election election --secret roll.secret"})
+      footer = {
+        "%nExample:",
+        "  quorate roll revoke 0042 --election election --secret roll.secret"
+      })
   static final class Revoke extends Amend {
     @Override
     int run(HelpDesk desk) throws IOException {
@@ -219,7 +228,10 @@ final class HelpDeskCommands {
   @Command(
       name = "lookup",
       description = "Registrar: say whether a member has voted, by her id alone.",
-      footer = {"%nExample:", "  quorate roll lookup 0042 --election election --secret roll.secret"})
+      footer = {
+        "%nExample:",
+        "  quorate roll lookup 0042 --election election --secret roll.secret"
+      })
   static final class LookUp extends Desk {
     @Parameters(paramLabel = "ID", description = "The member's id.")
     private String id;

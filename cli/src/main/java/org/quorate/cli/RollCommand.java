@@ -1,9 +1,9 @@
 package org.quorate.cli;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -18,7 +18,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "roll",
     description = "Check the member list, publish the roll, issue codes, and amend them later.",
- subcommands = {HelpDeskCommands.Replace.class, HelpDeskCommands.Add.class, HelpDeskCommands.Revoke.class, HelpDeskCommands.Waiting.class, HelpDeskCommands.LookUp.class},
+    subcommands = {
+      HelpDeskCommands.Replace.class,
+      HelpDeskCommands.Add.class,
+      HelpDeskCommands.Revoke.class,
+      HelpDeskCommands.Waiting.class,
+      HelpDeskCommands.LookUp.class
+    },
     footer = {"%nExample:", "  quorate roll check members.csv"})
 final class RollCommand {
   static final class ListOptions {
@@ -120,8 +126,7 @@ final class RollCommand {
 
   @Command(
       name = "issue",
-      description =
-          "Registrar: once the manifest is signed, write the mail-merge file of codes.",
+      description = "Registrar: once the manifest is signed, write the mail-merge file of codes.",
       footer = {
         "%nExample:",
         "  quorate roll issue members.csv --election election --secret roll.secret \\",

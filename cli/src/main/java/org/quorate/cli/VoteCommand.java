@@ -14,6 +14,7 @@ import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Wording;
 import org.quorate.voter.Verdict;
 import org.quorate.voter.VotingClient;
+import org.quorate.voter.terminal.BoardNotice;
 import org.quorate.voter.terminal.Dialogue;
 import org.quorate.voter.terminal.TerminalVote;
 import org.quorate.wire.HttpNetwork;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Spec;
       "Cast a member's ballot, and save the receipt.",
       "Asks for the code and the answers unless they are given. If it is interrupted, run it again:"
           + " it posts the same ballot, and never makes a second.",
-      "Exits with 0 for a receipt, 3 if the code has voted already and 4 if voting has closed."
+      "Exits with 0 for a receipt, 3 if the code has voted already, 4 if voting has closed"
+          + " and 5 if the code was revoked."
     },
     footer = {
       "%nExamples:",
@@ -41,6 +43,7 @@ import picocli.CommandLine.Spec;
 final class VoteCommand implements Callable<Integer> {
   private static final int ALREADY_VOTED = 3;
   private static final int CLOSED = 4;
+  private static final int REVOKED = 5;
 
   /** Room for a code in a link, or in the text of its mail. */
   static final int MAX_CODE_BYTES = 16 * 1024;
@@ -91,6 +94,7 @@ final class VoteCommand implements Callable<Integer> {
     try (Network network = HttpNetwork.client(1);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
+      spec.commandLine().getErr().println(BoardNotice.deadline(manifest, network));
       return report(new TerminalVote(manifest, client, dialogue, wording).run(code, given, data));
     }
   }
@@ -123,6 +127,17 @@ final class VoteCommand implements Callable<Integer> {
                     + earlier.position()
                     + ". That ballot stands. If it is not yours, tell the organiser.");
             yield ALREADY_VOTED;
+          }
+          case Verdict.Revoked revoked -> {
+            out.println(
+                "The registrar has %s this code, at position %d on the board. %s"
+                    .formatted(
+                        revoked.replaced() ? "replaced" : "revoked",
+                        revoked.position(),
+                        revoked.replaced()
+                            ? "Use your new one. If you have none, tell the organiser."
+                            : "If that is a mistake, tell the organiser."));
+            yield REVOKED;
           }
           case Verdict.Closed _ -> {
             out.println("Voting has closed, and the board holds no ballot for this code.");

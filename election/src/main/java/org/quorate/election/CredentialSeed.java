@@ -1,6 +1,5 @@
 package org.quorate.election;
 
-import org.quorate.base.PendingFile;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.base.PendingFile;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;

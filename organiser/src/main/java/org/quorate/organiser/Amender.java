@@ -129,7 +129,8 @@ public final class Amender {
         if (bar.isPresent()) {
           refusals.add(bar.get());
         } else if (action == Action.REVOKE || spares.hasNext()) {
-          changes.add(new Change(holder.get(), action == Action.REVOKE ? Amendment.NONE : spares.next()));
+          changes.add(
+              new Change(holder.get(), action == Action.REVOKE ? Amendment.NONE : spares.next()));
         } else {
           throw new IllegalArgumentException(
               "there are no spare codes left for " + Text.quoted(asked.id()) + ".");
@@ -197,7 +198,9 @@ public final class Amender {
     }
     if (holder.hasCode() && states.revoked().get(holder.index())) {
       return Optional.of(
-          "the code of " + who + " was revoked through a newer copy of this secret. Use that copy.");
+          "the code of "
+              + who
+              + " was revoked through a newer copy of this secret. Use that copy.");
     }
     return Optional.empty();
   }

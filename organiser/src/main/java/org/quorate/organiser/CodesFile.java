@@ -2,15 +2,11 @@ package org.quorate.organiser;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.quorate.protocol.Wording;
 
 /** Writes the mail-merge file: five columns with fixed names, and then the rest of the list's. */
 final class CodesFile {
@@ -21,8 +17,7 @@ final class CodesFile {
   private final Links links;
 
   /** A column with neither a heading nor any of the {@code filled} cells is left out. */
-  CodesFile(OutputStream stream, Header header, BitSet filled, Links links)
-      throws IOException {
+  CodesFile(OutputStream stream, Header header, BitSet filled, Links links) throws IOException {
     others =
         header.otherColumns().filter(c -> filled.get(c) || !header.row.get(c).isEmpty()).toArray();
     this.links = links;

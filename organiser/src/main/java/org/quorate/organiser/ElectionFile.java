@@ -1,6 +1,5 @@
 package org.quorate.organiser;
 
-import org.quorate.protocol.Term;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.quorate.election.SmallFile;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.Term;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -61,10 +61,10 @@ public final class ElectionFile {
           "grace_seconds",
           "threshold",
           "answers_per_lane",
- "minimum_turnout",
- "spare_codes",
- "registrars",
- "allow_fewer_replicas",
+          "minimum_turnout",
+          "spare_codes",
+          "registrars",
+          "allow_fewer_replicas",
           "officer_card",
           "invite_officer",
           "authority",

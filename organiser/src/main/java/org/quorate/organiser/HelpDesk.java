@@ -43,7 +43,11 @@ public record HelpDesk(BoardQuery board, Path secret, Duration patience, Consume
       register.forEachMember(
           holder -> {
             if (!states.voted().get(holder.index()) && !states.revoked().get(holder.index())) {
-              csv.row(holder.id(), holder.name(), CodesFile.addressCell(holder.email()), holder.language());
+              csv.row(
+                  holder.id(),
+                  holder.name(),
+                  CodesFile.addressCell(holder.email()),
+                  holder.language());
               count[0]++;
             }
           });
@@ -57,7 +61,9 @@ public record HelpDesk(BoardQuery board, Path secret, Duration patience, Consume
     try (Register register = open(List.of(id))) {
       CredentialStates states = catchUp(register);
       Holder holder = require(register, id);
-      String who = Text.quoted(id) + (holder.name().isEmpty() ? "" : ", " + Text.quoted(holder.name()) + ",");
+      String who =
+          Text.quoted(id)
+              + (holder.name().isEmpty() ? "" : ", " + Text.quoted(holder.name()) + ",");
       if (!holder.hasCode() || states.revoked().get(holder.index())) {
         return who + " has no code: it was revoked.";
       }

@@ -25,7 +25,9 @@ public record Holder(int index, String id, String name, String email, String lan
   }
 
   Holder checked() {
-    if (id.isEmpty() || id.length() > MAX_ID_CHARS || id.chars().anyMatch(Character::isISOControl)) {
+    if (id.isEmpty()
+        || id.length() > MAX_ID_CHARS
+        || id.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException(
           "a member's id is 1 to " + MAX_ID_CHARS + " characters on one line.");
     }
@@ -56,6 +58,10 @@ public record Holder(int index, String id, String name, String email, String lan
 
   static Holder read(List<String> fields) {
     return new Holder(
-        Integer.parseInt(fields.get(0)), fields.get(1), fields.get(2), fields.get(3), fields.get(4));
+        Integer.parseInt(fields.get(0)),
+        fields.get(1),
+        fields.get(2),
+        fields.get(3),
+        fields.get(4));
   }
 }

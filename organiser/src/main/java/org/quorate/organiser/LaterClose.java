@@ -100,7 +100,8 @@ public final class LaterClose {
 
   /** Signs and sends it, and says in sentences where the extension stands. */
   public List<String> sign() throws IOException, InterruptedException {
-    ExtensionSignature signature = ExtensionSignature.sign(manifest, self, keys.secrets(), deadline);
+    ExtensionSignature signature =
+        ExtensionSignature.sign(manifest, self, keys.secrets(), deadline);
     ExtensionFiles files = new ExtensionFiles(manifest, dir);
     files.write(signature);
     Request post = Request.post("/extension/signatures", signature.encode());

@@ -83,7 +83,10 @@ final class Register implements AutoCloseable {
       throws IOException {
     Definition definition = manifest.definition();
     Credential key = seed.credential(definition.registrarIndex(registrar));
-    out.write(CheckedLines.encode(KIND, List.of(manifest.idHex(), String.valueOf(key.member()), HEX.formatHex(key.secret()))));
+    out.write(
+        CheckedLines.encode(
+            KIND,
+            List.of(manifest.idHex(), String.valueOf(key.member()), HEX.formatHex(key.secret()))));
     int first = definition.members();
     for (Credential spare :
         seed.credentials(IntStream.range(first, first + definition.spares()).toArray())) {
@@ -146,7 +149,8 @@ final class Register implements AutoCloseable {
       }
       case "spare" -> {
         if (!fields.get(1).equals(SENT)) {
-          unsent.put(Integer.valueOf(fields.get(0)), new Spare(offset, HEX.parseHex(fields.get(1))));
+          unsent.put(
+              Integer.valueOf(fields.get(0)), new Spare(offset, HEX.parseHex(fields.get(1))));
         }
       }
       case "member" -> {
@@ -197,7 +201,10 @@ final class Register implements AutoCloseable {
     return Optional.ofNullable(known.get(id));
   }
 
-  /** By {@link Repeats#idKey}, members who hold a code, among them all that resemble those asked for. */
+  /**
+   * By {@link Repeats#idKey}, members who hold a code, among them all that resemble those asked
+   * for.
+   */
   Map<String, Holder> byLikeness() {
     Map<String, Holder> like = new HashMap<>();
     known.values().stream()

@@ -1,8 +1,8 @@
 package org.quorate.organiser;
 
 import java.io.BufferedOutputStream;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -11,8 +11,6 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import org.quorate.base.PendingFile;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
@@ -31,8 +29,6 @@ import org.quorate.tlog.Sha256;
 public record Registrar(MemberList list, Path election, Path secret, Progress progress) {
   /** Rows whose credentials are derived in one call. */
   private static final int ROWS_AT_ONCE = 1024;
-
-  
 
   /** Makes the secret and the roll. Run again with the same secret, it writes the same roll. */
   public MemberList.Checked publishRoll() throws IOException {
@@ -60,9 +56,10 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   }
 
   /**
-   * Writes the mail-merge file, and then puts a {@link Register} in place of the seed. Where the roll cannot be amended it just erases the seed. Nothing is written unless the manifest
-   * is signed and every code has its key in the manifest's roll. The codes work under that
-   * manifest's id alone.
+   * Writes the mail-merge file, and then puts a {@link Register} in place of the seed. Where the
+   * roll cannot be amended it just erases the seed. Nothing is written unless the manifest is
+   * signed and every code has its key in the manifest's roll. The codes work under that manifest's
+   * id alone.
    *
    * @param site the address of the voting page
    */
@@ -125,21 +122,24 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     return CredentialSeed.read(secret, setUp.definition());
   }
 
-  
-
   /** Gives each row of the list the code of its place in the roll. */
   private static final class Issue {
     private final CredentialSeed seed;
     private final Manifest manifest;
     private final int[] places;
     private final CodesFile out;
- private final OutputStream register;
+    private final OutputStream register;
     private final MessageDigest digest = Sha256.digest();
     private final List<Member> waiting = new ArrayList<>();
     private int written;
 
-    Issue(CredentialSeed seed, Manifest manifest, int[] places, CodesFile out, OutputStream register) {
- this.register = register;
+    Issue(
+        CredentialSeed seed,
+        Manifest manifest,
+        int[] places,
+        CodesFile out,
+        OutputStream register) {
+      this.register = register;
       this.seed = seed;
       this.manifest = manifest;
       this.places = places;
@@ -161,7 +161,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       }
       write();
       out.flush();
- register.flush();
+      register.flush();
     }
 
     private void write() throws IOException {
@@ -169,7 +169,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
           seed.credentials(Arrays.copyOfRange(places, written, written + waiting.size()));
       for (int i = 0; i < waiting.size(); i++) {
         out.add(waiting.get(i), credentials.get(i).code(manifest));
- Register.writeMember(register, Holder.of(waiting.get(i)).at(places[written + i]));
+        Register.writeMember(register, Holder.of(waiting.get(i)).at(places[written + i]));
       }
       written += waiting.size();
       waiting.clear();

@@ -69,14 +69,16 @@ public final class Summary {
             : "Officer   may close it early, once %s have voted; keys %s"
                 .formatted(Text.count(d.minimumTurnout()), Card.officer(officer).fingerprint()));
     if (officer != null && d.minimumTurnout() < Definition.defaultMinimumTurnout(d.members())) {
-      lines.add("          That is fewer than usual. A result of very few ballots shows their answers.");
+      lines.add(
+          "          That is fewer than usual. A result of very few ballots shows their answers.");
     }
     if (d.registrars() > 0) {
       lines.add(
           d.registrars() == 1
               ? "Registrar one, who makes every code and so could vote for an absent member"
               : "Registrar two, who each make half of every code");
-      lines.add("Spares    " + Text.count(d.spares()) + " codes, to replace lost ones or add members");
+      lines.add(
+          "Spares    " + Text.count(d.spares()) + " codes, to replace lost ones or add members");
     }
     if (d.ballotsForQuorum() > 0) {
       lines.add("Quorum    " + Text.count(d.ballotsForQuorum()) + " ballots, abstentions included");

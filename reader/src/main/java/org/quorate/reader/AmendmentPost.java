@@ -17,7 +17,8 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
   private static final Duration FIRST_TRY = Duration.ofSeconds(1);
 
   /**
-   * Returns true on a receipt, and false once f + 1 replicas say that the log keeps it out for good.
+   * Returns true on a receipt, and false once f + 1 replicas say that the log keeps it out for
+   * good.
    *
    * @throws IOException if neither comes in time; it may still be logged
    */

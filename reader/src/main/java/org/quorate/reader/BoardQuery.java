@@ -71,7 +71,8 @@ public record BoardQuery(Manifest manifest, Network network) {
 
   /** The highest certified head among a quorum's answers. */
   public SignedHead highestHead(Duration patience) throws IOException {
-    return askQuorum(Request.get("/checkpoint"), reply -> manifest.policy().verify(reply.body()), patience)
+    return askQuorum(
+            Request.get("/checkpoint"), reply -> manifest.policy().verify(reply.body()), patience)
         .stream()
         .max(Comparator.comparingLong(SignedHead::size))
         .orElseThrow();

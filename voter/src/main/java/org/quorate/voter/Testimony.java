@@ -2,6 +2,7 @@ package org.quorate.voter;
 
 import java.util.Arrays;
 import java.util.Optional;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
@@ -39,6 +40,7 @@ final class Testimony {
   Ruling<Verdict> onPost(byte[] ballot, Response reply) {
     return switch (reply.status()) {
       case 200, 409 -> new Ruling.Final<>(logged(ballot, reply));
+      case 403 -> new Ruling.Final<>(revoked(reply));
       case 410 -> once(closed(reply));
       case 400, 413, 422 ->
           once(
@@ -53,6 +55,7 @@ final class Testimony {
   Ruling<Optional<Verdict>> onLookUp(Response reply) {
     return switch (reply.status()) {
       case 200 -> new Ruling.Final<>(Optional.of(herBallot(reply)));
+      case 403 -> new Ruling.Final<>(Optional.of(revoked(reply)));
       case 410 -> {
         Optional<Verdict> closed = closed(reply);
         yield closed.isPresent() ? new Ruling.Final<>(closed) : new Ruling.Noted<>();
@@ -83,6 +86,15 @@ final class Testimony {
       throw new IllegalArgumentException("the entry is not this member's ballot");
     }
     return new Verdict.AlreadyVoted(certified(proven), proven.entry(), proven.proof());
+  }
+
+  private Verdict revoked(Response reply) {
+    Proven proven = Proven.decode(reply.body());
+    Amendment amendment = Amendment.claimed(proven.entry());
+    if (amendment.revoke() != member) {
+      throw new IllegalArgumentException("the entry does not revoke this credential");
+    }
+    return new Verdict.Revoked(certified(proven), amendment.activate() != Amendment.NONE);
   }
 
   private Optional<Verdict> closed(Response reply) {

@@ -18,6 +18,13 @@ public sealed interface Verdict {
   record AlreadyVoted(long position, byte[] ballot, byte[] proof) implements Verdict {}
 
   /**
+   * The log holds an amendment that revoked her credential.
+   *
+   * @param replaced whether it activated another in its place
+   */
+  record Revoked(long position, boolean replaced) implements Verdict {}
+
+  /**
    * The log holds the close entry, and f + 1 replicas past it find no ballot of hers.
    *
    * @param position of the close entry

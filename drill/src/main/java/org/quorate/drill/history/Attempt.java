@@ -40,6 +40,7 @@ public record Attempt(
   public enum Outcome {
     RECEIPT,
     ALREADY_VOTED,
+    REVOKED,
     CLOSED,
     INVALID,
     ABANDONED,

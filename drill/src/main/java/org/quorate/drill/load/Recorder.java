@@ -75,6 +75,7 @@ final class Recorder {
           end(Outcome.RECEIPT, receipt.position());
         }
         case Verdict.AlreadyVoted _ -> end(Outcome.ALREADY_VOTED, null);
+        case Verdict.Revoked _ -> end(Outcome.REVOKED, null);
         case Verdict.Closed _ -> end(Outcome.CLOSED, null);
         case Verdict.Invalid _ -> end(Outcome.INVALID, null);
       }

@@ -80,7 +80,7 @@ public final class TerminalVote {
           switch (verdict) {
             case Verdict.Receipt receipt -> receipt.proof();
             case Verdict.AlreadyVoted earlier -> earlier.proof();
-            case Verdict.Closed _, Verdict.Invalid _ -> null;
+            case Verdict.Revoked _, Verdict.Closed _, Verdict.Invalid _ -> null;
           };
       if (proof == null) {
         if (verdict instanceof Verdict.Invalid) {

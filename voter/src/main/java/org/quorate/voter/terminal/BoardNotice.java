@@ -1,0 +1,50 @@
+package org.quorate.voter.terminal;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.quorate.election.Zones;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.reader.BoardQuery;
+import org.quorate.reader.ReplicaStatus;
+import org.quorate.wire.Health;
+import org.quorate.wire.Json;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+
+/** What a member at a terminal is told of the board before she begins. */
+public final class BoardNotice {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private BoardNotice() {}
+
+  /**
+   * A sentence with the current deadline.
+   *
+   * @throws IllegalStateException if more than f replicas are joining, so that there is no quorum
+   */
+  public static String deadline(Manifest manifest, Network network) throws IOException {
+    Definition definition = manifest.definition();
+    BoardQuery board = new BoardQuery(manifest, network);
+    List<ReplicaStatus> replicas =
+        board.ask(
+            Request.get("/status"),
+            reply -> Json.read(reply.body(), ReplicaStatus.class),
+            definition.quorum(),
+            PATIENCE);
+    if (replicas.stream().filter(r -> r.state() == Health.State.JOINING).count()
+        > definition.faults()) {
+      throw new IllegalStateException(
+          "the board is not running, and nothing was cast: its replicas began after voting opened,"
+              + " with no log. Tell the organiser. If the board has never run, each replica's"
+              + " operator runs `quorate replica start-late`.");
+    }
+    Instant deadline = definition.closes();
+    if (replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()))) {
+      deadline = board.provenDeadline(PATIENCE).orElse(deadline);
+    }
+    return "The deadline is " + Zones.text(deadline, definition.zone()) + ".";
+  }
+}
