@@ -217,7 +217,7 @@ public final class MakeVectors {
         "ordered_close",
         Close.ordered(manifest, parties.election.officerKeys().signing(), CLOSES, head)
             .encode(manifest));
-    Close close = Close.scheduled();
+    Close close = new Close.Version1(null);
     if (!first) {
       List<CloseSignature> signatures =
           IntStream.rangeClosed(2, 4)

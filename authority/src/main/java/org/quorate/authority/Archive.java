@@ -81,7 +81,7 @@ final class Archive {
                 checkpoint.head().note(),
                 checkpoint.root().bytes(),
                 checkpoint.ledger().count().store(),
-                checkpoint.ledger().voted().toByteArray()));
+                checkpoint.ledger().rule().voted().toByteArray()));
     ByteBuffer file = ByteBuffer.allocate(MAGIC.length + Hash.SIZE + json.length);
     write(checkpointFile(), file.put(MAGIC).put(Merkle.leaf(json).bytes()).put(json).array());
   }
@@ -105,11 +105,12 @@ final class Archive {
     if (stored.authority() != self.number()) {
       throw new IllegalArgumentException("it belongs to authority " + stored.authority());
     }
-    Ledger ledger = new Ledger(Count.restore(self, stored.count()), BitSet.valueOf(stored.voted()));
+    Ledger ledger =
+        Ledger.restore(self, Count.restore(self, stored.count()), BitSet.valueOf(stored.voted()));
     if (ledger.count().from() != 0
         || ledger.size() < 1
         || ledger.size() > head.size()
-        || ledger.voted().cardinality() != ledger.count().ballots()) {
+        || ledger.rule().ballots() != ledger.count().ballots()) {
       throw new IllegalArgumentException("its parts disagree");
     }
     return new Checkpoint(ledger, Hash.of(stored.root()), head);

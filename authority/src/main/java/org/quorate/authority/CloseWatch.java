@@ -1,9 +1,10 @@
 package org.quorate.authority;
 
 import java.time.Duration;
-import org.quorate.protocol.Close;
+import java.util.function.Consumer;
+import org.quorate.reader.BoardQuery;
 import org.quorate.reader.Endpoints;
-import org.quorate.reader.Proven;
+import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
@@ -11,7 +12,9 @@ import org.quorate.wire.Response;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the replicas in turn for the close entry, and closes the booth once one proves it. */
+/**
+ * Asks the replicas in turn for the close entry and the latest extension, to keep {@link Hours}.
+ */
 final class CloseWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CloseWatch.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -19,40 +22,50 @@ final class CloseWatch {
   private final Authority self;
   private final Network network;
   private final Hours hours;
+  private final BoardQuery board;
   private int turn;
 
   CloseWatch(Authority self, Network network, Hours hours) {
     this.self = self;
     this.network = network;
     this.hours = hours;
+    this.board = new BoardQuery(self.manifest(), network);
     this.turn = self.number();
   }
 
   /** Asks the next replica, without waiting. Call it from one timer. */
   void poll() {
-    if (hours.phase() != Hours.Phase.OPEN) {
+    if (hours.isBoardClosed()) {
       return;
     }
     int replicas = self.definition().replicas().size();
     var worker = Endpoints.worker(self.definition(), 1 + turn % replicas, turn / replicas);
     turn++;
+    ask(worker, "/extension", reply -> hours.extendTo(board.readExtension(reply)));
+    ask(
+        worker,
+        "/close",
+        reply -> {
+          board.readClose(reply);
+          hours.boardClosed();
+        });
+  }
+
+  private void ask(Endpoint worker, String path, Consumer<Response> take) {
     Futures.then(
-        network.send(worker, Request.get("/close"), TIMEOUT),
+        network.send(worker, Request.get(path), TIMEOUT),
         (reply, _) -> {
           if (reply != null && reply.status() == 200) {
-            Thread.startVirtualThread(() -> check(reply));
+            Thread.startVirtualThread(() -> check(reply, take));
           }
         });
   }
 
-  private void check(Response reply) {
+  private static void check(Response reply, Consumer<Response> take) {
     try {
-      Proven proven = Proven.decode(reply.body());
-      proven.verify(self.manifest().policy());
-      Close.decode(self.manifest(), proven.entry());
-      hours.boardClosed();
+      take.accept(reply);
     } catch (IllegalArgumentException e) {
-      LOG.warn("a replica claims a close that it cannot prove: {}", e.getMessage());
+      LOG.warn("a replica claims an entry that it cannot prove: {}", e.getMessage());
     }
   }
 }

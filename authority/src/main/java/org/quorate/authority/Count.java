@@ -6,11 +6,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.LogEvent;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.PrivateSums;
 import org.quorate.protocol.PublicSums;
@@ -19,6 +26,7 @@ import org.quorate.protocol.Tally;
 import org.quorate.protocol.VerifiedBallot;
 import org.quorate.reader.CertifiedLog;
 import org.quorate.reader.Outcome;
+import org.quorate.tlog.TreeHead;
 
 /**
  * What a range of the log adds up to: a pure function of the authority's keys and those entries.
@@ -45,14 +53,15 @@ final class Count {
     }
   }
 
-  /** A count as JSON, for checkpoints and shards. */
+  /** A count as JSON, for checkpoints and shards. Those of release 0.2.0 lack {@code changes}. */
   record Stored(
       long from,
       long to,
       byte[] publicSums,
       byte[] privateSums,
       @Nullable Closing closing,
-      List<LoggedEntry> openings) {
+      List<LoggedEntry> openings,
+      @Nullable List<LoggedEntry> changes) {
     Stored {
       requireNonNull(publicSums);
       requireNonNull(privateSums);
@@ -69,6 +78,10 @@ final class Count {
   private final PublicSums publicSums;
   private final PrivateSums privateSums;
   private @Nullable Closing closing;
+
+  /** The amendments and extensions. */
+  private final List<LoggedEntry> changes = new ArrayList<>();
+
   private final List<LoggedEntry> openings = new ArrayList<>();
 
   private Count(Authority self, long from, PublicSums publicSums, PrivateSums privateSums) {
@@ -90,7 +103,7 @@ final class Count {
   /**
    * Verifies and adds up the log's entries from a position on.
    *
-   * @throws Halt if an entry is invalid or out of place
+   * @throws Halt if an entry is invalid. The {@link Ledger} checks their order
    */
   static Segment verify(
       Authority self, BallotVerifier verifier, CertifiedLog log, long from, List<byte[]> entries)
@@ -125,7 +138,7 @@ final class Count {
     return new Segment(count, ballots.stream().mapToInt(Entry::member).toArray());
   }
 
-  /** Checks an entry's place in the log, and keeps it unless it is a ballot or the manifest. */
+  /** Checks and keeps an entry, unless it is a ballot or the manifest. */
   private Entry.Kind place(CertifiedLog log, long position, byte[] entry) throws IOException {
     Entry.Kind kind = Entry.kind(entry);
     if (position == 0 || kind == Entry.Kind.MANIFEST) {
@@ -135,34 +148,37 @@ final class Count {
     } else if (kind == Entry.Kind.OPENING) {
       Opening.decode(self.manifest(), entry);
       openings.add(new LoggedEntry(position, entry));
-    } else if (closing != null || !openings.isEmpty()) {
-      throw new IllegalArgumentException("it follows the close entry or an opening");
+    } else if (kind == Entry.Kind.AMENDMENT) {
+      Amendment.decode(self.manifest(), self.election(), entry);
+      changes.add(new LoggedEntry(position, entry));
+    } else if (kind == Entry.Kind.EXTENSION) {
+      Extension.decode(self.manifest(), entry);
+      changes.add(new LoggedEntry(position, entry));
     } else if (kind == Entry.Kind.CLOSE) {
-      Close.decode(self.manifest(), entry);
+      if (closing != null) {
+        throw new IllegalArgumentException("it is a second close entry");
+      }
+      for (TreeHead head : Close.decode(self.manifest(), entry).heads()) {
+        if (head.size() > position || !log.root(head.size()).equals(head.root())) {
+          throw new IllegalArgumentException("it closes another log than this one");
+        }
+      }
       closing = new Closing(position + 1, log.root(position + 1).bytes(), entry);
     }
     return kind;
   }
 
-  /**
-   * Extends this count with that of the range right after it.
-   *
-   * @throws Halt with nothing changed, if a ballot or second close follows the close
-   */
+  /** Extends this count with that of the range right after it. */
   void append(Count next) {
     if (next.from != to) {
       throw new IllegalStateException("a count to " + to + " cannot take one from " + next.from);
     }
-    if (closing != null && (next.ballots() > 0 || next.closing != null)) {
-      throw new Halt("a ballot or a second close follows the close entry");
-    }
-    if (closing == null && next.closing == null && !next.openings.isEmpty()) {
-      throw new Halt("entry " + next.openings.getFirst().position() + " opens before the close");
-    }
+
     publicSums.merge(next.publicSums);
     privateSums.merge(next.privateSums);
     closing = closing == null ? next.closing : closing;
     openings.addAll(next.openings);
+    changes.addAll(next.changes);
     to = next.to;
   }
 
@@ -180,6 +196,19 @@ final class Count {
 
   Optional<Closing> closing() {
     return Optional.ofNullable(closing);
+  }
+
+  Optional<Close> close() {
+    return closing().map(known -> Close.decode(self.manifest(), known.entry()));
+  }
+
+  /** Every entry but the manifest and the ballots, by position. */
+  SortedMap<Long, LogEvent> events() {
+    SortedMap<Long, LogEvent> events = new TreeMap<>();
+    Stream.concat(changes.stream(), openings.stream())
+        .forEach(each -> events.put(each.position(), LogEvent.of(each.entry())));
+    closing().ifPresent(known -> events.put(known.size() - 1, LogEvent.of(known.entry())));
+    return events;
   }
 
   List<Tally.Logged> openings() {
@@ -205,7 +234,8 @@ final class Count {
   }
 
   Stored store() {
-    return new Stored(from, to, publicSums.encode(), privateSums.encode(), closing, openings);
+    return new Stored(
+        from, to, publicSums.encode(), privateSums.encode(), closing, openings, changes);
   }
 
   /** Throws IllegalArgumentException unless the sums decode and this authority's keys open them. */
@@ -220,6 +250,7 @@ final class Count {
     count.to = stored.to();
     count.closing = stored.closing();
     count.openings.addAll(stored.openings());
+    count.changes.addAll(Objects.requireNonNullElse(stored.changes(), List.of()));
     try {
       count.open(1, new byte[32]);
     } catch (IllegalStateException e) {

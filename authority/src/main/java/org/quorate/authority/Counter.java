@@ -51,6 +51,7 @@ final class Counter implements AutoCloseable {
   private final Archive archive;
   private final Witnesses witnesses;
   private final Opener opener;
+  private final DeadlineSigner deadline;
   private final Thread thread = Thread.ofPlatform().daemon().name("counter").unstarted(this::run);
   private final CountDownLatch stopping = new CountDownLatch(1);
 
@@ -75,6 +76,7 @@ final class Counter implements AutoCloseable {
       Archive archive,
       Witnesses witnesses,
       Opener opener) {
+    this.deadline = opener.deadlineSigner();
     this.self = self;
     this.heads = heads;
     this.dispatcher = dispatcher;
@@ -87,11 +89,12 @@ final class Counter implements AutoCloseable {
     haltedBy = evidence == null ? null : FORKED;
     status =
         new AuthorityStatus(self.manifest().idHex(), self.number(), health(), 0, 0, false, false);
-    outcome = ledger.count().outcome();
+    outcome = ledger.outcome();
   }
 
   void addTo(Routes routes, Metrics metrics, Supplier<Health> surroundings) {
     routes.get("/status", _ -> Response.json(status.and(surroundings.get())).now());
+    routes.post("/extension/signatures", deadline::receive);
     routes.get("/result", _ -> Response.json(outcome).now());
     routes.get("/checkpoint", _ -> latestHead().now());
     routes.get("/evidence", _ -> savedEvidence().now());
@@ -184,6 +187,7 @@ final class Counter implements AutoCloseable {
 
   private void follow() throws IOException, InterruptedException {
     haltOnFork();
+    deadline.load();
     restore();
     CertifiedLog log = heads.refresh();
     haltOnFork();
@@ -193,6 +197,7 @@ final class Counter implements AutoCloseable {
     if (comparisons.isDue()) {
       Futures.then(witnesses.ask(), (_, _) -> {});
     }
+    deadline.advance(ledger, log);
     opener.advance(ledger.count());
     publishStatus();
     if (checkpoints.isDue() || outcome.state() == Outcome.State.FINAL) {
@@ -217,7 +222,7 @@ final class Counter implements AutoCloseable {
     if (log.root(size).equals(checkpoint.root())) {
       ledger = checkpoint.ledger();
       savedSize = size;
-      outcome = ledger.count().outcome();
+      outcome = ledger.outcome();
       LOG.info("resuming from the checkpoint at {} entries", size);
     } else {
       LOG.warn("the checkpoint is not of this log; counting from the start");
@@ -227,7 +232,7 @@ final class Counter implements AutoCloseable {
 
   private void append(Count.Segment segment) throws IOException {
     ledger.append(segment);
-    outcome = ledger.count().outcome();
+    outcome = ledger.outcome();
     publishStatus();
     if (checkpoints.isDue()) {
       saveCheckpoint();

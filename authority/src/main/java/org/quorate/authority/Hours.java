@@ -20,6 +20,7 @@ final class Hours {
   private final Definition definition;
   private final Clock clock;
   private volatile Instant closes;
+  private volatile boolean boardClosed;
 
   Hours(Definition definition, Clock clock) {
     this.definition = definition;
@@ -43,8 +44,20 @@ final class Hours {
     return Duration.between(clock.instant(), definition.opens());
   }
 
+  boolean isBoardClosed() {
+    return boardClosed;
+  }
+
+  /** The board has certified an extension. */
+  synchronized void extendTo(Instant deadline) {
+    if (!boardClosed && deadline.isAfter(closes)) {
+      closes = deadline;
+    }
+  }
+
   /** The board has certified its close entry, so no new session could lead to a counted ballot. */
   synchronized void boardClosed() {
+    boardClosed = true;
     Instant now = clock.instant();
     if (now.isBefore(closes)) {
       closes = now;

@@ -1,11 +1,22 @@
 package org.quorate.authority;
 
 import java.util.BitSet;
+import java.util.Map;
+import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.LogRule;
+import org.quorate.reader.Outcome;
+import org.quorate.reader.Proceedings;
 
-/** The count of a prefix of the log, and who has voted in it: one bit a member. */
-record Ledger(Count count, BitSet voted) {
+/** The count of a prefix of the log, and the state of the log's rule after it. */
+record Ledger(Count count, LogRule rule) {
   static Ledger empty(Authority self) {
-    return new Ledger(Count.empty(self, 0), new BitSet());
+    return new Ledger(Count.empty(self, 0), new LogRule(LogRule.Limits.of(self.definition())));
+  }
+
+  /** Throws IllegalArgumentException unless the count and the voters make up a log. */
+  static Ledger restore(Authority self, Count count, BitSet voted) {
+    LogRule.Limits limits = LogRule.Limits.of(self.definition());
+    return new Ledger(count, LogRule.restore(limits, count.to(), voted, count.events()));
   }
 
   /** How many entries have been counted. */
@@ -16,15 +27,26 @@ record Ledger(Count count, BitSet voted) {
   /**
    * Adds the next range.
    *
-   * @throws Halt if a member appears twice; the ledger must then be neither saved nor opened
+   * @throws Halt if it breaks the rule; the ledger must then be neither saved nor opened
    */
   void append(Count.Segment segment) {
-    for (int member : segment.members()) {
-      if (voted.get(member)) {
-        throw new Halt("member " + member + " has two ballots before " + segment.count().to());
+    Map<Long, LogEvent> others = segment.count().events();
+    int ballots = 0;
+    for (long at = Math.max(1, segment.count().from()); at < segment.count().to(); at++) {
+      LogEvent other = others.get(at);
+      try {
+        rule.append(other != null ? other : new LogEvent.Cast(segment.members()[ballots++]));
+      } catch (IllegalArgumentException e) {
+        throw new Halt("entry " + at + " is out of place: " + e.getMessage());
       }
-      voted.set(member);
     }
     count.append(segment.count());
+  }
+
+  /** Where the election stands. */
+  Outcome outcome() {
+    return count
+        .outcome()
+        .with(Proceedings.of(rule.deadline(), rule.amendments(), count.close().orElse(null)));
   }
 }

@@ -3,8 +3,10 @@ package org.quorate.authority;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -62,6 +64,11 @@ final class Opener {
     this.heads = heads;
     this.witnesses = witnesses;
     this.archive = archive;
+  }
+
+  DeadlineSigner deadlineSigner() {
+    return new DeadlineSigner(
+        self, clock, network, Objects.requireNonNull(archive.checkpointFile().getParent()));
   }
 
   /** Whether the certified log holds this authority's opening. */
@@ -139,8 +146,12 @@ final class Opener {
 
   /** The board's word is not enough: a close entry may rest on other people's clocks. */
   private boolean isDue(Count.Closing closing) {
-    return !clock.instant().isBefore(self.definition().closes())
-        || Close.decode(self.manifest(), closing.entry()).byOfficer();
+    Close close = Close.decode(self.manifest(), closing.entry());
+    Instant deadline =
+        close instanceof Close.Scheduled scheduled
+            ? scheduled.deadline()
+            : self.definition().closes();
+    return close.byOfficer() || !clock.instant().isBefore(deadline);
   }
 
   private boolean seesOneHistory() throws IOException {

@@ -27,9 +27,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.group.Scalar;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Opening;
 import org.quorate.reader.AuthorityStatus;
 import org.quorate.reader.Outcome;
+import org.quorate.reader.Proceedings;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.wire.Handler;
 import org.quorate.wire.Health;
@@ -74,7 +76,9 @@ class CounterTest {
     board.append(ballots.subList(0, 20));
     start(1);
     awaitSize(1, 21);
-    assertEquals(Outcome.open(20), result(1));
+    assertEquals(
+        Outcome.open(20).with(Proceedings.of(Fixture.CLOSES, Amendment.Counts.NONE, null)),
+        result(1));
 
     board.append(fixture.officersClose());
     Opening wrong =
@@ -120,7 +124,9 @@ class CounterTest {
     }
     awaitMoreRounds();
     assertEquals(List.of(), board.postedOpenings);
-    assertEquals(Outcome.open(5), result(1));
+    assertEquals(
+        Outcome.open(5).with(Proceedings.of(Fixture.CLOSES, Amendment.Counts.NONE, null)),
+        result(1));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.quorate.authority;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.quorate.election.LocalElection;
 import org.quorate.protocol.Entry;
+import org.quorate.reader.BoardClocks;
 import org.quorate.reader.Proven;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.HeadSigner;
@@ -31,6 +33,10 @@ final class MockBoard implements Handler {
   final AtomicLong lowestEntryServed = new AtomicLong(Long.MAX_VALUE);
   volatile boolean logsOpenings = true;
   volatile int signers;
+  volatile Instant now = Instant.EPOCH;
+  final AtomicInteger clocksAsked = new AtomicInteger();
+  final List<byte[]> closeSignatures = new CopyOnWriteArrayList<>();
+  final List<byte[]> extensionSignatures = new CopyOnWriteArrayList<>();
 
   private final LocalElection election;
   private final Policy policy;
@@ -77,16 +83,32 @@ final class MockBoard implements Handler {
             headsServed.incrementAndGet();
             yield Response.ok(head().note());
           }
-          case "/close" -> close();
+          case "/close" -> latest(Entry.Kind.CLOSE);
+          case "/extension" -> latest(Entry.Kind.EXTENSION);
+          case "/close/signatures" -> take(closeSignatures, request);
+          case "/extension/signatures" -> take(extensionSignatures, request);
+          case String path when path.startsWith(BoardClocks.PATH) -> passed(path);
           case "/openings" -> opening(request.body());
           default -> tile(Tile.parse(request.path()));
         })
         .now();
   }
 
-  private Response close() {
-    for (int i = 0; i < entries.size(); i++) {
-      if (Entry.kind(entries.get(i)) == Entry.Kind.CLOSE) {
+  private static Response take(List<byte[]> posts, Request request) {
+    posts.add(request.body());
+    return Response.text(202, "held");
+  }
+
+  private Response passed(String path) {
+    clocksAsked.incrementAndGet();
+    return Long.parseLong(path.substring(BoardClocks.PATH.length())) <= now.toEpochMilli()
+        ? Response.text(200, "6000")
+        : Response.text(425, "not yet");
+  }
+
+  private Response latest(Entry.Kind kind) {
+    for (int i = entries.size() - 1; i > 0; i--) {
+      if (Entry.kind(entries.get(i)) == kind) {
         Receipt receipt = new Receipt(i, tree.inclusion(i, entries.size()), head());
         return Response.ok(new Proven(entries.get(i), receipt.encode()).encode());
       }

@@ -1,14 +1,10 @@
 package org.quorate.board;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Opening;
 import org.quorate.sequencer.Item;
 
 /** Decides whether this replica vouches for an entry, whoever brought it. */
@@ -43,13 +39,14 @@ final class Admission {
     }
   }
 
-  private final Replica replica;
   private final LogIndex log;
+  private final EntryChecks checks;
   private final BallotVerifier verifier;
   private final AtomicReferenceArray<byte[]> valid = new AtomicReferenceArray<>(REMEMBERED);
 
-  Admission(Replica replica, LogIndex log) {
-    this.replica = replica;
+  Admission(Replica replica, LogIndex log, Deadline deadline) {
+    this.checks = new EntryChecks(replica, log, deadline);
+
     this.log = log;
     this.verifier = new BallotVerifier(replica.manifest(), replica.election());
   }
@@ -57,15 +54,7 @@ final class Admission {
   /** Makes every check but that of a ballot's proofs. No replica acks an entry that fails it. */
   Verdict screen(Candidate candidate) {
     try {
-      return switch (candidate.item().kind()) {
-        case CLOSE -> judgeClose(candidate);
-        case OPENING -> judgeOpening(candidate);
-        case AMENDMENT, EXTENSION -> Verdict.invalid("an unknown kind of entry");
-        case BALLOT -> {
-          replica.member(candidate.item().key());
-          yield Verdict.ADMITTED;
-        }
-      };
+      return checks.judge(candidate);
     } catch (IllegalArgumentException e) {
       return Verdict.invalid(String.valueOf(e.getMessage()));
     }
@@ -106,27 +95,5 @@ final class Admission {
       }
     }
     return verdicts;
-  }
-
-  /** When this replica's own clock ends the grace period. */
-  Instant boardCloses() {
-    Definition definition = replica.election().definition();
-    return definition.closes().plus(definition.grace());
-  }
-
-  private Verdict judgeClose(Candidate close) {
-    boolean due =
-        Close.decode(replica.manifest(), close.entry()).byOfficer()
-            || !replica.clock().instant().isBefore(boardCloses());
-    return due
-        ? Verdict.ADMITTED
-        : new Verdict(Verdict.Kind.EARLY, "the board is open until " + boardCloses());
-  }
-
-  private Verdict judgeOpening(Candidate opening) {
-    Opening.decode(replica.manifest(), opening.entry());
-    return log.closePosition() != LogIndex.UNDECIDED
-        ? Verdict.ADMITTED
-        : new Verdict(Verdict.Kind.EARLY, "this replica has not seen the close entry");
   }
 }

@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.quorate.board.Admission.Candidate;
 import org.quorate.board.Admission.Verdict;
+import org.quorate.protocol.Entry;
 import org.quorate.reader.Proven;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
@@ -83,7 +85,7 @@ final class Intake implements AutoCloseable {
         replica.member(candidate.item().key());
       }
     } catch (IllegalArgumentException e) {
-      return refuse(Verdict.invalid(String.valueOf(e.getMessage())));
+      return refuse(expected, Verdict.invalid(String.valueOf(e.getMessage())));
     }
     Item item = candidate.item();
     Standing.Account account = standing.of(request.caller().connection());
@@ -117,7 +119,7 @@ final class Intake implements AutoCloseable {
       return Response.busy(RETRY, "this replica has more ballots than are being ordered").now();
     }
     return verify(candidate, account)
-        .thenCompose(verdict -> verdict.admitted() ? outcome(item) : refuse(verdict));
+        .thenCompose(verdict -> verdict.admitted() ? outcome(item) : refuse(item.kind(), verdict));
   }
 
   void committed(Feed.Batch batch) {
@@ -137,7 +139,7 @@ final class Intake implements AutoCloseable {
         ? Response.text(404, "this member has not voted").now()
         : waiters
             .await(() -> log.decidedAt(member))
-            .thenCompose(position -> prove(position == log.closePosition() ? 410 : 200, position));
+            .thenCompose(position -> proveForMember(200, position));
   }
 
   CompletableFuture<Response> closeEntry() {
@@ -166,6 +168,13 @@ final class Intake implements AutoCloseable {
   /**
    * What passes the slow lane is remembered as valid, so the main queue does not verify it again.
    */
+  CompletableFuture<Response> latestExtension() {
+    long position = log.extensionPosition();
+    return position == LogIndex.UNDECIDED
+        ? Response.text(404, "the deadline has not been moved").now()
+        : waiters.await(() -> position).thenCompose(covered -> prove(200, covered));
+  }
+
   private CompletableFuture<Verdict> verify(Candidate candidate, Standing.Account account) {
     CompletableFuture<Verdict> verdict =
         account.enter()
@@ -183,9 +192,13 @@ final class Intake implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<Response> refuse(Verdict verdict) {
+  private CompletableFuture<Response> refuse(Item.Kind kind, Verdict verdict) {
     if (verdict.kind() == Verdict.Kind.EARLY) {
-      return Response.text(409, verdict.cause()).now();
+      boolean tryAgain = kind == Item.Kind.BALLOT || kind == Item.Kind.AMENDMENT;
+      return (tryAgain
+              ? Response.busy(RETRY, verdict.cause())
+              : Response.text(409, verdict.cause()))
+          .now();
     }
     invalid.increment();
     return Response.text(422, verdict.cause()).now();
@@ -200,15 +213,34 @@ final class Intake implements AutoCloseable {
       return new Response(200, Response.TEXT, receipt(position), Map.of()).now();
     }
     return switch (item.kind()) {
-      case BALLOT -> prove(position == log.closePosition() ? 410 : 409, position);
+      case BALLOT -> proveForMember(409, position);
       default -> Response.text(409, log.fit(item).cause()).now();
     };
   }
 
+  /** The entry that decides a member's vote: her ballot, her revocation or the close. */
+  private CompletableFuture<Response> proveForMember(int statusOfBallot, long position) {
+    return prove(
+        position,
+        entry ->
+            switch (Entry.kind(entry)) {
+              case CLOSE -> 410;
+              case AMENDMENT -> 403;
+              default -> statusOfBallot;
+            });
+  }
+
   private CompletableFuture<Response> prove(int status, long position) {
+    return prove(position, _ -> status);
+  }
+
+  private CompletableFuture<Response> prove(long position, ToIntFunction<byte[]> status) {
     return store
         .entry(position)
-        .thenApply(entry -> Response.bytes(status, new Proven(entry, receipt(position)).encode()));
+        .thenApply(
+            entry ->
+                Response.bytes(
+                    status.applyAsInt(entry), new Proven(entry, receipt(position)).encode()));
   }
 
   private byte[] receipt(long position) {

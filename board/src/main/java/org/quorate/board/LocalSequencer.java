@@ -3,7 +3,6 @@ package org.quorate.board;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import org.quorate.wire.Health;
 import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 import org.quorate.wire.Routes;
+import org.slf4j.LoggerFactory;
 
 /** Runs the sequencer in this process, and joins it to its peers and to the replica's workers. */
 final class LocalSequencer implements Ordering, AutoCloseable {
@@ -34,6 +34,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   private final Peers peers;
   private final List<Endpoint> others;
+  private final StartPermit permit;
   private final Sequencer sequencer;
   private final SharedCall<Long> sizePoll;
 
@@ -41,7 +42,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     peers = replica.peers();
     others = IntStream.rangeClosed(1, peers.count()).mapToObj(peers::sequencer).toList();
     var keys = replica.keys();
-    StartPermit permit = new StartPermit(Instant.MAX, replica.clock());
+    permit = new StartPermit(replica.election().definition().opens(), replica.clock());
     var config =
         new Sequencer.Config(
             peers.self(),
@@ -58,6 +59,10 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 replica.clock()),
             Timing.DEFAULT);
     sequencer = Sequencer.start(config, folder, this::send, this::sendStretches, replica.onFatal());
+    if (sequencer.status().joining()) {
+      LoggerFactory.getLogger(LocalSequencer.class)
+          .warn("replica {} is joining: {}", peers.self(), LateStart.JOINING.cause());
+    }
 
     sizePoll = new SharedCall<>("poll-sizes", () -> pollSizes(replica.committee().quorum()));
     replica
@@ -130,6 +135,13 @@ final class LocalSequencer implements Ordering, AutoCloseable {
               return feed(asked[0], asked[1]).thenApply(feed -> Response.ok(feed.encode()));
             }));
     routes.get(PeerProtocol.STATUS, own(_ -> status().thenApply(Response::json)));
+    routes.post(
+        PeerProtocol.START,
+        own(
+            _ -> {
+              permit.grant();
+              return DONE.now();
+            }));
   }
 
   private Handler own(Handler handler) {
@@ -146,6 +158,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   Health health() {
     if (sequencer.isDamaged()) {
       return Health.damaged("its disk has lost history that no peer has sent yet");
+    }
+    if (sequencer.status().joining()) {
+      return LateStart.JOINING;
     }
     return sequencer.status().ready() ? Health.READY : Health.starting("it is catching up");
   }

@@ -15,6 +15,7 @@ import org.quorate.protocol.Amendment;
 import org.quorate.protocol.LogEvent;
 import org.quorate.protocol.LogRule;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.CredentialStates;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
 import org.quorate.tlog.Hash;
@@ -23,6 +24,7 @@ import org.quorate.tlog.MerkleTree;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tree;
+import org.quorate.tlog.TreeHead;
 
 /**
  * A worker's view of the committed log: the tree, who is where, and which batch holds each entry.
@@ -87,6 +89,21 @@ final class LogIndex implements Closeable {
   /** Whether the item could come next in this log. */
   LogRule.Fit fit(Item item) {
     return rule.fit(item.event());
+  }
+
+  boolean extendsHead(TreeHead other) {
+    return other.size() <= tree.size() && tree.root(other.size()).equals(other.root());
+  }
+
+  CredentialStates states() {
+    synchronized (rule) {
+      return new CredentialStates(
+          close != UNDECIDED, rule.voted(), rule.revoked(), rule.activated());
+    }
+  }
+
+  Amendment.Counts amendments() {
+    return rule.amendments();
   }
 
   /** The closing time that the log has now. */

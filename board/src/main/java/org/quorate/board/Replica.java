@@ -25,7 +25,7 @@ record Replica(
 
   /** The member's number, checked against the roll's size. */
   int member(long number) {
-    int members = election.definition().members();
+    int members = election.definition().rollSize();
     if (number < 0 || number >= members) {
       throw new IllegalArgumentException("members are numbered from 0 to " + (members - 1));
     }

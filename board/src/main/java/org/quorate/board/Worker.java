@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.board.Admission.Candidate;
-import org.quorate.protocol.Close;
+import org.quorate.reader.BoardClocks;
+import org.quorate.reader.CredentialStates;
 import org.quorate.reader.ReplicaStatus;
 import org.quorate.sequencer.Feed;
 import org.quorate.sequencer.Item;
 import org.quorate.sequencer.Sequencer;
+import org.quorate.wire.Futures;
 import org.quorate.wire.Handler;
 import org.quorate.wire.Health;
 import org.quorate.wire.Metrics;
@@ -34,7 +36,8 @@ final class Worker implements Closeable {
   private final WorkerStore store;
   private final Vault vault;
   private final Quota quota;
-  private final Admission admission;
+  private final Deadline deadline;
+  private final DeadlineEntries deadlineEntries;
   private final Beat beat = new Beat();
   private final VerifyQueue queue;
   private final BatchReceiver receiver;
@@ -45,6 +48,7 @@ final class Worker implements Closeable {
   private final Follower follower;
 
   private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean joining;
   private volatile boolean closed;
 
   /** {@code index} counts from 0. */
@@ -57,7 +61,9 @@ final class Worker implements Closeable {
     log = new LogIndex(replica.manifest(), folder);
     store = new WorkerStore(replica, index, folder, log, this::ownsLane);
     vault = new Vault(replica, store.batches());
-    admission = new Admission(replica, log);
+    deadline = new Deadline(replica, log);
+    deadlineEntries = new DeadlineEntries(replica.manifest(), log, deadline);
+    Admission admission = new Admission(replica, log, deadline);
     quota = new Quota(peers.count(), System::nanoTime);
     sender = new BatchSender(replica, index, log, vault, ordering);
     queue = new VerifyQueue(replica.threads(), admission, beat, sender);
@@ -103,6 +109,9 @@ final class Worker implements Closeable {
 
   /** It serves voters sooner than this, but until now its replica must be counted as faulty. */
   private Health health() {
+    if (joining) {
+      return LateStart.JOINING;
+    }
     if (!follower.ready()) {
       return Health.starting("it is catching up");
     }
@@ -112,10 +121,16 @@ final class Worker implements Closeable {
   private void tick() {
     sender.tick(follower.ready());
     beat.update(log.tree().size(), System.nanoTime(), sender.usualCertifyMs());
-    if (log.closePosition() == LogIndex.UNDECIDED
-        && !replica.clock().instant().isBefore(admission.boardCloses())) {
-      sender.add(Candidate.of(Close.scheduled().encode(replica.manifest())));
-      sender.send();
+    deadline.tick();
+    deadlineEntries
+        .due()
+        .ifPresent(
+            entry -> {
+              sender.add(Candidate.of(entry));
+              sender.send();
+            });
+    if (joining || !follower.ready()) {
+      Futures.then(ordering.status(), (status, _) -> joining = status != null && status.joining());
     }
   }
 
@@ -133,6 +148,21 @@ final class Worker implements Closeable {
         new Routes()
             .post("/ballots", whenReady(request -> intake.post(Item.Kind.BALLOT, request)))
             .post("/close", whenReady(request -> intake.post(Item.Kind.CLOSE, request)))
+            .post("/amendments", whenReady(request -> intake.post(Item.Kind.AMENDMENT, request)))
+            .post("/extension/signatures", whenReady(deadlineEntries::postExtension))
+            .post("/close/signatures", whenReady(deadlineEntries::postClose))
+            .get(
+                CredentialStates.PATH,
+                whenReady(
+                    _ -> Response.ok(log.states().encode(replica.election().definition())).now()))
+            .get("/extension", whenReady(_ -> intake.latestExtension()))
+            .get(
+                BoardClocks.PATH,
+                whenReady(
+                    request ->
+                        health.get().state() == Health.State.CUT_OFF
+                            ? Response.busy(TICK, "this replica hears no quorum").now()
+                            : deadline.passed(request).now()))
             .post("/openings", whenReady(request -> intake.post(Item.Kind.OPENING, request)))
             .get(MEMBERS, whenReady(request -> intake.member(member(MEMBERS, request))))
             .get(HINTS, whenReady(request -> intake.hint(member(HINTS, request))))
@@ -158,13 +188,18 @@ final class Worker implements Closeable {
     return request ->
         follower.ready() && store.knowsAllItOnceDid()
             ? handler.handle(request)
-            : Response.busy(Duration.ofMillis(200), "this replica is catching up").now();
+            : Response.busy(
+                    Duration.ofMillis(200),
+                    joining
+                        ? "this replica is joining: " + LateStart.JOINING.cause()
+                        : "this replica is catching up")
+                .now();
   }
 
   private CompletableFuture<Response> status(Health health) {
     return ordering
         .status()
-        .exceptionally(_ -> new Sequencer.Status(0, 0, 0, false))
+        .exceptionally(_ -> new Sequencer.Status(0, 0, 0, false, false))
         .thenApply(
             sequencer ->
                 Response.json(
@@ -180,7 +215,10 @@ final class Worker implements Closeable {
                         log.closePosition() != LogIndex.UNDECIDED,
                         sequencer.round(),
                         sequencer.leader(),
-                        log.authoritiesOpened())));
+                        log.authoritiesOpened(),
+                        replica.clock().millis(),
+                        log.deadline(),
+                        log.amendments().members(replica.election().definition().members()))));
   }
 
   private interface Task {
@@ -210,6 +248,7 @@ final class Worker implements Closeable {
   public void close() throws IOException {
     closed = true;
     intake.close();
+    deadlineEntries.close();
     queue.close();
     sender.close();
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
-import org.quorate.protocol.Close;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.reader.Endpoints;
 import org.quorate.reader.Proven;
@@ -91,11 +90,10 @@ class CastingTest {
   @Test
   void badRequestsGetClearRefusals() {
     assertEquals(422, post(1, new byte[0]).status());
-    assertEquals(422, post(1, Close.scheduled().encode(board.manifest)).status());
+    assertEquals(422, post(1, board.election.scheduledClose()).status());
     assertEquals(413, post(1, new byte[5000]).status());
     assertEquals(
-        409,
-        board.ask(1, 1, Request.post("/close", Close.scheduled().encode(board.manifest))).status());
+        409, board.ask(1, 1, Request.post("/close", board.election.scheduledClose())).status());
     Stream.of(
             "/members/400",
             "/members/-1",
@@ -137,7 +135,7 @@ class CastingTest {
   @Test
   void earlyClosesDoNotPayForBadBallots() throws IOException {
     Request bad = Request.post("/ballots", spoiled(145));
-    Request early = Request.post("/close", Close.scheduled().encode(board.manifest));
+    Request early = Request.post("/close", board.election.scheduledClose());
     Endpoint target = Endpoints.workers(board.manifest.definition(), 3).getFirst();
     try (Network flooder = board.client.withOwnConnections()) {
       for (int round = 0; round < 12; round++) {
@@ -165,8 +163,7 @@ class CastingTest {
     try (Network liar = HttpNetwork.node(board.election.replicaKeys(4).tls(), 1)) {
       assertEquals(403, spread(liar, worker, Batch.of(3, 0, List.of(board.ballot(150)))));
       assertEquals(
-          503,
-          spread(liar, worker, Batch.of(4, 0, List.of(Close.scheduled().encode(board.manifest)))));
+          503, spread(liar, worker, Batch.of(4, 0, List.of(board.election.scheduledClose()))));
       assertEquals(200, spread(liar, worker, Batch.of(4, 0, List.of(board.ballot(150)))));
       assertEquals(
           422, spread(liar, worker, Batch.of(4, 0, List.of(board.ballot(151), spoiled(152)))));

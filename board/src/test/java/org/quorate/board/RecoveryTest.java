@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.protocol.Close;
 import org.quorate.reader.Proven;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.wire.Request;
@@ -90,8 +89,8 @@ class RecoveryTest {
   }
 
   @Test
-  void theBoardClosesByAQuorumOfClocksAndNotBefore() throws IOException {
-    try (TestBoard board = new TestBoard(folder, 1)) {
+  void aVersion1BoardClosesByAQuorumOfClocksAndNotBefore() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1, election -> election.version(1))) {
       board.start(1, AFTER_CLOSE);
       board.start(2, AFTER_CLOSE);
       board.start(3, NOW);
@@ -107,7 +106,7 @@ class RecoveryTest {
       Response late = board.ask(4, 1, Request.post("/ballots", board.ballot(20)));
       assertEquals(410, late.status());
       Proven close = Proven.decode(late.body());
-      assertArrayEquals(Close.scheduled().encode(board.manifest), close.entry());
+      assertArrayEquals(board.election.scheduledClose(), close.entry());
       assertEquals(21, close.verify(board.manifest.policy()).index());
       assertEquals(positions, board.cast(ballots, 1, 4));
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
@@ -65,9 +67,15 @@ final class TestBoard implements AutoCloseable {
   private final Path folder;
   private final int workers;
   private final LocalBooth booth;
+  private final Set<Path> everStarted = new HashSet<>();
   private final Map<Path, Running> running = new HashMap<>();
 
   TestBoard(Path folder, int workers) throws IOException {
+    this(folder, workers, builder -> builder);
+  }
+
+  TestBoard(Path folder, int workers, UnaryOperator<LocalElection.Builder> settings)
+      throws IOException {
     this.folder = folder;
     this.workers = workers;
     List<AuthorityAddresses> authorities =
@@ -84,7 +92,8 @@ final class TestBoard implements AutoCloseable {
             .limit(REPLICAS)
             .toList();
     election =
-        LocalElection.builder(authorities, replicas)
+        settings
+            .apply(LocalElection.builder(authorities, replicas))
             .members(MEMBERS)
             .questions(3)
             .threshold(4)
@@ -134,7 +143,12 @@ final class TestBoard implements AutoCloseable {
             null,
             2,
             fatal::add);
-    running.put(data(replica, part), new Running(ReplicaNode.start(config, network), network));
+    boolean first = everStarted.add(data(replica, part));
+    ReplicaNode node = ReplicaNode.start(config, network);
+    running.put(data(replica, part), new Running(node, network));
+    if (first && part == SEQUENCER) {
+      new LateStart(manifest, replica, network).grant();
+    }
   }
 
   private boolean isCut(int from, Endpoint to) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.audit.EvidenceFile;
 import org.quorate.audit.Monitor;
+import org.quorate.board.LateStart;
 import org.quorate.board.Part;
 import org.quorate.board.ReplicaNode;
 import org.quorate.drill.cluster.Layout;
@@ -122,6 +123,7 @@ class ForkTest {
               new ReplicaNode.Config(
                   election.folder(), keys, data, Part.WHOLE, Clock.systemUTC(), null),
               side));
+      new LateStart(manifest, replica, side).grant();
     }
   }
 

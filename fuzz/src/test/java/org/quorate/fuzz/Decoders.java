@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,15 +40,19 @@ import org.quorate.organiser.ElectionFile;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.mail.MailMerge;
 import org.quorate.organiser.setup.Invitation;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.ExtensionSignature;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.MaskNote;
@@ -71,6 +77,7 @@ import org.quorate.protocol.VoterSession;
 import org.quorate.protocol.WrapKey;
 import org.quorate.protocol.lab.LocalAuthority;
 import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.reader.CredentialStates;
 import org.quorate.reader.Proven;
 import org.quorate.sequencer.Ack;
 import org.quorate.sequencer.BatchHeader;
@@ -166,9 +173,39 @@ final class Decoders {
     canonical("scalar", Scalar.of(-1), Scalar::encode, Scalar::decode);
     canonical("definition", definition, Definition::encode, Definition::decode);
     canonical("manifest", manifest, Manifest::encode, Manifest::decode);
+    Instant time = manifest.definition().closes();
+    TreeHead first = new TreeHead(1, Merkle.leaf(manifest.encode()));
+    var later =
+        Stream.of(1, 3)
+            .map(j -> ExtensionSignature.sign(manifest, j, election.secrets(j), time))
+            .toList();
+    var due =
+        Stream.of(1, 3)
+            .map(j -> CloseSignature.sign(manifest, j, election.secrets(j), time, first))
+            .toList();
+    canonical(
+        "extension",
+        Extension.of(manifest, later),
+        Extension::encode,
+        input -> Extension.decode(manifest, input));
+    canonical(
+        "extension-signature",
+        later.getFirst(),
+        ExtensionSignature::encode,
+        input -> ExtensionSignature.decode(manifest, input));
+    canonical(
+        "close-signature",
+        due.getFirst(),
+        CloseSignature::encode,
+        input -> CloseSignature.decode(manifest, input));
+    canonical(
+        "credential-states",
+        new CredentialStates(true, BitSet.valueOf(new byte[] {5}), new BitSet(), new BitSet()),
+        states -> states.encode(manifest.definition()),
+        input -> CredentialStates.decode(manifest.definition(), input));
     canonical(
         "close",
-        Close.scheduled(),
+        Close.scheduled(manifest, due),
         close -> close.encode(manifest),
         input -> Close.decode(manifest, input));
     canonical("secrets", election.secrets(1), AuthoritySecrets::encode, AuthoritySecrets::decode);
@@ -337,7 +374,14 @@ final class Decoders {
   }
 
   private void board() {
-    Batch batch = Batch.of(1, 2, List.of(ballot, Close.scheduled().encode(manifest)));
+    Batch batch =
+        Batch.of(
+            1,
+            2,
+            List.of(
+                ballot,
+                new Close.Version1(null).encode(manifest),
+                new Amendment(1, 6).encode(List.of(noise(64)))));
     Certificate certificate =
         new Certificate(batch.header(), List.of(new Ack(1, noise(64)), new Ack(3, noise(64))));
     BlockId parent = new BlockId(2, batch.digest());

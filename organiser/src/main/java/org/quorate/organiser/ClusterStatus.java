@@ -1,6 +1,7 @@
 package org.quorate.organiser;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ import org.quorate.wire.Health;
 /**
  * What the nodes say of themselves at one moment. It proves nothing; the audit does that.
  *
+ * @param deadline the closing time, after any extension
+ * @param members how many there are, after any amendments
  * @param size the log's size
  * @param leader the replica that leads, or 0 if that is not known
  * @param opened the authorities that have an opening on the board, right or wrong
@@ -18,6 +21,7 @@ public record ClusterStatus(
     int version,
     String election,
     Phase phase,
+    Instant deadline,
     int members,
     long ballots,
     long size,

@@ -95,7 +95,11 @@ public final class StatusProbe {
       servers.get(j - 1).forEach(server -> parts.add(server.join()));
       authorities.add(new Node(j, authority.name(), parts));
     }
-    Phase phase = phase(now, vouched(board, status -> status.closed() ? 1 : 0) == 1);
+    Instant deadline =
+        board.isEmpty()
+            ? definition.closes()
+            : Instant.ofEpochMilli(vouched(board, status -> status.deadline().toEpochMilli()));
+    Phase phase = phase(now, deadline, vouched(board, status -> status.closed() ? 1 : 0) == 1);
     List<Integer> opened =
         numbers(authorities)
             .filter(j -> vouched(board, status -> hasOpening(status, j) ? 1 : 0) == 1)
@@ -105,7 +109,8 @@ public final class StatusProbe {
         ClusterStatus.VERSION,
         manifest.idHex(),
         phase,
-        definition.members(),
+        deadline,
+        board.isEmpty() ? definition.members() : (int) vouched(board, ReplicaStatus::members),
         vouched(board, ReplicaStatus::ballots),
         size,
         leader(board),
@@ -234,14 +239,14 @@ public final class StatusProbe {
         .orElse(0);
   }
 
-  private Phase phase(Instant now, boolean closed) {
+  private Phase phase(Instant now, Instant deadline, boolean closed) {
     if (closed) {
       return Phase.CLOSED;
     }
     if (now.isBefore(definition.opens())) {
       return Phase.NOT_OPEN;
     }
-    return now.isBefore(definition.closes()) ? Phase.OPEN : Phase.CLOSING;
+    return now.isBefore(deadline) ? Phase.OPEN : Phase.CLOSING;
   }
 
   private List<String> problems(
@@ -264,6 +269,14 @@ public final class StatusProbe {
     if (replicasUp < definition.quorum()) {
       problems.add(
           "The board needs %d replicas and has %d.".formatted(definition.quorum(), replicasUp));
+      if (nodes.stream()
+          .flatMap(node -> node.parts().stream())
+          .anyMatch(part -> part.state() == State.JOINING)) {
+        problems.add(
+            "Replicas began after voting opened, with no log. If the board has never run, each"
+                + " one's operator runs `quorate replica start-late`. If its data is lost, see"
+                + " `quorate replica restore`.");
+      }
     }
     int threshold = definition.threshold();
     if (phase == Phase.NOT_OPEN || phase == Phase.OPEN) {

@@ -43,9 +43,10 @@ public final class StatusTable {
   private static String phase(Definition d, ClusterStatus status) {
     return switch (status.phase()) {
       case NOT_OPEN -> "Opens " + Text.time(d.opens(), d.zone());
-      case OPEN -> "Open until " + Text.time(d.closes(), d.zone());
+      case OPEN -> "Open until " + Text.time(status.deadline(), d.zone());
       case CLOSING ->
-          "Closing: the board closes from " + Text.time(d.closes().plus(d.grace()), d.zone());
+          "Closing: the board closes from "
+              + Text.time(status.deadline().plus(d.grace()), d.zone());
       case CLOSED ->
           "Closed: %d of %d authorities have opened, and the result needs %d right openings"
               .formatted(status.opened().size(), d.authorities().size(), d.threshold());

@@ -48,7 +48,10 @@ class StatusProbeTest {
                 closed,
                 9,
                 2,
-                List.of(openings))));
+                List.of(openings),
+                0,
+                manifest.definition().closes(),
+                manifest.definition().members())));
   }
 
   private void authority(int j, long size) {

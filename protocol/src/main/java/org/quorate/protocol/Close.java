@@ -84,15 +84,6 @@ public sealed interface Close {
     }
   }
 
-  static Close scheduled() {
-    return new Version1(null);
-  }
-
-  static Close ordered(Manifest manifest, SigningKey officer) {
-    Close close = new Version1(officer.sign(Label.CLOSE.text(), manifest.idBytes()));
-    return decode(manifest, close.encode(manifest));
-  }
-
   /** Takes the first t of some distinct authorities' signatures on one deadline. */
   static Close scheduled(Manifest manifest, List<CloseSignature> signatures) {
     return new Scheduled(signatures.getFirst().deadline(), Signers.threshold(manifest, signatures));
@@ -117,7 +108,7 @@ public sealed interface Close {
 
   /** Reads a close entry of this election, and checks its signatures but not its heads. */
   static Close decode(Manifest manifest, byte[] entry) {
-    return Format.CLOSE.begins(entry)
+    return manifest.definition().version() == 1
         ? Reader.whole(Format.CLOSE, entry, in -> readVersion1(manifest, in))
         : Reader.whole(Format.SIGNED_CLOSE, entry, in -> read(manifest, in));
   }

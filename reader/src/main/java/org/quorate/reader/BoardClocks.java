@@ -13,6 +13,7 @@ import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
 import org.quorate.wire.Network;
 import org.quorate.wire.Request;
+import org.quorate.wire.Response;
 
 /**
  * Finds out whether a quorum of ready replicas is past some time at one and the same moment.
@@ -28,12 +29,17 @@ public final class BoardClocks {
   /** How far back a replica remembers its clock, and so the longest that a poll may take. */
   public static final Duration MEMORY = Duration.ofSeconds(3);
 
+  /** As {@link Network#send}. */
+  public interface Sender {
+    CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout);
+  }
+
   private final Definition definition;
-  private final Network network;
+  private final Sender network;
   private boolean polling;
   private volatile Instant passed = Instant.MIN;
 
-  public BoardClocks(Definition definition, Network network) {
+  public BoardClocks(Definition definition, Sender network) {
     this.definition = definition;
     this.network = network;
   }

@@ -1,6 +1,8 @@
 package org.quorate.reader;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.quorate.wire.Health;
 
 /**
@@ -10,6 +12,9 @@ import org.quorate.wire.Health;
  * @param ready whether its state is that; otherwise the cause says why not
  * @param size entries under its latest certified head
  * @param openings the authorities that have an opening in the log
+ * @param timeMs its clock
+ * @param deadline the closing time, after any extension
+ * @param members how many there are, after any amendments
  */
 public record ReplicaStatus(
     String election,
@@ -23,8 +28,12 @@ public record ReplicaStatus(
     boolean closed,
     long round,
     int leader,
-    List<Integer> openings) {
+    List<Integer> openings,
+    long timeMs,
+    Instant deadline,
+    int members) {
   public ReplicaStatus {
     openings = List.copyOf(openings);
+    Objects.requireNonNull(deadline);
   }
 }

@@ -43,7 +43,14 @@ final class Core implements AutoCloseable {
       long journalBytes) {}
 
   /** What readers may be told between turns: all of it is durable. */
-  record View(long round, long size, long headSize, byte[] head, boolean ready, boolean started) {}
+  record View(
+      long round,
+      long size,
+      long headSize,
+      byte[] head,
+      boolean ready,
+      boolean started,
+      boolean joining) {}
 
   /** A replica that keeps up is fewer rounds than this past its last committed block. */
   private static final int ROUNDS_BEHIND = 3;
@@ -165,7 +172,8 @@ final class Core implements AutoCloseable {
         heads.certifiedSize(),
         heads.certifiedNote(),
         simplex.isReady(),
-        simplex.hasCommitted());
+        simplex.hasCommitted(),
+        joining.isWaiting(simplex.hasCommitted()));
   }
 
   /** Reads entries below the size of a {@link #view}. Any thread may call this. */

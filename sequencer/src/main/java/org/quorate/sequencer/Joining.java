@@ -29,6 +29,11 @@ final class Joining {
     return joining;
   }
 
+  /** Whether an operator should be told so. One that is ready may yet lack a first block. */
+  boolean isWaiting(boolean started) {
+    return joining || (!started && !permit.isGranted());
+  }
+
   /** Call it before the first commit can be written, and after each sync of the chain. */
   void update(boolean started, boolean ready) {
     boolean now = !ready && (started ? joining : !permit.isGranted());

@@ -57,8 +57,11 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
-  /** The round that this replica is in, its leader, and the size of the durable log. */
-  public record Status(long round, int leader, long size, boolean ready) {}
+  /**
+   * The round that this replica is in, its leader, the size of the durable log, and whether it
+   * waits to be shown the log.
+   */
+  public record Status(long round, int leader, long size, boolean ready, boolean joining) {}
 
   private interface Loop {
     void run() throws InterruptedException;
@@ -172,7 +175,8 @@ public final class Sequencer implements AutoCloseable {
 
   public Status status() {
     Core.View view = feeds.view();
-    return new Status(view.round(), members.leader(view.round()), view.size(), view.ready());
+    return new Status(
+        view.round(), members.leader(view.round()), view.size(), view.ready(), view.joining());
   }
 
   /** Whether this replica holds the board's first block. */

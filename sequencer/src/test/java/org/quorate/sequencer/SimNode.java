@@ -118,7 +118,7 @@ final class SimNode {
     lastRoundVotedBeforeStart = lastRoundVoted;
     workers.restart();
     certifiedAtStart = world.checker.largestCertified;
-    view = new Core.View(0, 1, 0, new byte[0], false, false);
+    view = new Core.View(0, 1, 0, new byte[0], false, false, false);
     observe();
     nextTurnAt = Long.MAX_VALUE;
     turnAt(world.now);

@@ -1,6 +1,7 @@
 package org.quorate.drill.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.quorate.authority.AuthorityNode;
+import org.quorate.board.LateStart;
 import org.quorate.board.ReplicaNode;
 import org.quorate.drill.cluster.NodeSpec;
 import org.quorate.drill.workload.Lie;
@@ -17,6 +19,7 @@ import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.LocalElection;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.protocol.Definition;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
 import org.quorate.wire.TlsIdentity;
@@ -66,9 +69,21 @@ public final class RunningNode {
         spec.part() == NodeSpec.Part.SEQUENCER
             ? org.quorate.board.Part.SEQUENCER
             : org.quorate.board.Part.worker(spec.index() + 1);
-    return ReplicaNode.start(
-        new ReplicaNode.Config(folder, keys, data, part, Clock.systemUTC(), null),
-        network(keys.tls(), ReplicaLies.of(folder.manifest(), keys)));
+    Network network = network(keys.tls(), ReplicaLies.of(folder.manifest(), keys));
+    ReplicaNode node =
+        ReplicaNode.start(
+            new ReplicaNode.Config(folder, keys, data, part, Clock.systemUTC(), null), network);
+    Definition.Replica own = folder.definition().replica(spec.owner().number());
+    boolean sequences =
+        spec.part() == NodeSpec.Part.SEQUENCER
+            || own.workers().get(spec.index()).peerAddress().equals(own.sequencer());
+    // A drill's election is open before its nodes run. The mark outlasts a wiped data folder.
+    Path startedOnce = Path.of(data + ".started");
+    if (sequences && !Files.exists(startedOnce)) {
+      new LateStart(folder.manifest(), spec.owner().number(), network).grant();
+      Files.createFile(startedOnce);
+    }
+    return node;
   }
 
   private Network network(TlsIdentity identity, Map<Lie, Meddler> lies) {
