@@ -20,7 +20,7 @@ import org.quorate.wire.Overloaded;
  */
 final class VerifyQueue implements AutoCloseable {
   /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
-  private static final int FULL = 16;
+  private static final int FULL = Integer.getInteger("quorate.x.full", 16);
 
   /** A run stops growing here, and leaves the rest to another thread. */
   private static final int MOST = 48;

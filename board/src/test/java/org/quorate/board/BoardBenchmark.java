@@ -1,36 +1,35 @@
 package org.quorate.board;
 
-import org.quorate.wire.Fatal;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import java.time.Clock;
-import java.util.Collections;
-import java.util.stream.Stream;
-import org.quorate.protocol.lab.LocalBooth;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.election.WorkerAddresses;
-import org.quorate.election.ReplicaAddresses;
-import org.quorate.election.PortBlock;
-import org.quorate.election.LocalElection;
-import org.quorate.election.AuthorityAddresses;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.LocalElection;
+import org.quorate.election.PortBlock;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Group;
+import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.lab.LocalBooth;
 import org.quorate.reader.BallotPoster;
+import org.quorate.wire.Fatal;
 import org.quorate.wire.HttpNetwork;
 
 /**
@@ -60,10 +59,11 @@ public final class BoardBenchmark {
   private BoardBenchmark(Path folder, int workers, int members) throws IOException {
     this.workers = workers;
     while (ports.size() < REPLICAS) {
- ports.add(PortBlock.reserve());
- }
- PortBlock unused = PortBlock.reserve();
-    var authorities = Stream.generate(() -> AuthorityAddresses.single(unused.nextAddress())).limit(7).toList();
+      ports.add(PortBlock.reserve());
+    }
+    PortBlock unused = PortBlock.reserve();
+    var authorities =
+        Stream.generate(() -> AuthorityAddresses.single(unused.nextAddress())).limit(7).toList();
     election =
         LocalElection.builder(authorities, ports.stream().map(this::addresses).toList())
             .members(members)
@@ -73,8 +73,11 @@ public final class BoardBenchmark {
   }
 
   private ReplicaAddresses addresses(PortBlock block) {
-    
-    var own = Stream.generate(() -> new WorkerAddresses(block.nextAddress(), block.nextAddress())).limit(workers).toList();
+
+    var own =
+        Stream.generate(() -> new WorkerAddresses(block.nextAddress(), block.nextAddress()))
+            .limit(workers)
+            .toList();
     return new ReplicaAddresses(own, own.getFirst().peerAddress());
   }
 
@@ -84,13 +87,17 @@ public final class BoardBenchmark {
     List<String> phases = List.of(args).subList(4, args.length);
     Group.warmUp();
     Path folder = Path.of(args[0]);
-    BoardBenchmark board = new BoardBenchmark(folder, Integer.parseInt(args[1]), each * phases.size());
+    BoardBenchmark board =
+        new BoardBenchmark(folder, Integer.parseInt(args[1]), each * phases.size());
     List<byte[]> ballots = board.makeBallots();
     board.start(folder);
     System.gc();
     Thread.sleep(SETTLING);
     List<BallotPoster> posters =
-        Stream.generate(() -> new BallotPoster(board.election.folder().manifest(), HttpNetwork.client(1))).limit(POSTERS).toList();
+        Stream.generate(
+                () -> new BallotPoster(board.election.folder().manifest(), HttpNetwork.client(1)))
+            .limit(POSTERS)
+            .toList();
     for (int i = 0; i < phases.size(); i++) {
       board.setFaults(phases.get(i));
       System.out.print(phases.get(i) + ": ");
@@ -109,9 +116,15 @@ public final class BoardBenchmark {
     var seed = election.credentials();
     return IntStream.range(0, Math.ceilDiv(members, MADE_TOGETHER))
         .parallel()
-        .mapToObj(i -> IntStream.range(i * MADE_TOGETHER, Math.min(members, (i + 1) * MADE_TOGETHER)))
-        .map(some -> MemberKey.derive(manifest.definition(), some.mapToObj(seed::credential).toList()))
-        .flatMap(keys -> new LocalBooth(manifest, election.folder(), secrets).cast(keys, Collections.nCopies(keys.size(), new boolean[QUESTIONS])).stream())
+        .mapToObj(
+            i -> IntStream.range(i * MADE_TOGETHER, Math.min(members, (i + 1) * MADE_TOGETHER)))
+        .map(
+            some ->
+                MemberKey.derive(manifest.definition(), some.mapToObj(seed::credential).toList()))
+        .flatMap(
+            keys ->
+                new LocalBooth(manifest, election.folder(), secrets)
+                    .cast(keys, Collections.nCopies(keys.size(), new boolean[QUESTIONS])).stream())
         .toList();
   }
 
@@ -120,11 +133,20 @@ public final class BoardBenchmark {
       var keys = election.replicaKeys(replica);
       networks.add(new ArrayList<>());
       for (int worker = 1; worker <= workers; worker++) {
-        var network = new WatchedNetwork(HttpNetwork.node(keys.tls(), CORES), _ -> false, new AtomicLong());
+        var network =
+            new WatchedNetwork(HttpNetwork.node(keys.tls(), CORES), _ -> false, new AtomicLong());
         networks.getLast().add(network);
         Path data = folder.resolve(replica + "-" + worker);
         var config =
-            new ReplicaNode.Config(election.folder(), keys, data, Part.worker(worker), Clock.systemUTC(), null, CORES, Fatal::stop);
+            new ReplicaNode.Config(
+                election.folder(),
+                keys,
+                data,
+                Part.worker(worker),
+                Clock.systemUTC(),
+                null,
+                CORES,
+                Fatal::stop);
         var _ = ReplicaNode.start(config, network);
       }
     }
@@ -133,7 +155,7 @@ public final class BoardBenchmark {
   private void setFaults(String phase) {
     for (int replica = 1; replica <= REPLICAS; replica++) {
       for (int part = 1; part <= workers; part++) {
- networks.get(replica - 1).get(part - 1).lateMs =
+        networks.get(replica - 1).get(part - 1).lateMs =
             switch (phase) {
               case "healthy" -> 0;
               case "silent" -> FAULTY.contains(replica) ? WatchedNetwork.SILENT : 0;
@@ -157,7 +179,8 @@ public final class BoardBenchmark {
       LockSupport.parkNanos(due - System.nanoTime());
       long arrived = due;
       receipts.add(
-          cast(posters.get(random.nextInt(POSTERS)), ballot).thenApply(_ -> System.nanoTime() - arrived));
+          cast(posters.get(random.nextInt(POSTERS)), ballot)
+              .thenApply(_ -> System.nanoTime() - arrived));
     }
     long[] waits = receipts.stream().mapToLong(CompletableFuture::join).toArray();
     System.out.printf(
@@ -184,6 +207,10 @@ public final class BoardBenchmark {
     Arrays.sort(waits);
     int n = waits.length;
     return "%.0f/%.0f/%.0f/%.0f"
-        .formatted(waits[n / 2] / 1e6, waits[n * 9 / 10] / 1e6, waits[n * 99 / 100] / 1e6, waits[n - 1] / 1e6);
+        .formatted(
+            waits[n / 2] / 1e6,
+            waits[n * 9 / 10] / 1e6,
+            waits[n * 99 / 100] / 1e6,
+            waits[n - 1] / 1e6);
   }
 }

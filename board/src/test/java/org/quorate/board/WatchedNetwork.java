@@ -41,7 +41,9 @@ final class WatchedNetwork implements Network {
       return CompletableFuture.failedFuture(new Unreachable("cut off", true));
     }
     if (request.path().startsWith("/peer/1/spread")) {
-      entriesSpread.addAndGet(PeerProtocol.split(ByteBuffer.wrap(request.body()).position(5), Batch.MAX_ENTRIES).size());
+      entriesSpread.addAndGet(
+          PeerProtocol.split(ByteBuffer.wrap(request.body()).position(5), Batch.MAX_ENTRIES)
+              .size());
     }
     return lateMs == 0
         ? wire.send(to, request, timeout)

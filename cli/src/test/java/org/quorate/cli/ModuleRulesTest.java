@@ -29,7 +29,7 @@ class ModuleRulesTest {
       Map.ofEntries(
           Map.entry("base", ""),
           Map.entry("group", ""),
-          Map.entry("tlog", ""),
+          Map.entry("tlog", "group"),
           Map.entry("consensus", ""),
           Map.entry("wire", "base"),
           Map.entry("protocol", "group tlog"),

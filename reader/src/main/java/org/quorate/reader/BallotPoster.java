@@ -20,6 +20,7 @@ import org.quorate.wire.Response;
  */
 public final class BallotPoster {
   private static final Duration LOOK_UP_TIMEOUT = Duration.ofMillis(400);
+  private static final long UNPROVEN = -1;
   private static final Response NO_ANSWER =
       Response.busy(Duration.ofMillis(200), "no replica has answered");
 
@@ -49,8 +50,14 @@ public final class BallotPoster {
   public CompletableFuture<Response> lookUp(int member) {
     Request request = Request.get("/hints/" + member);
     return network
-        .send(workers.worker(firstChoice(), member), request, LOOK_UP_TIMEOUT)
+        .send(workers.worker(quickReplica(), member), request, LOOK_UP_TIMEOUT)
         .exceptionally(_ -> NO_ANSWER);
+  }
+
+  /** A look-up makes no batch, so it need not follow the rota. */
+  private int quickReplica() {
+    int any = 1 + ThreadLocalRandom.current().nextInt(replicas);
+    return workers.isQuick(any) ? any : firstChoice();
   }
 
   private int firstChoice() {
@@ -122,9 +129,10 @@ public final class BallotPoster {
       if (result.isDone()) {
         return;
       }
-      if (reply != null && proves(reply)) {
+      long position = reply == null ? UNPROVEN : provenPosition(reply);
+      if (reply != null && position != UNPROVEN) {
         if (reply.status() == 200) {
-          post.served();
+          post.served(position);
         }
         timer.cancel();
         result.complete(reply);
@@ -142,21 +150,21 @@ public final class BallotPoster {
       }
     }
 
-    private boolean proves(Response reply) {
+    private long provenPosition(Response reply) {
       try {
         if (reply.status() == 200) {
-          var _ = Receipt.verify(reply.body(), ballot, manifest.policy());
-          return true;
+          return Receipt.verify(reply.body(), ballot, manifest.policy()).index();
         }
-        if (reply.status() == 409) {
-          Proven earlier = Proven.decode(reply.body());
-          var _ = earlier.verify(manifest.policy());
-          return Entry.kind(earlier.entry()) == Entry.Kind.BALLOT
-              && Entry.member(earlier.entry()) == member;
+        if (reply.status() != 409) {
+          return UNPROVEN;
         }
-        return false;
+        Proven earlier = Proven.decode(reply.body());
+        boolean hers =
+            Entry.kind(earlier.entry()) == Entry.Kind.BALLOT
+                && Entry.member(earlier.entry()) == member;
+        return hers ? earlier.verify(manifest.policy()).index() : UNPROVEN;
       } catch (IllegalArgumentException unproven) {
-        return false;
+        return UNPROVEN;
       }
     }
   }

@@ -17,7 +17,8 @@ import org.quorate.wire.Request;
 import org.quorate.wire.Response;
 
 /**
- * What one client has learnt from its posts about which of the board's workers are quick.
+ * What one client has learnt from its posts about which of the board's workers are quick, and so
+ * where the next post goes. Under load that is a quick worker whom the {@link Rota} has on duty.
  *
  * <p>A post is <em>overtaken</em> when one that was sent well after it has its receipt. That shows
  * a slow worker within about two usual waits, and shows nothing when the whole board stalls, which
@@ -56,6 +57,7 @@ public final class WorkerChoice {
   private static final int UNLIMITED = 1 << 20;
 
   private static final class Worker {
+    final int replica;
     final Endpoint endpoint;
     int unanswered;
     int allowance = UNLIMITED;
@@ -65,7 +67,8 @@ public final class WorkerChoice {
     long struckAt;
     boolean beingChecked;
 
-    Worker(Endpoint endpoint, long now) {
+    Worker(int replica, Endpoint endpoint, long now) {
+      this.replica = replica;
       this.endpoint = endpoint;
       this.struckAt = now - 1;
     }
@@ -75,6 +78,11 @@ public final class WorkerChoice {
   private final IntFunction<List<Endpoint>> listed;
   private final Network network;
   private final LongSupplier nanos;
+  private final Rota rota;
+
+  /** In the rota's order, or empty if that must be worked out again. */
+  private final List<Worker> everyWorker = new ArrayList<>();
+
   private long receipts;
 
   /** A running median of the wait for a receipt, which a minority of workers cannot move. */
@@ -89,16 +97,27 @@ public final class WorkerChoice {
         definition.replicas().size(),
         replica -> books.get().publicPorts(replica),
         network,
-        System::nanoTime);
+        System::nanoTime,
+        System::currentTimeMillis);
   }
 
   /** Takes each replica's workers, replica 1 first. */
   WorkerChoice(List<List<Endpoint>> workers, Network network, LongSupplier nanos) {
-    this(workers.size(), replica -> workers.get(replica - 1), network, nanos);
+    this(
+        workers.size(),
+        replica -> workers.get(replica - 1),
+        network,
+        nanos,
+        () -> nanos.getAsLong() / MS);
   }
 
   private WorkerChoice(
-      int count, IntFunction<List<Endpoint>> listed, Network network, LongSupplier nanos) {
+      int count,
+      IntFunction<List<Endpoint>> listed,
+      Network network,
+      LongSupplier nanos,
+      LongSupplier wallMillis) {
+    rota = new Rota(wallMillis);
     this.listed = listed;
     this.network = network;
     this.nanos = nanos;
@@ -111,7 +130,8 @@ public final class WorkerChoice {
     List<Worker> own = replicas.get(replica - 1);
     List<Endpoint> all = listed.apply(replica);
     while (own.size() < all.size()) {
-      own.add(new Worker(all.get(own.size()), nanos.getAsLong()));
+      own.add(new Worker(replica, all.get(own.size()), nanos.getAsLong()));
+      everyWorker.clear();
     }
     return own;
   }
@@ -126,8 +146,15 @@ public final class WorkerChoice {
     return false;
   }
 
-  /** The preferred replica, unless another is quick and it is not, or owes far fewer replies. */
+  /**
+   * Under load, the replica of a worker on duty. Otherwise the preferred one, unless another is
+   * quick and it is not, or owes far fewer replies.
+   */
   public synchronized int firstChoice(int preferred) {
+    List<Worker> onDuty = onDuty();
+    if (!onDuty.isEmpty()) {
+      return onDuty.get(ThreadLocalRandom.current().nextInt(onDuty.size())).replica;
+    }
     int start = ThreadLocalRandom.current().nextInt(replicas.size());
     for (int i = 0; i < replicas.size(); i++) {
       int other = (start + i) % replicas.size() + 1;
@@ -148,7 +175,10 @@ public final class WorkerChoice {
   public Post post(int replica, long place, Request request, Network through) {
     Worker worker;
     synchronized (this) {
-      worker = pick(replica, place);
+      List<Worker> onDuty = onDuty();
+      onDuty.removeIf(other -> other.replica != replica);
+      worker =
+          onDuty.isEmpty() ? pick(replica, place) : onDuty.get(Math.floorMod(place, onDuty.size()));
       worker.unanswered++;
     }
     return new Post(
@@ -163,6 +193,39 @@ public final class WorkerChoice {
   /** How long a post may go unanswered before it is repeated in any case, in nanoseconds. */
   public synchronized long silence() {
     return Math.clamp(SILENCE_FACTOR * usual, LEAST_SILENCE, MOST_SILENCE);
+  }
+
+  /** The first quick workers from the rota's turn on. */
+  private List<Worker> onDuty() {
+    int wanted = receipts < CROWD ? 0 : rota.onDuty();
+    List<Worker> onDuty = new ArrayList<>();
+    List<Worker> all = wanted == 0 ? List.of() : everyWorker();
+    long turn = rota.turn();
+    for (int i = 0; i < all.size() && onDuty.size() < wanted; i++) {
+      Worker worker = all.get(Math.floorMod(turn + i, all.size()));
+      if (isQuick(worker)) {
+        onDuty.add(worker);
+      }
+    }
+    return onDuty;
+  }
+
+  /** Neighbours differ in both replica and place, since a place's batches go to its like. */
+  private List<Worker> everyWorker() {
+    int most = 0;
+    for (int replica = 1; replica <= replicas.size(); replica++) {
+      most = Math.max(most, workersOf(replica).size());
+    }
+    boolean stale = everyWorker.isEmpty();
+    for (int lap = 0; stale && lap < most; lap++) {
+      for (int i = 0; i < replicas.size(); i++) {
+        List<Worker> own = replicas.get(i);
+        if (lap < own.size()) {
+          everyWorker.add(own.get((lap + i) % own.size()));
+        }
+      }
+    }
+    return everyWorker;
   }
 
   private long margin() {
@@ -252,9 +315,10 @@ public final class WorkerChoice {
       }
     }
 
-    /** The reply was a receipt. */
-    public void served() {
+    /** The reply was a checked receipt for this position. */
+    public void served(long position) {
       synchronized (WorkerChoice.this) {
+        rota.receipt(position);
         long took = nanos.getAsLong() - sentAt;
         if (!isOvertaken() && worker.allowance > 0) {
           worker.allowance = Math.min(UNLIMITED, worker.allowance + 1);

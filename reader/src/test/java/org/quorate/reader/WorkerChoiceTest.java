@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,8 @@ class WorkerChoiceTest implements Network {
 
   private final List<CompletableFuture<Response>> sent = new ArrayList<>();
   private long nowMs;
+  private long position;
+  private int othersPerReceipt = 1;
   private final WorkerChoice choice =
       new WorkerChoice(
           IntStream.rangeClosed(1, 4).mapToObj(r -> List.of(worker(r, 0), worker(r, 1))).toList(),
@@ -50,7 +54,25 @@ class WorkerChoiceTest implements Network {
     WorkerChoice.Post post = post(replica, place);
     nowMs += 40;
     sent.getLast().complete(OK);
-    post.served();
+    position += othersPerReceipt;
+    post.served(position);
+  }
+
+  @Test
+  void underLoadPostsGoToAFewWorkersWhoTakeEvenTurns() {
+    othersPerReceipt = 100;
+    for (int i = 0; i < 64; i++) {
+      serve(1, 0);
+    }
+    post(3, 0).failed();
+    post(3, 1).failed();
+    Map<Integer, Integer> turns = new TreeMap<>();
+    for (int turn = 0; turn < 8; turn++, nowMs += 64) {
+      var onDuty = IntStream.range(0, 100).map(_ -> choice.firstChoice(3)).distinct().toArray();
+      assertEquals(2, onDuty.length, "2,500 a second need two workers");
+      IntStream.of(onDuty).forEach(replica -> turns.merge(replica, 1, Integer::sum));
+    }
+    assertEquals(Map.of(1, 6, 2, 4, 4, 6), turns);
   }
 
   @Test

@@ -165,8 +165,8 @@ final class Inquiry {
     watched = null;
     if (sent != null && (reply == null || ruling instanceof Ruling.Useless<?>)) {
       sent.failed();
-    } else if (sent != null && reply != null && reply.status() == 200) {
-      sent.served();
+    } else if (sent != null && ruling instanceof Ruling.Final<?>(Verdict.Receipt receipt)) {
+      sent.served(receipt.position());
     }
   }
 
