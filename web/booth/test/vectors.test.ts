@@ -4,7 +4,8 @@ import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytesToHex, bytesToNumberLE, hexToBytes } from "@noble/curves/utils.js";
 import { at, type Bytes, concat, fromUtf8 } from "../src/protocol/bytes.ts";
-import { readCode } from "../src/protocol/credential.ts";
+import { readCode } from "../src/protocol/code.ts";
+import { memberKey } from "../src/protocol/credential.ts";
 import { readAmendment, readClose, readExtension } from "../src/protocol/entries.ts";
 import { encodeScalars } from "../src/protocol/group.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
@@ -44,7 +45,7 @@ for (const version of [1, 2]) {
       );
     const member = readCode(manifest, vectors.code);
     assert.ok("member" in member);
-    const session = new Session(manifest, member, 1);
+    const session = new Session(manifest, memberKey(manifest, member), 1);
     const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
     const take = ({ notes }: Delivery) => {
       for (const [j, wrapped] of notes) {

@@ -38,33 +38,46 @@ export function possibleCodes(pasted: string): [string, ...string[]] {
 export const MAX_PASTED_RECEIPT = 256 * 1024;
 
 const RECEIPT_HEADER = "c2sp.org/tlog-proof@v1";
-const HASH = /^[A-Za-z0-9+/]{43}=$/;
+const HASH = " ([A-Za-z0-9+/]{43}=)";
+const INDEX = "(?: extra [^ ]+)? index (\\d+)";
+const HEAD = ` ([^ ]+) (\\d+)${HASH}`;
 
-/** A key's name, and its base64, which a mail program may have wrapped. All of them end in "=". */
-const SIGNATURE = /(quorate\/[0-9a-f]{64}|replica-\d+) ((?:[A-Za-z0-9+/] ?){90,110}= ?=?)/g;
+/** Mail programs change the dash, and may break the line anywhere in the signature. */
+const SIGNATURE = " [^A-Za-z0-9 ]{1,3} ([^ ]+) ([A-Za-z0-9+/ ]{88,120}=(?: ?=)?)";
 
 /**
- * The receipt in a text, as it was first written, whatever became of its line ends, indents, quoting
- * and dashes. Or else the first of its parts that is missing or damaged.
+ * The first receipt in a text, as it was written, whatever became of its line ends, indents, quoting
+ * and dashes. Or else the first of its parts that is missing or damaged. It finds just what
+ * `quorate receipt check` finds.
  */
 export function findReceipt(
   pasted: string,
 ): { proof: string } | { lacks: "header" | "index" | "head" | "signatures" } {
-  const text = visible(pasted.slice(0, MAX_PASTED_RECEIPT));
-  const start = text.lastIndexOf(RECEIPT_HEADER);
-  if (start < 0) return { lacks: "header" };
-  const words = text.slice(start + RECEIPT_HEADER.length).match(/[^\s>]+/g) ?? [];
-  if (words[0] === "extra") words.splice(0, 2);
-  const [label, index = ""] = words.splice(0, 2);
-  if (label !== "index" || !/^\d+$/.test(index)) return { lacks: "index" };
-  const pathLength = words.findIndex((word) => !HASH.test(word));
-  const path = words.splice(0, pathLength);
-  const head = words.splice(0, 3).join("\n");
-  if (!/^quorate\/[0-9a-f]{64}\n\d+\n[A-Za-z0-9+/]{43}=$/.test(head)) return { lacks: "head" };
-  const signatures = [...words.join(" ").matchAll(SIGNATURE)].map(
-    ([, name, encoded = ""]) => `\u2014 ${name} ${encoded.replaceAll(" ", "")}`,
+  const words = pasted
+    .slice(0, MAX_PASTED_RECEIPT)
+    .replace(/\p{Cf}/gu, "")
+    .replace(/[\s\u0085>]+/g, " ");
+  if (!words.includes(RECEIPT_HEADER)) return { lacks: "header" };
+  let rest = words.slice(words.indexOf(RECEIPT_HEADER) + RECEIPT_HEADER.length);
+  const take = (pattern: string) => {
+    const [whole = "", ...parts] = new RegExp(`^${pattern}`, "u").exec(rest) ?? [];
+    rest = rest.slice(whole.length);
+    return whole ? parts : undefined;
+  };
+  const takeAll = (pattern: string) => {
+    const all: string[][] = [];
+    for (let parts = take(pattern); parts; parts = take(pattern)) all.push(parts);
+    return all;
+  };
+  const index = take(INDEX);
+  if (index === undefined) return { lacks: "index" };
+  const path = takeAll(HASH).flat();
+  const head = take(HEAD);
+  if (head === undefined) return { lacks: "head" };
+  const signatures = takeAll(SIGNATURE).map(
+    ([name, encoded = ""]) => `\u2014 ${name} ${encoded.replaceAll(" ", "")}`,
   );
-  if (signatures.length === 0) return { lacks: "signatures" };
-  const lines = [RECEIPT_HEADER, `index ${index}`, ...path, "", head, "", ...signatures, ""];
+  if (signatures.length === 0 || rest.startsWith(" \u2014 quorate")) return { lacks: "signatures" };
+  const lines = [RECEIPT_HEADER, `index ${index}`, ...path, "", ...head, "", ...signatures, ""];
   return { proof: lines.join("\n") };
 }

@@ -21,7 +21,6 @@ public final class Pasted {
           "(?<![\\p{Alnum}])\\p{Alnum}{5}(?:\\p{Pd}\\s*+\\p{Alnum}{5}(?!\\p{Alnum})){7,31}");
 
   private static final String HEADER = "c2sp.org/tlog-proof@v1";
-  private static final Pattern QUOTING = Pattern.compile("(?m)^[\\h>]++");
   private static final String HASH = " ([A-Za-z0-9+/]{43}=)";
   private static final Pattern INDEX = Pattern.compile("\\G(?: extra \\S++)? index (\\d++)");
   private static final Pattern PATH_HASH = Pattern.compile("\\G" + HASH);
@@ -53,15 +52,12 @@ public final class Pasted {
    * @throws IllegalArgumentException with the part that is missing or damaged
    */
   public static byte[] receipt(String pasted) {
-    String words =
-        QUOTING
-            .matcher(INVISIBLE.matcher(pasted).replaceAll(""))
-            .replaceAll("")
-            .replaceAll("[\\h\\v]++", " ");
+    // Quoting counts as space, since no receipt has a ">" in it.
+    String words = INVISIBLE.matcher(pasted).replaceAll("").replaceAll("[\\h\\v>]++", " ");
     int at = words.indexOf(HEADER);
     if (at < 0) {
       throw new IllegalArgumentException(
-          "this is not a receipt, which has the line %s; give the .tlog-proof file that was saved when you voted"
+          "this is not a receipt, which has the line %s; give the file that was saved when you voted"
               .formatted(HEADER));
     }
     if (words.indexOf("=E2=80=94", at) >= 0) {

@@ -1,0 +1,86 @@
+// Seeded damage to what the page reads from members and from sealers.
+import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { at, concat, header, Invalid, Tag, times, u8, u16 } from "../src/protocol/bytes.ts";
+import { Point } from "../src/protocol/group.ts";
+import type { Manifest } from "../src/protocol/manifest.ts";
+import { readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
+import { findReceipt } from "../src/ui/pasted.ts";
+import { java, ROOT } from "./support/programs.ts";
+
+let seed = 1;
+function below(limit: number): number {
+  seed = (seed * 48_271) % 2_147_483_647;
+  return seed % limit;
+}
+
+const generated = readFileSync(`${ROOT}tlog/src/test/resources/receipts.txt`, "utf8");
+const accepted = /^accept \S+ \S+ (\S+)$/m.exec(generated)?.[1] ?? "";
+const RECEIPT = Buffer.from(accepted, "base64").toString();
+
+/** What mail programs do, none of which may matter. */
+const MAILINGS: ((text: string) => string)[] = [
+  (text) => text.replaceAll("\n", "\r\n"),
+  (text) => text.replaceAll("\n", "\n\n"),
+  (text) => text.replaceAll("\n", " "),
+  (text) => text.replace(/^/gm, "> "),
+  (text) => text.replaceAll("—", "--"),
+  (text) => text.replaceAll(" ", "\u00a0"),
+  (text) => text.replace(/([A-Za-z0-9+/]{70})(?=[A-Za-z0-9+/]{10,}=)/g, "$1\n"),
+  (text) => `\ufeffHello,\n\n${text}\n-- \nSent from my phone\u200e`,
+];
+
+const mailed = (text: string) =>
+  times(below(3), () => at(MAILINGS, below(MAILINGS.length))).reduce((t, step) => step(t), text);
+
+function damaged(text: string): string {
+  const place = below(text.length);
+  const put = at(["", " ", "\n", "A", "=", "-", ">", "é", "1", "— x AAAA\n"], below(10));
+  return text.slice(0, place) + put + text.slice(place + at([0, 1, 1, 40, 9999], below(5)));
+}
+
+test("a receipt survives the mail", () => {
+  for (const text of times(200, () => mailed(RECEIPT))) {
+    assert.deepEqual(findReceipt(text), { proof: RECEIPT }, text);
+  }
+});
+
+test("the page and the command find the same receipt in a damaged text, or both none", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "quorate-pasted-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const base64 = (text: string) => Buffer.from(text).toString("base64");
+  const texts = times(3000, () => mailed(damaged(RECEIPT)));
+  writeFileSync(join(folder, "texts"), `${texts.map(base64).join("\n")}\n`);
+  const source = `${ROOT}web/booth/test/support/FindReceipts.java`;
+  const theirs = (await java(source, join(folder, "texts"))).split("\n");
+  for (const [i, text] of texts.entries()) {
+    const found = findReceipt(text);
+    assert.equal("proof" in found ? base64(found.proof) : "-", theirs[i], text);
+  }
+});
+
+test("a sealer's damaged delivery is refused or read, and its notes never open", () => {
+  const authority = { sessionKey: Point.BASE.toBytes() };
+  const manifest = { id: new Uint8Array(32), authorities: [authority, authority] } as Manifest;
+  const key = new UnwrapKey(manifest);
+  const blob = (size: number) => concat(u16(size), Uint8Array.from(times(size, () => below(256))));
+  const delivery = concat(u8(2), u8(1), blob(1200), u8(2), blob(3), blob(0));
+  let notes = 0;
+  for (let i = 0; i < 300; i++) {
+    const changed = delivery.with(at([0, 1, 2, 3, 1204, 1205, 1206], below(7)), below(5));
+    const cut = changed.slice(0, below(2) ? undefined : below(changed.length));
+    try {
+      readOpened(manifest, concat(header(Tag.opened), blob(2), cut));
+    } catch (error) {
+      assert.ok(error instanceof Invalid);
+    }
+    for (const [j, note] of readMasks(manifest, concat(header(Tag.delivery), cut)).notes) {
+      assert.equal(key.unwrap(new Uint8Array(37), j, note), undefined);
+      notes++;
+    }
+  }
+  assert.ok(notes > 0);
+});
