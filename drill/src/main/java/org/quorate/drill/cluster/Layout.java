@@ -45,7 +45,7 @@ public record Layout(List<NodeSpec> nodes) {
         .questions(questions)
         .rules(workload.layout().rules())
         .threshold(Workload.THRESHOLD)
-        .officer(true)
+        .ownReplicas().officer(true)
         .progress(progress)
         .create(folder);
   }
