@@ -128,12 +128,8 @@ final class ChainStore implements AutoCloseable {
     for (byte[] next;
         ledger.size() < limit && (next = stretches.read(kept.wholeStretches())) != null; ) {
       Stretch stretch = Stretch.decode(next);
-      for (Item item : kept.adopt(stretch)) {
-        if (!ledger.offer(item)) {
-          throw new IllegalStateException("stretch " + stretch.number() + " breaks the log's rule");
-        }
-      }
-      committed = stretch.last();
+      ledger.replay(kept.adopt(stretch), stretch.tree());
+committed = stretch.last();
       recent.stretchEnded(committed.round());
       tookStretch = true;
     }
@@ -178,7 +174,7 @@ final class ChainStore implements AutoCloseable {
       }
     }
     committed = block.id();
-    Stretch whole = kept.addBlock(block, batches);
+    Stretch whole = kept.addBlock(block, batches, ledger::frontier);
     if (whole != null) {
       stretches.add(whole.encode());
       recent.stretchEnded(block.round());

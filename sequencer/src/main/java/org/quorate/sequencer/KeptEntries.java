@@ -1,5 +1,7 @@
 package org.quorate.sequencer;
 
+import java.util.function.Supplier;
+import org.quorate.tlog.Frontier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,13 +34,13 @@ final class KeptEntries {
   }
 
   /** Adds what one block gave to the log, and returns the stretch that this completes, if any. */
-  synchronized @Nullable Stretch addBlock(Block block, List<Feed.Batch> batches) {
+  synchronized @Nullable Stretch addBlock(Block block, List<Feed.Batch> batches, Supplier<Frontier> tree) {
     open.addAll(batches);
     size += count(batches);
     if (++openBlocks < Stretch.BLOCKS && size - openStart() < Stretch.ENTRIES) {
       return null;
     }
-    Stretch whole = new Stretch(ends.size(), block.id(), size, List.copyOf(open));
+    Stretch whole = new Stretch(ends.size(), block.id(), tree.get(), List.copyOf(open));
     endWith(whole);
     return whole;
   }

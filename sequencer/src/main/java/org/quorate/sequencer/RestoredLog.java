@@ -58,7 +58,7 @@ public final class RestoredLog implements AutoCloseable {
         new BlockId(
             (FIRST_ERA + head.size()) << ROUND_BITS,
             Digest.hash("quorate/restored/1", head.root().bytes()));
-    file.add(new Stretch(number++, last, head.size(), open).encode());
+    file.add(new Stretch(number++, last, ledger.frontier(), open).encode());
     open.clear();
     openStart = head.size();
   }

@@ -1,5 +1,6 @@
 package org.quorate.sequencer;
 
+import org.quorate.tlog.Frontier;
 import java.util.List;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Decoder;
@@ -12,21 +13,22 @@ import org.quorate.consensus.Encoder;
  *
  * @param number its place among the stretches, from 0
  * @param last its last block
- * @param end the log's size after it
+ * @param tree the log's tree after it
  */
-record Stretch(int number, BlockId last, long end, List<Feed.Batch> batches) {
+record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches) {
   static final int ENTRIES = 1024;
   static final int BLOCKS = 1024;
 
   private static final int VERSION = 1;
 
-  long start() {
-    return end - batches.stream().mapToLong(batch -> batch.entries().size()).sum();
+  long end() { return tree.size(); }
+
+long start() { return end() - batches.stream().mapToLong(batch -> batch.entries().size()).sum();
   }
 
   byte[] encode() {
     Encoder out = new Encoder().u8(VERSION).u32(number).u64(last.round()).digest(last.digest());
-    return out.u64(end).list(batches, Feed.Batch::write).toBytes();
+    return out.bytes(tree.encode()).list(batches, Feed.Batch::write).toBytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
@@ -37,8 +39,7 @@ record Stretch(int number, BlockId last, long end, List<Feed.Batch> batches) {
           in.version(VERSION);
           return new Stretch(
               in.u32(),
-              new BlockId(in.u64(), in.digest()),
-              in.u64(),
+              new BlockId(in.u64(), in.digest()), Frontier.decode(in.bytes(Short.MAX_VALUE)),
               in.list(Integer.MAX_VALUE, Feed.Batch::read));
         });
   }
