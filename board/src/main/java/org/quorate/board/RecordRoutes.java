@@ -14,7 +14,8 @@ import org.quorate.wire.Response;
 /** Answers requests for the public record. Nothing beyond the certified head is shown. */
 final class RecordRoutes {
   static final String CONSISTENCY = "/consistency/";
-  static final String STANDBY = "/standby/";
+  static final String ENTRIES = "/entries/";
+static final String STANDBY = "/standby/";
   static final String ROLL = "/roll/";
 
   private final Replica replica;
@@ -44,6 +45,13 @@ final class RecordRoutes {
     return tile.isEntries()
         ? store.bundle(tile.start(), tile.end()).thenApply(Response::ok)
         : Response.ok(log.tree().tile(tile)).now();
+  }
+
+  CompletableFuture<Response> entries(Request request) {
+    long[] range = WorkerStore.rangeInBundle(ENTRIES, request);
+    return range[1] > head().size()
+        ? beyondHead()
+        : store.bundle(range[0], range[1]).thenApply(Response::ok);
   }
 
   CompletableFuture<Response> consistency(Request request) {

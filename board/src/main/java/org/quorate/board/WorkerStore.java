@@ -160,7 +160,7 @@ final class WorkerStore implements Closeable {
     return known.entry();
   }
 
-  /** Logged entries from the start of one bundle, encoded as a bundle. */
+  /** Logged entries within one bundle, encoded as a bundle. */
   CompletableFuture<byte[]> bundle(long from, long to) {
     return forReaders.run(() -> find(from, to).encode());
   }
@@ -201,14 +201,20 @@ final class WorkerStore implements Closeable {
         });
   }
 
-  private CompletableFuture<Response> heldEntries(Request request) {
-    long[] range = PathNumbers.after(PeerProtocol.ENTRIES, request, 2);
-    int first = (int) (range[0] % Tile.WIDTH);
-    long count = range[1] - range[0];
-    if (count < 1 || first + count > Tile.WIDTH) {
+  /** Reads {@code from/to} at the end of a path. */
+  static long[] rangeInBundle(String route, Request request) {
+    long[] range = PathNumbers.after(route, request, 2);
+    if (range[1] <= range[0] || range[0] / Tile.WIDTH != (range[1] - 1) / Tile.WIDTH) {
       throw new IllegalArgumentException("name entries within one bundle");
     }
-    return forPeers.run(
+    return range;
+  }
+
+  private CompletableFuture<Response> heldEntries(Request request) {
+    long[] range = rangeInBundle(PeerProtocol.ENTRIES, request);
+    long first = range[0] % Tile.WIDTH;
+    long count = range[1] - range[0];
+return forPeers.run(
         () -> {
           byte[] file = files.read(range[0] / Tile.WIDTH);
           return Response.ok(

@@ -1,5 +1,6 @@
 package org.quorate.reader;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -63,6 +64,13 @@ public final class NodeSource implements RecordSource {
   @Override
   public InputStream open(String path, long offset) {
     return new Ranges(path, offset);
+  }
+
+  @Override
+  public Optional<byte[]> readEntries(long from, long to) throws IOException {
+    String path = "entries/" + from + "/" + to;
+    Response reply = send(Request.get("/" + path));
+    return reply.status() == 404 ? Optional.empty() : Optional.of(body(path, reply, 200));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.quorate.reader;
 
+import org.quorate.tlog.Tile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -40,7 +41,16 @@ public final class PublicRecord implements AutoCloseable {
   /** The most, so that one late answer cannot make readers patient with a stalling source. */
   private static final Duration MOST_PATIENCE = Duration.ofSeconds(2);
 
-  /** A source is late once it has taken this many times the usual answer. */
+  /** How long a bundle's source may be silent before any bundle has shown the link's speed. */
+  private static final Duration FIRST_SILENCE = Duration.ofSeconds(1);
+
+  /** The same on the slowest links, where an answer may queue behind one that was given up. */
+  private static final Duration MOST_SILENCE = Duration.ofSeconds(5);
+
+  /** So few entries come as quickly as a head does. */
+private static final int FEW_ENTRIES = 16;
+
+/** A source is late once it has taken this many times the usual answer. */
   private static final int LATE_FACTOR = 4;
 
   /** Reads from one source and checks what it read. It may run on several sources at once. */
@@ -146,10 +156,8 @@ public final class PublicRecord implements AutoCloseable {
    * halve the speed there, so a source is late only if it falls silent or takes far longer than the
    * others, and the first right answer stops the rest.
    */
-  <T> T askForBundle(long bundle, Question<T> question) throws IOException {
-    if (localFolder().isPresent()) {
-      return askInTurn(question);
-    }
+  <T> T askForBundle(long bundle, int entries, Question<T> question) throws IOException {
+if (localFolder().isPresent() || entries <= FEW_ENTRIES) { return ask(question); }
     List<Standing> order = inTurn();
     order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
     List<Future<T>> asked = new ArrayList<>();
@@ -158,7 +166,7 @@ public final class PublicRecord implements AutoCloseable {
           sources.size() == 1
               ? askInTurn(question)
               : hedged(order, source -> judged(source, question), this::whileArriving, asked);
-      slot.measure();
+      if (entries >= Tile.WIDTH / 2) { slot.measure(); }
       return answer;
     } catch (InterruptedException e) {
       throw Waiting.interrupted();
@@ -173,8 +181,11 @@ public final class PublicRecord implements AutoCloseable {
     long limit =
         usual.map(one -> one.multipliedBy(LATE_FACTOR)).orElseGet(window::patience).toNanos();
     long silence =
-        Math.clamp(usual.orElse(Duration.ZERO).toNanos(), patienceNanos(), MOST_PATIENCE.toNanos());
-    long began = System.nanoTime();
+        Math.clamp(
+            usual.map(one -> one.multipliedBy(2)).orElse(FIRST_SILENCE).toNanos(),
+            patienceNanos(),
+            MOST_SILENCE.toNanos());
+long began = System.nanoTime();
     while (true) {
       long before = source.bytesReceived();
       Future<T> done = answers.poll(silence, TimeUnit.NANOSECONDS);

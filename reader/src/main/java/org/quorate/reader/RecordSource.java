@@ -1,5 +1,6 @@
 package org.quorate.reader;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -34,6 +35,13 @@ public interface RecordSource {
     try (InputStream in = open(path, offset)) {
       return in.readNBytes(length);
     }
+  }
+
+  /**
+   * Entries within one bundle, laid out as a bundle. A source of static files has no such thing.
+   */
+  default Optional<byte[]> readEntries(long from, long to) throws IOException {
+    return Optional.empty();
   }
 
   /** A count that grows while any answer from this source is arriving, if the source can tell. */

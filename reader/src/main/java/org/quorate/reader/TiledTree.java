@@ -1,5 +1,6 @@
 package org.quorate.reader;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -116,7 +117,29 @@ final class TiledTree implements Tree {
   Entries bundle(long index) throws IOException {
     Tile tile = Tile.at(Tile.ENTRIES, index, size);
     Hash _ = rootOf(tile); // Fetched now, so that its failure is not blamed on a bundle.
-    return record.askForBundle(index, source -> bundle(index, source));
+    return record.askForBundle(index, tile.width(), source -> bundle(index, source));
+  }
+
+  /**
+   * Part of one bundle. A reader that follows a quiet log wants a few new entries each time, and
+   * would otherwise fetch half a bundle for them, again and again.
+   */
+  Entries part(long from, long to) throws IOException {
+    long index = from / Tile.WIDTH;
+    int first = (int) (from % Tile.WIDTH);
+    List<Hash> leaves = hashes(0, index).subList(first, first + (int) (to - from));
+    return record.askForBundle(index, leaves.size(), source -> { Optional<byte[]> bytes = source.readEntries(from, to);
+          if (bytes.isEmpty()) {
+            return bundle(index, source).slice(from, to);
+          }
+          List<byte[]> entries = EntryBundle.decode(bytes.get(), leaves.size());
+          for (int at = 0; at < entries.size(); at++) {
+            if (!Merkle.leaf(entries.get(at)).equals(leaves.get(at))) {
+              throw new BadRecordException(from + at, "its bytes do not match the signed root");
+            }
+          }
+          return new Entries(from, entries, leaves);
+        });
   }
 
   /** One bundle from one source. */
