@@ -79,7 +79,7 @@ function readDefinition(bytes: Bytes) {
     times(2 * r.number(1, "the number of workers", 1) + 1, () => readAddress(r));
     return { logKey, cosignerKey };
   });
-  const terms = readTerms(r, version, members, Q);
+  const terms = readTerms(r, version, members, Q, { authorities: n, replicas: replicas.length });
   r.end("the definition");
   demand(new Set(keys.map(hex)).size === keys.length, "a key appears twice in the definition");
   demand(new Set(pins.map(hex)).size === pins.length, "two replicas have one pin");

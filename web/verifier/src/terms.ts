@@ -10,9 +10,16 @@ export const TermTag = {
   rules: 0x10,
   quorum: 0x11,
   languages: 0x12,
+  ownReplicas: 0x38,
 };
 
-export function readTerms(r: Reader, version: number, members: number, Q: number) {
+export function readTerms(
+  r: Reader,
+  version: number,
+  members: number,
+  Q: number,
+  nodes: { authorities: number; replicas: number },
+) {
   const unread = new Map<number, Bytes>();
   let previous = 0;
   for (let left = version === 1 ? 0 : r.number(1, "the number of terms"); left > 0; left--) {
@@ -42,6 +49,11 @@ export function readTerms(r: Reader, version: number, members: number, Q: number
   const registrars = term(TermTag.registrars, (f) => f.number(1, "the registrars", 1, 2)) ?? 0;
   const most = registrars === 0 ? 0 : 2 ** 31 - 1 - members - registrars;
   const spares = term(TermTag.spares, (f) => f.number(4, "the number of spares", 0, most)) ?? 0;
+  const own = term(TermTag.ownReplicas, (f) => {
+    const count = f.number(1, "the number of own replicas", nodes.authorities, nodes.authorities);
+    return times(count, () => f.number(1, "an authority's own replica", 0, nodes.replicas));
+  })?.filter((replica) => replica > 0);
+  demand(new Set(own).size === (own?.length ?? 0), "a replica is given to two authorities");
   demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
   return {
     questions: new Questions(rules),

@@ -15,7 +15,7 @@ import org.quorate.wire.Response;
 final class RecordRoutes {
   static final String CONSISTENCY = "/consistency/";
   static final String ENTRIES = "/entries/";
-static final String STANDBY = "/standby/";
+  static final String STANDBY = "/standby/";
   static final String ROLL = "/roll/";
 
   private final Replica replica;

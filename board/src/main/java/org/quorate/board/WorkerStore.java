@@ -214,7 +214,7 @@ final class WorkerStore implements Closeable {
     long[] range = rangeInBundle(PeerProtocol.ENTRIES, request);
     long first = range[0] % Tile.WIDTH;
     long count = range[1] - range[0];
-return forPeers.run(
+    return forPeers.run(
         () -> {
           byte[] file = files.read(range[0] / Tile.WIDTH);
           return Response.ok(

@@ -1,18 +1,20 @@
 package org.quorate.board;
 
-import org.junit.jupiter.api.Test;
-import org.quorate.consensus.Digest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.util.List;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.consensus.Digest;
+
 class BatchStoreTest {
   @TempDir Path folder;
 
@@ -22,7 +24,12 @@ class BatchStoreTest {
         1,
         0,
         IntStream.range(0, 16)
-            .mapToObj(i -> ByteBuffer.allocate(65_000).putShort((short) 0x0101).putInt(16 * number + i).array())
+            .mapToObj(
+                i ->
+                    ByteBuffer.allocate(65_000)
+                        .putShort((short) 0x0101)
+                        .putInt(16 * number + i)
+                        .array())
             .toList());
   }
 
@@ -39,7 +46,8 @@ class BatchStoreTest {
     List<Batch> batches = IntStream.range(0, 33).mapToObj(BatchStoreTest::batch).toList();
     Digest undecided = batches.get(7).digest();
     try (BatchStore store = withOneFullSegment(batches)) {
-      assertFalse(store.retire(store.fullSegments().getFirst(), _ -> true), "copying would not pay");
+      assertFalse(
+          store.retire(store.fullSegments().getFirst(), _ -> true), "copying would not pay");
       assertTrue(store.retire(store.fullSegments().getFirst(), b -> b.digest().equals(undecided)));
       assertFalse(store.has(batches.get(8).digest()));
       assertArrayEquals(batches.get(7).encode(), store.get(undecided));
@@ -58,7 +66,8 @@ class BatchStoreTest {
       store.put(batches);
       BitRotTest.flip(folder.resolve("segment-000001"), 0.5);
       assertTrue(store.scrub(0));
-      assertEquals(List.of(true, false, true), batches.stream().map(b -> store.has(b.digest())).toList());
+      assertEquals(
+          List.of(true, false, true), batches.stream().map(b -> store.has(b.digest())).toList());
       store.put(batches);
       assertArrayEquals(batches.get(1).encode(), store.get(batches.get(1).digest()));
     }

@@ -1,15 +1,17 @@
 package org.quorate.board;
 
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.util.List;
-import java.io.IOException;
-import org.quorate.base.PendingFile;
-import org.quorate.wire.Request;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
+import org.quorate.wire.Request;
+
 class DamagedRollTest {
   @TempDir Path folder;
 
@@ -24,9 +26,11 @@ class DamagedRollTest {
       BitRotTest.flip(roll, (32 + 32 + 5.5) / whole.length);
 
       for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
-        int status = board.send(replica, 1, Request.post("/ballots", ballots.get(1))).join().status();
+        int status =
+            board.send(replica, 1, Request.post("/ballots", ballots.get(1))).join().status();
         assertTrue(status >= 500, "a fault of the node, and no verdict: " + status);
-        assertTrue(board.send(replica, 1, Request.get("/health")).join().text().startsWith("damaged"));
+        assertTrue(
+            board.send(replica, 1, Request.get("/health")).join().text().startsWith("damaged"));
       }
 
       PendingFile.replace(roll, whole);

@@ -192,6 +192,7 @@ public final class LocalElection {
     private int version = Definition.VERSION;
     private int minimumTurnout;
     private int spares;
+    private boolean ownReplicas;
 
     private Progress progress = Progress.NONE;
 
@@ -272,6 +273,12 @@ public final class LocalElection {
       return this;
     }
 
+    /** Makes each authority one organisation with the replica of its number, if there is one. */
+    public Builder ownReplicas() {
+      this.ownReplicas = true;
+      return this;
+    }
+
     /** With any spares, the roll has a registrar's key too. */
     public Builder spares(int spares) {
       this.spares = spares;
@@ -322,6 +329,14 @@ public final class LocalElection {
         return plain.with(1, Terms.NONE);
       }
       Definition definition = plain.with(Term.MINIMUM_TURNOUT, minimumTurnout);
+      if (ownReplicas) {
+        definition =
+            definition.with(
+                Term.OWN_REPLICAS,
+                IntStream.rangeClosed(1, authorities.size())
+                    .mapToObj(j -> j <= replicas.size() ? j : 0)
+                    .toList());
+      }
       if (spares > 0) {
         definition = definition.with(Term.REGISTRARS, 1).with(Term.SPARES, spares);
       }

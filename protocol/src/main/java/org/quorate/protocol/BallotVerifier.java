@@ -62,6 +62,49 @@ public final class BallotVerifier {
     return verdicts;
   }
 
+  /**
+   * Reads ballots without checking a signature or a proof, at a fifth of the cost. It is only for
+   * entries that the caller's own organisation has passed through {@link #verify}.
+   */
+  public List<Result<VerifiedBallot>> readVerified(List<byte[]> entries) {
+    return Batch.of(entries)
+        .each(entry -> Ballot.decode(manifest.parameters(), entry))
+        .decode(this::summedPoints, this::vouchedFor)
+        .results();
+  }
+
+  /** Each slot's points, and then the member's key if a mask depends on it. */
+  private List<byte[]> summedPoints(Ballot ballot) {
+    List<byte[]> points = new ArrayList<>(1 + ballot.slots().size());
+    ballot.slots().forEach(slot -> points.addAll(slot.commitments()));
+    if (hasStandby(ballot)) {
+      points.add(files.rollKey(ballot.member()));
+    }
+    return points;
+  }
+
+  private VerifiedBallot vouchedFor(Ballot ballot, List<Point> points) {
+    return new VerifiedBallot(
+        ballot,
+        commitments(ballot, points),
+        hasStandby(ballot) ? points.getLast() : Point.IDENTITY);
+  }
+
+  private static boolean hasStandby(Ballot ballot) {
+    return ballot.slots().stream().anyMatch(slot -> slot.kind() == Slot.Kind.STANDBY);
+  }
+
+  /** Takes the slots' points from the start of the list. */
+  private Commitments commitments(Ballot ballot, List<Point> points) {
+    List<List<Point>> bySlot = new ArrayList<>(ballot.slots().size());
+    int at = 0;
+    for (Slot slot : ballot.slots()) {
+      bySlot.add(points.subList(at, at + slot.commitments().size()));
+      at += slot.commitments().size();
+    }
+    return new Commitments(bySlot, Pads.x(manifest, ballot.name(), ballot.slots()));
+  }
+
   private Signed.Message<Ballot> parse(byte[] entry) {
     Ballot ballot = Ballot.decode(manifest.parameters(), entry);
     for (int j = 1; j <= ballot.slots().size(); j++) {
@@ -89,19 +132,13 @@ public final class BallotVerifier {
     if (points.getFirst().isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
     }
-    List<List<Point>> bySlot = new ArrayList<>(ballot.slots().size());
-    int at = 1 + FirstMove.POINTS;
-    for (Slot slot : ballot.slots()) {
-      bySlot.add(points.subList(at, at + slot.commitments().size()));
-      at += slot.commitments().size();
-    }
     Proof proof =
         new Proof(
             manifest,
             ballot,
             Challenge.of(manifest, ballot),
             points.subList(1, 1 + FirstMove.POINTS),
-            new Commitments(bySlot, Pads.x(manifest, ballot.name(), ballot.slots())));
+            commitments(ballot, points.subList(1 + FirstMove.POINTS, points.size())));
     return new Decoded(signed.key().point(), proof);
   }
 

@@ -96,6 +96,11 @@ public record Definition(
     closes = closes.truncatedTo(ChronoUnit.MILLIS);
     grace = grace.truncatedTo(ChronoUnit.MILLIS);
     DefinitionRules.checkTerms(version, terms, members);
+    int authorityCount = authorities.size();
+    int replicaCount = replicas.size();
+    terms
+        .get(Term.OWN_REPLICAS)
+        .ifPresent(own -> DefinitionRules.checkOwnReplicas(own, authorityCount, replicaCount));
     int rollSize = rollSize(members, terms);
     BallotLayout layout = layout(questions, terms);
     var _ =

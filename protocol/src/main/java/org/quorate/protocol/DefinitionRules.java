@@ -86,6 +86,18 @@ final class DefinitionRules {
     Parameters.within(terms.get(Term.SPARES).orElse(0), 0, most, "the number of spare codes");
   }
 
+  /** One replica's lies must not reach two authorities. */
+  static void checkOwnReplicas(List<Integer> own, int authorities, int replicas) {
+    Parameters.within(own.size(), authorities, authorities, "the number of own replicas");
+    Set<Integer> taken = new HashSet<>();
+    for (int replica : own) {
+      if (Parameters.within(replica, 0, replicas, "an authority's own replica") > 0
+          && !taken.add(replica)) {
+        throw new IllegalArgumentException("replica " + replica + " is given to two authorities");
+      }
+    }
+  }
+
   /** No key may appear twice, or one party would count as two. */
   static void checkParties(
       List<Definition.Authority> authorities,

@@ -41,8 +41,22 @@ public final class Term<T> {
   public static final Term<Languages> LANGUAGES =
       new Term<>(0x12, "languages", Languages::read, (out, languages) -> languages.write(out));
 
+  /**
+   * For each authority, the number of the replica that the same organisation runs, or 0. Its
+   * counter may take that replica's word that a ballot's proofs hold.
+   */
+  public static final Term<List<Integer>> OWN_REPLICAS =
+      new Term<>(
+          0x38,
+          "authorities' own replicas",
+          in -> List.copyOf(in.list(in.u8(), Reader::u8)),
+          (out, replicas) -> {
+            out.u8(replicas.size());
+            replicas.forEach(out::u8);
+          });
+
   static final List<Term<?>> ALL =
-      List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES, QUESTION_RULES, QUORUM, LANGUAGES);
+      List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES, QUESTION_RULES, QUORUM, LANGUAGES, OWN_REPLICAS);
 
   private final int tag;
   private final String noun;

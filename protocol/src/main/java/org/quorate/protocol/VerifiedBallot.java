@@ -35,6 +35,7 @@ public final class VerifiedBallot {
     return commitments;
   }
 
+  /** May be the identity if the ballot has no standby slot. */
   Point memberKey() {
     return memberKey;
   }

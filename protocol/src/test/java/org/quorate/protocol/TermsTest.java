@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +48,20 @@ class TermsTest {
         assertThrows(IllegalArgumentException.class, () -> Definition.decode(withTerms(terms)))
             .getMessage();
     assertTrue(message.contains(cause), message);
+  }
+
+  @Test
+  void eachAuthorityMayNameOneReplicaOfItsOwn() {
+    List<Integer> own = new ArrayList<>(Collections.nCopies(NEW.authorities().size(), 0));
+    own.set(1, 1);
+    Definition read = Definition.decode(NEW.with(Term.OWN_REPLICAS, List.copyOf(own)).encode());
+    assertEquals(own, read.terms().get(Term.OWN_REPLICAS).orElseThrow());
+    assertThrows(IllegalArgumentException.class, () -> NEW.with(Term.OWN_REPLICAS, List.of(1)));
+    for (int wrong : List.of(1, NEW.replicas().size() + 1)) {
+      own.set(0, wrong);
+      assertThrows(
+          IllegalArgumentException.class, () -> NEW.with(Term.OWN_REPLICAS, List.copyOf(own)));
+    }
   }
 
   private static byte[] withTerms(String hex) {

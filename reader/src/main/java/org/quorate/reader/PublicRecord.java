@@ -1,6 +1,5 @@
 package org.quorate.reader;
 
-import org.quorate.tlog.Tile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Definition;
+import org.quorate.tlog.Tile;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Network;
 
@@ -48,9 +48,9 @@ public final class PublicRecord implements AutoCloseable {
   private static final Duration MOST_SILENCE = Duration.ofSeconds(5);
 
   /** So few entries come as quickly as a head does. */
-private static final int FEW_ENTRIES = 16;
+  private static final int FEW_ENTRIES = 16;
 
-/** A source is late once it has taken this many times the usual answer. */
+  /** A source is late once it has taken this many times the usual answer. */
   private static final int LATE_FACTOR = 4;
 
   /** Reads from one source and checks what it read. It may run on several sources at once. */
@@ -157,7 +157,9 @@ private static final int FEW_ENTRIES = 16;
    * others, and the first right answer stops the rest.
    */
   <T> T askForBundle(long bundle, int entries, Question<T> question) throws IOException {
-if (localFolder().isPresent() || entries <= FEW_ENTRIES) { return ask(question); }
+    if (localFolder().isPresent() || entries <= FEW_ENTRIES) {
+      return ask(question);
+    }
     List<Standing> order = inTurn();
     order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
     List<Future<T>> asked = new ArrayList<>();
@@ -166,7 +168,9 @@ if (localFolder().isPresent() || entries <= FEW_ENTRIES) { return ask(question);
           sources.size() == 1
               ? askInTurn(question)
               : hedged(order, source -> judged(source, question), this::whileArriving, asked);
-      if (entries >= Tile.WIDTH / 2) { slot.measure(); }
+      if (entries >= Tile.WIDTH / 2) {
+        slot.measure();
+      }
       return answer;
     } catch (InterruptedException e) {
       throw Waiting.interrupted();
@@ -185,7 +189,7 @@ if (localFolder().isPresent() || entries <= FEW_ENTRIES) { return ask(question);
             usual.map(one -> one.multipliedBy(2)).orElse(FIRST_SILENCE).toNanos(),
             patienceNanos(),
             MOST_SILENCE.toNanos());
-long began = System.nanoTime();
+    long began = System.nanoTime();
     while (true) {
       long before = source.bytesReceived();
       Future<T> done = answers.poll(silence, TimeUnit.NANOSECONDS);

@@ -1,9 +1,9 @@
 package org.quorate.reader;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * One untrusted place that serves the public record's files. Calls block, end within a bounded time

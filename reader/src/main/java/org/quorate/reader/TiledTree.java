@@ -1,6 +1,5 @@
 package org.quorate.reader;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -8,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
@@ -128,7 +128,11 @@ final class TiledTree implements Tree {
     long index = from / Tile.WIDTH;
     int first = (int) (from % Tile.WIDTH);
     List<Hash> leaves = hashes(0, index).subList(first, first + (int) (to - from));
-    return record.askForBundle(index, leaves.size(), source -> { Optional<byte[]> bytes = source.readEntries(from, to);
+    return record.askForBundle(
+        index,
+        leaves.size(),
+        source -> {
+          Optional<byte[]> bytes = source.readEntries(from, to);
           if (bytes.isEmpty()) {
             return bundle(index, source).slice(from, to);
           }

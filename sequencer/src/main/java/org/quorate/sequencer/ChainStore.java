@@ -129,7 +129,7 @@ final class ChainStore implements AutoCloseable {
         ledger.size() < limit && (next = stretches.read(kept.wholeStretches())) != null; ) {
       Stretch stretch = Stretch.decode(next);
       ledger.replay(kept.adopt(stretch), stretch.tree());
-committed = stretch.last();
+      committed = stretch.last();
       recent.stretchEnded(committed.round());
       tookStretch = true;
     }

@@ -1,12 +1,12 @@
 package org.quorate.sequencer;
 
-import java.util.function.Supplier;
-import org.quorate.tlog.Frontier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Block;
+import org.quorate.tlog.Frontier;
 
 /**
  * The entries that the ledger has kept, by position and grouped by batch: whole {@link Stretch}es
@@ -34,7 +34,8 @@ final class KeptEntries {
   }
 
   /** Adds what one block gave to the log, and returns the stretch that this completes, if any. */
-  synchronized @Nullable Stretch addBlock(Block block, List<Feed.Batch> batches, Supplier<Frontier> tree) {
+  synchronized @Nullable Stretch addBlock(
+      Block block, List<Feed.Batch> batches, Supplier<Frontier> tree) {
     open.addAll(batches);
     size += count(batches);
     if (++openBlocks < Stretch.BLOCKS && size - openStart() < Stretch.ENTRIES) {

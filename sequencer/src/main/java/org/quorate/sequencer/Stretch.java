@@ -1,10 +1,10 @@
 package org.quorate.sequencer;
 
-import org.quorate.tlog.Frontier;
 import java.util.List;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Encoder;
+import org.quorate.tlog.Frontier;
 
 /**
  * What a run of committed blocks added to the log, without their signatures. A stretch ends with
@@ -21,9 +21,12 @@ record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches
 
   private static final int VERSION = 1;
 
-  long end() { return tree.size(); }
+  long end() {
+    return tree.size();
+  }
 
-long start() { return end() - batches.stream().mapToLong(batch -> batch.entries().size()).sum();
+  long start() {
+    return end() - batches.stream().mapToLong(batch -> batch.entries().size()).sum();
   }
 
   byte[] encode() {
@@ -39,7 +42,8 @@ long start() { return end() - batches.stream().mapToLong(batch -> batch.entries(
           in.version(VERSION);
           return new Stretch(
               in.u32(),
-              new BlockId(in.u64(), in.digest()), Frontier.decode(in.bytes(Short.MAX_VALUE)),
+              new BlockId(in.u64(), in.digest()),
+              Frontier.decode(in.bytes(Short.MAX_VALUE)),
               in.list(Integer.MAX_VALUE, Feed.Batch::read));
         });
   }

@@ -45,7 +45,8 @@ public record Layout(List<NodeSpec> nodes) {
         .questions(questions)
         .rules(workload.layout().rules())
         .threshold(Workload.THRESHOLD)
-        .ownReplicas().officer(true)
+        .ownReplicas()
+        .officer(true)
         .progress(progress)
         .create(folder);
   }

@@ -1,17 +1,19 @@
 package org.quorate.drill.storage;
 
-import org.quorate.wire.Network;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.quorate.wire.HttpNetwork;
-import org.junit.jupiter.api.io.TempDir;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import java.io.RandomAccessFile;
 import org.junit.jupiter.api.Timeout;
-import java.io.IOException;
-import java.nio.file.Files;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+
 /** Histories long enough for sequencers to hold stretches and no blocks. */
 @Timeout(180)
 class LongHistoryTest {
@@ -53,7 +55,8 @@ class LongHistoryTest {
       }
       board.start(1, 2, 3, 4);
       for (int replica = 1; replica <= 4; replica++) {
-        assertEquals(board.head, board.manifest.policy().verify(board.await(replica, "/checkpoint")).head());
+        assertEquals(
+            board.head, board.manifest.policy().verify(board.await(replica, "/checkpoint")).head());
       }
     }
   }

@@ -1,32 +1,33 @@
 package org.quorate.drill.storage;
 
-import java.util.Queue;
-import org.quorate.wire.Handler;
-import java.util.concurrent.CompletableFuture;
-import org.quorate.wire.Network;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.time.Duration;
-import java.net.ServerSocket;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.Closeable;
-import java.util.concurrent.TimeUnit;
-import org.quorate.wire.Request;
-import org.quorate.wire.Cancel;
-import org.quorate.wire.Response;
-import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.net.InetAddress;
-import java.util.concurrent.Semaphore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
-import org.quorate.wire.Listener;
-import java.net.Socket;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.quorate.wire.Cancel;
 import org.quorate.wire.Endpoint;
+import org.quorate.wire.Handler;
 import org.quorate.wire.ListenOptions;
+import org.quorate.wire.Listener;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
+
 /**
  * A network whose every connection, in or out, passes through proxies on loopback that share one
  * link's speed in each direction, and add a delay.
@@ -47,7 +48,8 @@ final class SlowLink implements Network {
     synchronized long sentAt(int bytes) {
       carried.addAndGet(bytes);
       // A millisecond's credit makes up for late wake-ups.
-      freeAt = Math.max(freeAt, System.nanoTime() - 1_000_000) + (long) (bytes * 8e9 / bitsPerSecond);
+      freeAt =
+          Math.max(freeAt, System.nanoTime() - 1_000_000) + (long) (bytes * 8e9 / bitsPerSecond);
       return freeAt;
     }
   }
@@ -156,7 +158,7 @@ final class SlowLink implements Network {
     Thread.startVirtualThread(
         () -> {
           try {
-            for (Piece piece; (piece = flying.take()).bytes().length > 0; ) {
+            for (Piece piece = flying.take(); piece.bytes().length > 0; piece = flying.take()) {
               LockSupport.parkNanos(piece.dueAt() - System.nanoTime());
               to.getOutputStream().write(piece.bytes());
               // It is acknowledged half a round trip later.

@@ -1,13 +1,14 @@
 package org.quorate.drill.storage;
 
-import org.quorate.wire.Network;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.quorate.wire.HttpNetwork;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.ElectionFolder;
-import java.nio.file.Files;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+
 /**
  * Measures rebuilding and restarting. Its arguments are a scratch folder and one of:
  *
@@ -46,7 +47,12 @@ public final class StorageBench {
       time("mirror", HttpNetwork.client(2), megabits, board.logBytes + columns, board::mirror);
       Network authority = HttpNetwork.node(board.election.authorityKeys(1).tls(), 2);
       time("wiped counter", authority, megabits, board.logBytes, board::count);
-      time("wiped replica", board.network(10), megabits, board.logBytes, link -> board.rebuild(10, link));
+      time(
+          "wiped replica",
+          board.network(10),
+          megabits,
+          board.logBytes,
+          link -> board.rebuild(10, link));
       board.assertStoresAll(10);
     }
   }
@@ -54,7 +60,12 @@ public final class StorageBench {
   private static void rebuild(Path folder, double megabits, int bundles) throws Exception {
     try (StoredBoard board = new StoredBoard(folder, 4, 3, bundles, StoredBoard.BALLOT_BYTES)) {
       board.start(1, 2, 3);
-      time("wiped replica", board.network(4), megabits, board.logBytes, link -> board.rebuild(4, link));
+      time(
+          "wiped replica",
+          board.network(4),
+          megabits,
+          board.logBytes,
+          link -> board.rebuild(4, link));
       board.assertStoresAll(4);
       try (Stream<Path> files = Files.walk(board.data(4))) {
         long bytes = files.mapToLong(file -> file.toFile().length()).sum();
@@ -72,7 +83,10 @@ public final class StorageBench {
         System.gc();
         System.out.printf(
             "start %d with %,d entries: ready after %.1f s, with %,d MB of heap in use%n",
-            run, board.size, seconds, (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20);
+            run,
+            board.size,
+            seconds,
+            (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20);
         board.stop(1);
       }
     }
@@ -86,7 +100,12 @@ public final class StorageBench {
       double seconds = (System.nanoTime() - began) / 1e9;
       System.out.printf(
           "%s: %,d bytes in %.1f s, %.0f%% of %.0f Mbit/s; the link carried %.2f times that%n",
-          what, useful, seconds, useful * 8e-4 / seconds / megabits, megabits, (double) link.received() / useful);
+          what,
+          useful,
+          seconds,
+          useful * 8e-4 / seconds / megabits,
+          megabits,
+          (double) link.received() / useful);
     }
   }
 }

@@ -1,54 +1,54 @@
 package org.quorate.drill.storage;
 
-import org.quorate.board.ReplicaNode;
-import org.quorate.tlog.Hash;
-import org.quorate.tlog.EntryBundle;
-import java.util.SplittableRandom;
-import org.quorate.wire.Json;
-import org.quorate.reader.Endpoints;
-import java.util.List;
-import org.quorate.reader.PublicRecord;
-import org.quorate.protocol.Definition;
-import org.quorate.election.ReplicaAddresses;
-import org.quorate.protocol.Manifest;
-import org.quorate.reader.AuthorityStatus;
-import org.quorate.tlog.Merkle;
-import org.quorate.tlog.Tile;
-import org.quorate.wire.Network;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.quorate.protocol.MemberKey;
-import org.quorate.sequencer.BatchHeader;
-import org.quorate.audit.Mirror;
-import java.util.stream.Stream;
-import org.quorate.protocol.LogRule;
-import java.time.Clock;
-import java.util.ArrayList;
-import org.quorate.wire.Request;
-import org.quorate.tlog.TreeHead;
-import org.quorate.wire.Response;
-import java.util.stream.IntStream;
-import org.quorate.election.ElectionFolder;
-import org.quorate.election.LocalElection;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.util.Map;
-import org.quorate.election.Progress;
-import org.quorate.election.AuthorityAddresses;
-import java.util.HashMap;
-import org.quorate.election.PortBlock;
-import org.quorate.wire.HttpNetwork;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import org.quorate.wire.Endpoint;
-import java.util.Optional;
-import org.quorate.protocol.lab.LocalBooth;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import org.quorate.sequencer.RestoredLog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.audit.Mirror;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.board.Part;
+import org.quorate.board.ReplicaNode;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.LocalElection;
+import org.quorate.election.PortBlock;
+import org.quorate.election.Progress;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.LogRule;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.lab.LocalBooth;
+import org.quorate.reader.AuthorityStatus;
+import org.quorate.reader.Endpoints;
+import org.quorate.reader.PublicRecord;
+import org.quorate.sequencer.BatchHeader;
 import org.quorate.sequencer.Item;
+import org.quorate.sequencer.RestoredLog;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
+import org.quorate.wire.Endpoint;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Json;
+import org.quorate.wire.Network;
+import org.quorate.wire.Request;
+import org.quorate.wire.Response;
 
 /**
  * A board in this process whose first replicas start with a long history, as if each ballot had
@@ -82,9 +82,7 @@ final class StoredBoard implements AutoCloseable {
     size = (long) bundles * Tile.WIDTH;
     boolean real = entryBytes == 0;
     List<AuthorityAddresses> authorities =
-        Stream.generate(() -> AuthorityAddresses.single(ports.nextAddress()))
-            .limit(7)
-            .toList();
+        Stream.generate(() -> AuthorityAddresses.single(ports.nextAddress())).limit(7).toList();
     List<ReplicaAddresses> addresses =
         Stream.generate(() -> ReplicaAddresses.single(ports.nextAddress(), ports.nextAddress()))
             .limit(replicas)
@@ -104,18 +102,35 @@ final class StoredBoard implements AutoCloseable {
     Definition was = ElectionFolder.readManifest(dir).definition();
     Definition definition =
         new Definition(
-            was.title(), was.questions(), was.threshold(), 1, members, was.opens(), was.closes(),
-            was.zoneName(), was.grace(), was.salt(), was.officerKey(), was.authorities(),
-            was.replicas(), was.version(), was.terms());
+            was.title(),
+            was.questions(),
+            was.threshold(),
+            1,
+            members,
+            was.opens(),
+            was.closes(),
+            was.zoneName(),
+            was.grace(),
+            was.salt(),
+            was.officerKey(),
+            was.authorities(),
+            was.replicas(),
+            was.version(),
+            was.terms());
     for (int j = 0; j <= 7; j++) {
-      try (var file = new RandomAccessFile(dir.resolve(ElectionFolder.columnName(j)).toFile(), "rw")) {
+      try (var file =
+          new RandomAccessFile(dir.resolve(ElectionFolder.columnName(j)).toFile(), "rw")) {
         file.setLength(32);
         file.setLength(ElectionFolder.columnBytes(definition));
       }
     }
     byte[] root = rootOfZeros(members).bytes();
     Manifest.Draft draft = new Manifest.Draft(definition, root, Collections.nCopies(7, root));
-    Manifest manifest = draft.seal(IntStream.rangeClosed(1, 7).mapToObj(j -> draft.sign(j, small.authorityKeys(j).secrets())).toList());
+    Manifest manifest =
+        draft.seal(
+            IntStream.rangeClosed(1, 7)
+                .mapToObj(j -> draft.sign(j, small.authorityKeys(j).secrets()))
+                .toList());
     Files.write(dir.resolve("manifest"), manifest.encode());
     Files.write(dir.resolve("policy"), manifest.policy().encode());
   }
@@ -179,7 +194,10 @@ final class StoredBoard implements AutoCloseable {
       for (int replica = 1; replica <= filled; replica++) {
         Path file = bundle(replica, start / Tile.WIDTH);
         Files.createDirectories(file.getParent());
-        var _ = replica == 1 ? Files.write(file, bundle) : Files.createLink(file, bundle(1, start / Tile.WIDTH));
+        var _ =
+            replica == 1
+                ? Files.write(file, bundle)
+                : Files.createLink(file, bundle(1, start / Tile.WIDTH));
       }
     }
     for (RestoredLog log : logs) {
@@ -193,7 +211,9 @@ final class StoredBoard implements AutoCloseable {
   }
 
   Path bundle(int replica, long index) {
-    return data(replica).resolve("worker-1/record").resolve(new Tile(Tile.ENTRIES, index, Tile.WIDTH).path());
+    return data(replica)
+        .resolve("worker-1/record")
+        .resolve(new Tile(Tile.ENTRIES, index, Tile.WIDTH).path());
   }
 
   Network network(int replica) {
@@ -204,7 +224,14 @@ final class StoredBoard implements AutoCloseable {
   void start(int replica, Network network) throws IOException {
     var config =
         new ReplicaNode.Config(
-            election.folder(), election.replicaKeys(replica), data(replica), Part.WHOLE, Clock.systemUTC(), null, 2, fatal::add);
+            election.folder(),
+            election.replicaKeys(replica),
+            data(replica),
+            Part.WHOLE,
+            Clock.systemUTC(),
+            null,
+            2,
+            fatal::add);
     running.put(replica, new Running(ReplicaNode.start(config, network), network));
   }
 
@@ -233,7 +260,10 @@ final class StoredBoard implements AutoCloseable {
     while (true) {
       requireNoFailure();
       Response answer =
-          client.send(node, Request.get(path), Duration.ofSeconds(10)).exceptionally(_ -> null).join();
+          client
+              .send(node, Request.get(path), Duration.ofSeconds(10))
+              .exceptionally(_ -> null)
+              .join();
       if (answer != null && answer.status() == 200) {
         return answer.body();
       }
@@ -245,7 +275,9 @@ final class StoredBoard implements AutoCloseable {
   void rebuild(int replica, Network link) throws IOException, InterruptedException {
     start(replica, link);
     await(replica, "/health");
-    require(head.equals(manifest.policy().verify(await(replica, "/checkpoint")).head()), "the heads differ");
+    require(
+        head.equals(manifest.policy().verify(await(replica, "/checkpoint")).head()),
+        "the heads differ");
   }
 
   void assertStoresAll(int replica) throws IOException {
@@ -257,14 +289,19 @@ final class StoredBoard implements AutoCloseable {
   void mirror(Network link) throws IOException {
     try (PublicRecord record = PublicRecord.replicas(manifest.definition(), link)) {
       Path copy = Files.createTempDirectory(folder, "mirror");
-      require(head.equals(Mirror.copy(record, copy, Optional.empty(), Progress.NONE).head()), "the heads differ");
+      require(
+          head.equals(Mirror.copy(record, copy, Optional.empty(), Progress.NONE).head()),
+          "the heads differ");
     }
   }
 
   /** Returns once a counter that starts with nothing has verified every ballot. */
   void count(Network link) throws IOException, InterruptedException {
     var config =
-        AuthorityNode.Config.of(election.folder(), election.authorityKeys(1), Files.createTempDirectory(folder, "counter"))
+        AuthorityNode.Config.of(
+                election.folder(),
+                election.authorityKeys(1),
+                Files.createTempDirectory(folder, "counter"))
             .withThreads(2);
     try (AuthorityNode _ = AuthorityNode.start(config, link)) {
       Endpoint counter = Endpoints.counter(manifest.definition(), 1);
@@ -287,7 +324,8 @@ final class StoredBoard implements AutoCloseable {
     }
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     List.copyOf(running.keySet()).forEach(this::stop);
     client.close();
     ports.close();
