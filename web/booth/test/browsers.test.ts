@@ -152,8 +152,7 @@ test("the scripts use nothing that the oldest browsers lack", () => {
 });
 
 test("after the close, each member is told when it was, that she counted, and the result", async () => {
-  const officer = cluster.path("made", "keys", "officer.key");
-  await quorate("close", "--election", cluster.election, "--keys", officer, "--yes");
+  await quorate("close", ...cluster.asOperator("officer"), "--yes");
   await eventually("the tally", async () => {
     return JSON.parse(await quorate("audit", cluster.election, "--replicas", "--json")).yes;
   });

@@ -328,8 +328,7 @@ test("the receipt page finds her ballot, and refuses changed receipts", async ()
 test("after the close, latecomers are told, and the audit counts exactly the receipts", async () => {
   const slow = await newDevice(browser);
   await review(slow, 10);
-  const officer = cluster.path("made", "keys", "officer.key");
-  await quorate("close", "--election", cluster.election, "--keys", officer, "--yes");
+  await quorate("close", ...cluster.asOperator("officer"), "--yes");
   await press(slow, "Cast my ballot");
   await slow.getByText("holds no ballot for this code").waitFor();
   const page = await newDevice(browser, PHONE);

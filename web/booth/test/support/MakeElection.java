@@ -16,8 +16,9 @@ import org.quorate.protocol.Wording;
 /**
  * Sets up an election for the browser tests, and prints its id and the members' codes.
  * Arguments: folder, members, hours until it opens, a file with the title and the questions between form feeds, the
- * authorities' addresses, the replicas' public and peer addresses in turn, the version, and
- * whether its three questions are of mixed kinds, with a French translation.
+ * authorities' addresses, the replicas' public and peer addresses in turn, the version,
+ * whether its three questions are of mixed kinds, with a French translation, and whether it is in
+ * its grace period, with spare codes.
  */
 final class MakeElection {
   public static void main(String[] args) throws Exception {
@@ -49,6 +50,9 @@ final class MakeElection {
                   QuestionRule.yesOrNo(true, Majority.atLeast(2, 3)),
                   QuestionRule.among(List.of("Red", "Green"), 1, Majority.MORE_THAN_HALF),
                   QuestionRule.among(directors, 3, Majority.PLURALITY)));
+    }
+    if (Boolean.parseBoolean(args[8])) {
+      builder.closes(Instant.now().minusSeconds(60)).grace(Duration.ofHours(1)).spares(2);
     }
     LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());

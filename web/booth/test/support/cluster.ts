@@ -35,6 +35,8 @@ export interface Plan {
   readonly version?: 1 | 2;
   /** Gives three questions the kinds and the French that MakeElection.java lists. */
   readonly mixed?: boolean;
+  /** Its deadline has just passed, and its grace period has not. It has spare codes. */
+  readonly overdue?: boolean;
 }
 
 /** As in "authority-3" or "replica-1". */
@@ -82,7 +84,9 @@ export class Cluster {
     const printed = await java(
       `${ROOT}web/booth/test/support/MakeElection.java`,
       ...[this.path("made"), plan.members, plan.opensInHours ?? 0, this.path("texts")].map(String),
-      ...[authorities, replicas, plan.version ?? 2, plan.mixed ?? false].map(String),
+      ...[authorities, replicas, plan.version ?? 2, plan.mixed ?? false, plan.overdue ?? false].map(
+        String,
+      ),
     );
     [this.id = "", ...this.codes] = printed.trim().split("\n");
 
@@ -110,6 +114,7 @@ export class Cluster {
   }
 
   async start(...names: NodeName[]): Promise<void> {
+    const late = names.filter((name) => name.startsWith("replica") && !this.running.has(name));
     for (const name of names) {
       const log = openSync(this.path(`${name}.log`), "a");
       const args = [
@@ -121,10 +126,18 @@ export class Cluster {
       this.running.set(name, startQuorate(args, log));
       closeSync(log);
     }
+    await Promise.all(
+      late.map((name) => quorate("replica", "start-late", ...this.asOperator(name), "--yes")),
+    );
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
       await eventually(`${name} (see ${this.folder})`, () => this.answers(name, path));
     }
+  }
+
+  /** The options by which a command acts for a node or for the officer. */
+  asOperator(name: NodeName | "officer"): string[] {
+    return ["--election", this.election, "--keys", this.path("made", "keys", `${name}.key`)];
   }
 
   async kill(...names: NodeName[]): Promise<void> {

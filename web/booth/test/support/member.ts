@@ -14,7 +14,8 @@ export type Meddler = (call: Call, send: Network) => Promise<Reply>;
 /** It claims a slow link, so that no reply is overdue just because this machine is busy. */
 const ROUND_TRIP = 1000;
 
-function nodeNetwork(ca: Buffer): Network {
+export function nodeNetwork(cluster: Cluster): Network {
+  const ca = readFileSync(cluster.path("cert.pem"));
   return ({ address, path, body, timeout, signal }) =>
     new Promise((give) => {
       const options = { ca, signal, timeout, agent: false, method: body ? "POST" : "GET" };
@@ -43,7 +44,7 @@ export function arrive(
   manifest = manifestOf(cluster),
 ) {
   const calls: Call[] = [];
-  const send = nodeNetwork(readFileSync(cluster.path("cert.pem")));
+  const send = nodeNetwork(cluster);
   const network: Network = (call) => {
     calls.push(call);
     return meddle(call, send);

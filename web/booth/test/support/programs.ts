@@ -1,6 +1,6 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { type AddressInfo, createServer } from "node:net";
+import { createServer } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -42,14 +42,27 @@ export async function java(...args: string[]): Promise<string> {
   return (await run("bash", ["-c", script, "java", ROOT, ...args], { maxBuffer: 1 << 24 })).stdout;
 }
 
-/** Loopback addresses that are free now, below the range that outgoing connections draw from. */
+const listening = (port: number) => {
+  const server = createServer().listen(port, "127.0.0.1").unref();
+  return once(server, "listening").then(
+    () => server,
+    () => undefined,
+  );
+};
+
+/**
+ * Loopback addresses that are free now, below the range that outgoing connections draw from. Each
+ * block's first port stays bound, which keeps the block from test files that run beside this one.
+ */
 export async function freeAddresses(count: number): Promise<string[]> {
+  const block = 50;
   const found: string[] = [];
-  const first = Number(process.env.FIRST_PORT ?? 12_000 + Math.floor(Math.random() * 6000));
-  for (let port = first; found.length < count; port++) {
-    const server = createServer().listen(port, "127.0.0.1");
-    if (await once(server, "listening").catch(() => undefined)) {
-      found.push(`127.0.0.1:${(server.address() as AddressInfo).port}`);
+  for (let first = Number(process.env.FIRST_PORT ?? 12_000); found.length < count; first += block) {
+    if (!(await listening(first))) continue;
+    for (let port = first + 1; port < first + block && found.length < count; port++) {
+      const server = await listening(port);
+      if (server === undefined) continue;
+      found.push(`127.0.0.1:${port}`);
       await once(server.close(), "close");
     }
   }
