@@ -143,6 +143,7 @@ final class CastingServer implements AutoCloseable {
   @Override
   public void close() {
     List.of(prompt, ahead, slow).forEach(Lane::close);
+    steps.close();
     sessions.endAll();
   }
 

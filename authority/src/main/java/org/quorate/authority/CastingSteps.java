@@ -31,7 +31,7 @@ import org.quorate.wire.Response;
  * for each step. No state changes for a request until its signature has verified. Each step's
  * replies go out as soon as they are ready, the ones nearest to a ballot first.
  */
-final class CastingSteps {
+final class CastingSteps implements AutoCloseable {
   /** Requests that one credential may make, which caps it at a small part of one core. */
   static final int REQUESTS_PER_SECOND = 100;
 
@@ -74,6 +74,7 @@ final class CastingSteps {
   private final Authenticator authenticator;
   private final MaskIssuer masks;
   private final Sealer sealer;
+  private final SessionStock stock;
   private final SessionTable sessions;
   private final RecentSeals seals;
   private final RateLimit forgeries;
@@ -93,6 +94,7 @@ final class CastingSteps {
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
     this.masks = new MaskIssuer(self.manifest(), self.number(), self.secrets());
     this.sealer = new Sealer(self.manifest(), self.number(), self.secrets());
+    this.stock = new SessionStock(sealer);
     this.sessions = sessions;
     this.seals = seals;
     this.forgeries = forgeries;
@@ -132,6 +134,12 @@ final class CastingSteps {
     ready.getOrDefault(Step.MASK, List.of()).forEach(request -> order(request.job, orders));
     orders.relay();
     issue(frames, orders);
+    stock.used();
+  }
+
+  @Override
+  public void close() {
+    stock.close();
   }
 
   private Map<Step, List<Ready>> authenticate(List<Signed> jobs) {

@@ -24,10 +24,8 @@ final class SessionTable {
 
   static final int PER_MEMBER = 4;
 
-  /**
-   * Heap allowed for a session. It takes under a third of this, and most of it after its commit.
-   */
-  private static final long HEAP_BYTES_PER_SESSION = 2 * 1024;
+  /** Heap allowed for a session: over twice what one takes. */
+  private static final long HEAP_BYTES_PER_SESSION = 4 * 1024;
 
   private static final int MAX_CAPACITY = 2_000_000;
 

@@ -14,6 +14,7 @@ import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
 import org.quorate.group.Sums;
+import java.util.function.UnaryOperator;
 
 /**
  * Independent items that pass through the same stages together. The code of a stage speaks of one
@@ -111,6 +112,14 @@ final class Batch<T> {
    */
   <U> Batch<U> combine(
       BiConsumer<T, Supplier<Sums.Sum>> terms, BiFunction<T, List<Point>, U> then) {
+    return evaluate(terms, all -> all, then);
+  }
+
+  /** As {@link #combine}, where only the points that {@code encoded} picks need their encodings. */
+  <U> Batch<U> evaluate(
+      BiConsumer<T, Supplier<Sums.Sum>> terms,
+      UnaryOperator<List<Point>> encoded,
+      BiFunction<T, List<Point>, U> then) {
     return together(
         left -> {
           Sums sums = new Sums();
@@ -125,9 +134,11 @@ final class Batch<T> {
                 });
             ends[i] = count[0];
           }
-          Point[] points = sums.evaluate();
-          Point.encodeAll(points);
-          return slices(List.of(points), ends);
+          List<List<Point>> points = slices(List.of(sums.evaluate()), ends);
+          List<Point> toEncode = new ArrayList<>(count[0]);
+          points.forEach(own -> toEncode.addAll(encoded.apply(own)));
+          Point.encodeAll(toEncode);
+          return points;
         },
         then);
   }

@@ -13,6 +13,8 @@ import org.quorate.group.Sums;
 import org.quorate.protocol.BoothRequest.Step;
 import org.quorate.protocol.SealerSession.BeforeCommit;
 import org.quorate.protocol.SealerSession.BeforeResponse;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Steps 1, 3 and 4 on the sealer's side: it re-randomises a voter's shares and proof without
@@ -26,8 +28,6 @@ public final class Sealer {
 
   /** A request, and the member's live session. */
   public record Call(SealerSession session, Authentic request) {}
-
-  private record Drawn(int member, BeforeCommit secrets) {}
 
   private record Parsed(SealerSession session, CommitRequest commit) {}
 
@@ -43,10 +43,10 @@ public final class Sealer {
   private record Answered(BeforeResponse state, Blinding blinding, Responses responses, Scalar c) {}
 
   private final Manifest manifest;
-  private final Generators bases;
   private final int authority;
   private final AuthoritySecrets secrets;
-  private final RandomGenerator random;
+  private final PreparedSession.Maker maker;
+  private final BlockingQueue<PreparedSession> stock = new LinkedBlockingQueue<>();
 
   public Sealer(Manifest manifest, int authority, AuthoritySecrets secrets) {
     this(manifest, authority, secrets, Entropy.secure());
@@ -58,15 +58,27 @@ public final class Sealer {
   public Sealer(
       Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
     this.manifest = manifest;
-    this.bases = manifest.generators();
     this.authority = authority;
     this.secrets = secrets.requireOf(manifest.definition(), authority);
-    this.random = random;
+    this.maker = new PreparedSession.Maker(manifest, random);
   }
 
-  /** Step 1. */
+  /** Does most of the arithmetic for so many future sessions. */
+  public void prepare(int count) {
+    stock.addAll(maker.make(count));
+  }
+
+  /** How many sessions are prepared and unused. */
+  public int prepared() {
+    return stock.size();
+  }
+
+  /** Step 1. It prepares whatever sessions are not in stock. */
   public List<Result<Opened>> open(List<Authentic> requests) {
-    return Batch.of(requests).each(this::draw).combine(this::openTerms, this::opened).results();
+    return Batch.of(requests)
+        .each(authentic -> authentic.expect(Step.OPEN, authority))
+        .together(all -> take(all.size()), this::opened)
+        .results();
   }
 
   /** Step 3. The first well-formed commit consumes k, by revealing it or by dropping it. */
@@ -97,29 +109,17 @@ public final class Sealer {
         .results();
   }
 
-  private Drawn draw(Authentic authentic) {
-    BoothRequest request = authentic.expect(Step.OPEN, authority);
-    Scalar k;
-    do {
-      k = Scalar.random(random);
-    } while (k.isZero());
-    return new Drawn(request.member(), new BeforeCommit(k, Scalar.random(random)));
+  private List<PreparedSession> take(int count) {
+    List<PreparedSession> taken = new ArrayList<>(count);
+    stock.drainTo(taken, count);
+    taken.addAll(maker.make(count - taken.size()));
+    return taken;
   }
 
-  /** E, then each B_q. */
-  private void openTerms(Drawn drawn, Supplier<Sums.Sum> sums) {
-    sums.get().add(drawn.secrets.k(), FixedBase.BASE);
-    Blinding blinding = Blinding.from(manifest, drawn.secrets.seed());
-    for (int q = 0; q < bases.u.size(); q++) {
-      sums.get().add(blinding.b().get(q), bases.u.get(q)).add(blinding.beta().get(q), bases.h);
-    }
-  }
-
-  private Opened opened(Drawn drawn, List<Point> points) {
-    SessionName name = new SessionName(drawn.member, authority, points.getFirst().encode());
-    List<byte[]> blinders = points.stream().skip(1).map(Point::encode).toList();
-    return new Opened(
-        new SealerSession(name, drawn.secrets), new OpenReply(name.id().clone(), blinders));
+  private Opened opened(BoothRequest request, PreparedSession prepared) {
+    SessionName name =
+        new SessionName(request.member(), authority, prepared.reply().session().clone());
+    return new Opened(new SealerSession(name, prepared.secrets()), prepared.reply());
   }
 
   private Parsed parseCommit(Call call) {
@@ -127,21 +127,11 @@ public final class Sealer {
     return new Parsed(call.session, CommitRequest.decode(manifest.parameters(), body));
   }
 
-  /** T, X, Y, Z and N, or nothing if a residue differs. */
+  /** T, X, Y and Z, or nothing if a residue differs. */
   private void commitTerms(Checked checked, Supplier<Sums.Sum> sums) {
-    if (!checked.residues.wrong().isEmpty()) {
-      return;
+    for (int i = 0; i < FirstMove.POINTS && checked.residues.wrong().isEmpty(); i++) {
+      sums.get().add(checked.taken.first.get(i)).add(checked.taken.secrets.added().get(i));
     }
-    List<Point> first = checked.taken.first;
-    Blinding blinding = Blinding.from(manifest, checked.taken.secrets.seed());
-    List<Scalar> b = blinding.b();
-    List<Scalar> minusSquares = b.stream().map(x -> x.square().negate()).toList();
-    Sharing sharing = manifest.sharing();
-    bases.bind(sums.get().add(first.get(0)), sharing.shareZero(blinding.delta()), blinding.tau());
-    Generators.dot(sums.get().add(first.get(1)), b, bases.u).add(blinding.xi(), bases.h);
-    bases.digits(sums.get().add(first.get(2)), b, minusSquares).add(blinding.eta(), bases.h);
-    bases.com(sums.get().add(first.get(3)), sharing.pack(b), blinding.zeta());
-    sums.get().add(blinding.nu(), bases.h);
   }
 
   private CommitReply committed(Checked checked, List<Point> points) {
@@ -160,7 +150,7 @@ public final class Sealer {
             points.get(1),
             points.get(2),
             taken.commit.challengeHash()));
-    return new CommitReply.Accepted(first, points.getLast().encode());
+    return new CommitReply.Accepted(first, taken.secrets.n());
   }
 
   private Answered answer(Call call) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
+import java.util.List;
 
 /**
  * One member's session with a sealer. It takes one commit and one response, and lives in memory
@@ -11,8 +12,13 @@ import org.quorate.group.Scalar;
  * ever gets both k and a seal.
  */
 public final class SealerSession {
-  /** What the commit takes. The seed gives all of the sealer's other random choices. */
-  record BeforeCommit(Scalar k, Scalar seed) {}
+  /**
+   * What the commit takes. The seed gives all of the sealer's random choices but k.
+   *
+   * @param added what the sealer adds to her T, X, Y and Z
+   * @param n N
+   */
+  record BeforeCommit(Scalar k, Scalar seed, List<Point> added, byte[] n) {}
 
   /** What the response takes. It has no k. */
   record BeforeResponse(
