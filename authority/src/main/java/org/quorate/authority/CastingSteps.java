@@ -199,6 +199,7 @@ final class CastingSteps implements AutoCloseable {
     List<MaskJob> jobs = new ArrayList<>();
     frames.forEach(relayed -> jobs.addAll(relayed.frame.jobs()));
     jobs.addAll(orders.ownJobs());
+    peers.issued(jobs.size());
     List<Integer> silent = peers.silent();
     boolean inTime = hours.phase() == Hours.Phase.OPEN;
     List<byte[]> notes =

@@ -14,11 +14,12 @@ final class PeerServer {
   /** How long it must stay late to count as silent, so that a garbage collection does not. */
   static final long SILENT_AFTER = Duration.ofMillis(400).toNanos();
 
-  /** How long a slow one must stay on time to be asked again, so that it can work off its queue. */
-  static final long RECOVERED_AFTER = Duration.ofMillis(250).toNanos();
+  /** How long it must then stay on time, so that it is not waited for while it is still cold. */
+  static final long RECOVERED_AFTER = Duration.ofSeconds(1).toNanos();
 
   final Endpoint endpoint;
   long lastAsked = Long.MIN_VALUE / 2;
+  int unanswered;
 
   private long baseline = LONGEST_BASELINE;
   private long latest;
@@ -31,7 +32,12 @@ final class PeerServer {
     this.endpoint = endpoint;
   }
 
-  void answered(long took) {
+  /** Under load, one that was away must show that it keeps up before anyone waits for it. */
+  void answered(long took, boolean underLoad, long now) {
+    if (failed && underLoad) {
+      stalled = true;
+      changedAt = now;
+    }
     baseline = Math.min(baseline, took);
     latest = took;
     failed = false;
@@ -61,9 +67,12 @@ final class PeerServer {
     return !failed && !late && !stalled;
   }
 
-  /** Whether waiting for it would cost a voter time. One that refuses at once costs none. */
-  boolean isStalled() {
-    return stalled;
+  /**
+   * Whether to send it a frame. One that refuses at once costs a voter nothing. One that has been
+   * slow gets a frame at a time, so it takes on work only as fast as it does it.
+   */
+  boolean takesFrame() {
+    return !stalled || (!late && unanswered == 0);
   }
 
   boolean isSilent() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,11 @@ final class Peers {
   /** With many servers to watch, probes are no closer together than this on average. */
   private static final long PROBE_SPACING = Duration.ofMillis(5).toNanos();
 
+  /** Masks a second at this server from which a cold one elsewhere would fall behind. */
+  static final int LOAD = 200;
+
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
   /** One frame at one server. Copies at several servers share their {@code notes}. */
   private static final class Call {
     final int authority;
@@ -83,6 +89,9 @@ final class Peers {
   /** Unanswered frames, oldest first. */
   private final Set<Call> calls = new LinkedHashSet<>();
 
+  private final LongAdder masksIssued = new LongAdder();
+  private long countedAt;
+  private boolean underLoad;
   private volatile List<Integer> silent = List.of();
 
   Peers(Authority self, Network network, LongSupplier uptime) {
@@ -114,6 +123,11 @@ final class Peers {
     return silent;
   }
 
+  /** Tells it how busy this server is, and so the others. */
+  void issued(int masks) {
+    masksIssued.add(masks);
+  }
+
   /** An authority's wrapped notes for these jobs, or none at all. The future never fails. */
   CompletableFuture<List<byte[]>> ask(int authority, List<MaskJob> jobs) {
     CompletableFuture<List<byte[]>> notes = new CompletableFuture<>();
@@ -136,6 +150,10 @@ final class Peers {
     synchronized (this) {
       long now = uptime.getAsLong();
       addNewServers();
+      if (now - countedAt >= SECOND) {
+        underLoad = masksIssued.sumThenReset() * SECOND >= LOAD * (now - countedAt);
+        countedAt = now;
+      }
       judge(now);
       for (Call call : List.copyOf(calls)) {
         if (call.notes.isDone()) {
@@ -196,7 +214,7 @@ final class Peers {
     PeerServer second = null;
     for (int i = 0; i < all.size(); i++) {
       PeerServer server = all.get((first + i) % all.size());
-      if (server.equals(except) || server.isStalled()) {
+      if (server.equals(except) || !server.takesFrame()) {
         continue;
       }
       if (server.isWell()) {
@@ -222,6 +240,7 @@ final class Peers {
       int authority, PeerServer server, RelayFrame frame, CompletableFuture<List<byte[]>> notes) {
     Call call = new Call(authority, server, frame, notes, uptime.getAsLong());
     server.lastAsked = call.sent;
+    server.unanswered++;
     calls.add(call);
     return call;
   }
@@ -246,9 +265,11 @@ final class Peers {
     Call copy = null;
     synchronized (this) {
       calls.remove(call);
+      call.server.unanswered--;
       boolean wasSilent = call.server.isSilent();
       if (notes != null) {
-        call.server.answered(uptime.getAsLong() - call.sent);
+        long now = uptime.getAsLong();
+        call.server.answered(now - call.sent, underLoad, now);
       } else {
         call.server.failed();
         copy = call.notes.isDone() ? null : copyElsewhere(call);

@@ -165,6 +165,20 @@ class RelayTest {
   }
 
   @Test
+  void underLoadAnAuthorityThatReturnsIsNotWaitedForUntilItHasKeptUp() {
+    var handler = network.handlers.remove(address(5, 0));
+    sealersPeers.issued(100 * Peers.LOAD);
+    watchUntil(_ -> uptime.get() > Duration.ofSeconds(1).toNanos());
+    network.handlers.put(address(5, 0), handler);
+
+    long back = uptime.get();
+    assertTrue(delivery(open(attempt(3, 1)).join().body()).notes().containsKey(5));
+    assertEquals(List.of(5), sealersPeers.silent());
+    watchUntil(peers -> peers.silent().isEmpty());
+    assertTrue(uptime.get() - back >= PeerServer.RECOVERED_AFTER);
+  }
+
+  @Test
   void aMemberWhoCameInTimeMayChangeSealerInTheGracePeriodAndNobodyElse() {
     Attempt first = attempt(3, 1);
     byte[] pass = first.unwrap(key, open(first).join().body()).get(2).pass();
@@ -195,7 +209,7 @@ class RelayTest {
   void aDistantServerIsNotSlowAndAShortPauseIsNotSilence() {
     long ms = Duration.ofMillis(1).toNanos();
     PeerServer server = new PeerServer(null);
-    server.answered(200 * ms);
+    server.answered(200 * ms, false, 0);
     assertEquals(10 * ms, server.excess(210 * ms));
 
     server.judge(true, 0);

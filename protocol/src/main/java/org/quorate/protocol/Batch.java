@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Bisection;
@@ -14,7 +15,6 @@ import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
 import org.quorate.group.Sums;
-import java.util.function.UnaryOperator;
 
 /**
  * Independent items that pass through the same stages together. The code of a stage speaks of one

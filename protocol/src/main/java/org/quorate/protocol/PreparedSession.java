@@ -81,7 +81,8 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
     private PreparedSession prepared(Drawn drawn, List<Point> points) {
       List<Point> blinders = points.subList(FirstMove.POINTS + 2, points.size());
       List<Point> added =
-          List.of(points.get(0), points.get(1).add(Point.sum(blinders)), points.get(2), points.get(3));
+          List.of(
+              points.get(0), points.get(1).add(Point.sum(blinders)), points.get(2), points.get(3));
       return new PreparedSession(
           new OpenReply(
               points.get(FirstMove.POINTS + 1).encode(),

@@ -103,19 +103,16 @@ final class Prover {
     Choices choices = committing.commit.choices();
     bases.bind(sums.get(), committing.commit.shares(), choices.tau());
     Sums.Sum x = sums.get().add(choices.xi(), bases.h);
+    Sums.Sum y = sums.get().add(choices.eta(), bases.h);
     for (int q = 0; q < bases.k.size(); q++) {
       int bit = committing.answers[q] ? 1 : 0;
       Scalar a = choices.a().get(q);
       Point blinder = committing.blinders.get(q);
-      Point ifYes = bases.k.get(q).point().subtract(blinder.add(blinder));
-      x.add(Point.select(bit, Point.IDENTITY, ifYes));
+      // K_q and B_q appear only as K_q - 2 B_q, which is one term instead of two.
+      Point both = bases.k.get(q).point().subtract(blinder.add(blinder));
+      x.add(Point.select(bit, Point.IDENTITY, both));
       x.add(Scalar.select(bit, a, a.negate()), bases.u.get(q));
-    }
-    Sums.Sum y = sums.get().add(choices.eta(), bases.h);
-    for (int q = 0; q < bases.k.size(); q++) {
-      Scalar a = choices.a().get(q);
-      y.add(a, bases.k.get(q)).add(a.square().negate(), bases.u.get(q));
-      y.add(a.add(a).negate(), committing.blinders.get(q));
+      y.add(a, both).add(a.square().negate(), bases.u.get(q));
     }
     bases.com(sums.get(), sharing.pack(choices.a()), choices.zeta());
   }

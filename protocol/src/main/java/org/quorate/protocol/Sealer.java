@@ -3,18 +3,17 @@ package org.quorate.protocol;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quorate.group.Entropy;
-import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
 import org.quorate.protocol.BoothRequest.Step;
 import org.quorate.protocol.SealerSession.BeforeCommit;
 import org.quorate.protocol.SealerSession.BeforeResponse;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Steps 1, 3 and 4 on the sealer's side: it re-randomises a voter's shares and proof without

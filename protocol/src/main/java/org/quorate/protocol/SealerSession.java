@@ -1,10 +1,10 @@
 package org.quorate.protocol;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import java.util.List;
 
 /**
  * One member's session with a sealer. It takes one commit and one response, and lives in memory

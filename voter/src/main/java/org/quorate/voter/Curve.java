@@ -2,8 +2,7 @@ package org.quorate.voter;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,26 +34,50 @@ final class Curve implements AutoCloseable {
   /** Steps of any kind per batch: enough to fill vector lanes, and a few milliseconds of work. */
   private static final int MAX_BATCH = 96;
 
-  /** The least time between batches under load. A voter pays it at each of her seven steps. */
+  /** The least time between batches under load. A voter pays it at each step. */
   private static final Duration GATHER = Duration.ofMillis(1);
 
   /** Voters let in per pass through the queue. Enough for 10,000 a second at 12 ms a pass. */
   private static final int ADMITTED = 128;
 
-  private record Job(Function<List<Object>, List<Object>> step, Object input) {}
+  private record Job<I, O>(Operation<I, O> operation, I input, CompletableFuture<O> output) {}
 
   /** One batch-shaped function, with a single-item face. */
   private final class Operation<I, O> {
-    private final Function<List<Object>, List<Object>> step;
+    private final Function<List<I>, List<O>> work;
 
-    @SuppressWarnings("unchecked") // Jobs with this step are made only by submit, below.
     private Operation(Function<List<I>, List<O>> work) {
-      this.step = inputs -> (List<Object>) work.apply((List<I>) inputs);
+      this.work = work;
+      operations.add(this);
     }
 
-    @SuppressWarnings("unchecked")
-    CompletableFuture<O> submit(I input) {
-      return (CompletableFuture<O>) batcher.submit(new Job(step, input));
+    O run(I input) throws InterruptedException {
+      Job<I, O> job = new Job<>(this, input, new CompletableFuture<>());
+      org.quorate.wire.Futures.then(
+          batcher.submit(job),
+          (_, failure) -> {
+            if (failure != null) {
+              job.output.completeExceptionally(failure);
+            }
+          });
+      return Futures.await(job.output);
+    }
+
+    /** Does this operation's jobs in a batch, and lets their voters go on at once. */
+    @SuppressWarnings("unchecked") // A job with this operation has its types.
+    void runOwn(List<Job<?, ?>> batch) {
+      List<Job<I, O>> own = new ArrayList<>();
+      for (Job<?, ?> job : batch) {
+        if (job.operation.equals(this)) {
+          own.add((Job<I, O>) job);
+        }
+      }
+      if (!own.isEmpty()) {
+        List<O> outputs = work.apply(own.stream().map(Job::input).toList());
+        for (int i = 0; i < own.size(); i++) {
+          own.get(i).output.complete(outputs.get(i));
+        }
+      }
     }
   }
 
@@ -67,14 +90,15 @@ final class Curve implements AutoCloseable {
     }
 
     Step<O> run(VoterSession session, I input) throws InterruptedException {
-      return Futures.await(operation.submit(new In<>(session, input)));
+      return operation.run(new In<>(session, input));
     }
   }
 
   private final Voter voter;
   private final RandomGenerator choices;
   private final Semaphore entrance;
-  private final Batcher<Job, Object> batcher;
+  private final List<Operation<?, ?>> operations = new ArrayList<>();
+  private final Batcher<Job<?, ?>, Boolean> batcher;
   private final Operation<Credential, MemberKey> derive;
   private final Operation<Boolean, UnwrapKey> drawKeys;
   final SessionStep<OpenRequest, byte[]> open;
@@ -91,36 +115,37 @@ final class Curve implements AutoCloseable {
     this.choices = choices;
     voter = new Voter(manifest);
     entrance = new Semaphore(ADMITTED, true);
-    // The entrance bounds the queue: a voter has at most one step in it per sealer.
-    batcher =
-        new Batcher<Job, Object>(
-                "voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, Curve::work)
-            .elastic();
+    // A batch runs them in this order, so that no cheap step waits for a dear one.
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
     open = new SessionStep<>(voter::open);
-    drawKeys = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
     takeOpen = new SessionStep<>(voter::takeOpen);
-    unwrap = new SessionStep<>(voter::unwrap);
     requestMasks = new SessionStep<>(voter::requestMasks);
-    takeMasks = new SessionStep<>(voter::takeMasks);
-    takeStandby = new SessionStep<>(voter::takeStandby);
-    commit = new SessionStep<>(voter::commit);
     respond = new SessionStep<>(voter::respond);
+    drawKeys = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
+    takeStandby = new SessionStep<>(voter::takeStandby);
+    takeMasks = new SessionStep<>(voter::takeMasks);
     finish = new SessionStep<>(voter::finish);
+    commit = new SessionStep<>(voter::commit);
+    unwrap = new SessionStep<>(voter::unwrap);
+    // The entrance bounds the queue: a voter has at most one step in it per sealer.
+    batcher =
+        new Batcher<Job<?, ?>, Boolean>(
+                "voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, this::work)
+            .elastic();
   }
 
   /** Waits for her turn, first come first served, and derives her key. */
   MemberKey admit(Credential credential) throws InterruptedException {
     entrance.acquire();
     try {
-      return Futures.await(derive.submit(credential));
+      return derive.run(credential);
     } finally {
       entrance.release();
     }
   }
 
   UnwrapKey drawKey() throws InterruptedException {
-    return Futures.await(drawKeys.submit(true));
+    return drawKeys.run(true);
   }
 
   VoterSession begin(MemberKey key, int sealer) {
@@ -132,19 +157,8 @@ final class Curve implements AutoCloseable {
     batcher.close();
   }
 
-  private static List<Object> work(List<Job> jobs) {
-    var places = new IdentityHashMap<Function<List<Object>, List<Object>>, List<Integer>>();
-    for (int i = 0; i < jobs.size(); i++) {
-      places.computeIfAbsent(jobs.get(i).step(), _ -> new ArrayList<>()).add(i);
-    }
-    Object[] outputs = new Object[jobs.size()];
-    places.forEach(
-        (step, at) -> {
-          List<Object> results = step.apply(at.stream().map(i -> jobs.get(i).input()).toList());
-          for (int i = 0; i < at.size(); i++) {
-            outputs[at.get(i)] = results.get(i);
-          }
-        });
-    return Arrays.asList(outputs);
+  private List<Boolean> work(List<Job<?, ?>> jobs) {
+    operations.forEach(operation -> operation.runOwn(jobs));
+    return Collections.nCopies(jobs.size(), true);
   }
 }

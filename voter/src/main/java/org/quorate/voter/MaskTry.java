@@ -94,7 +94,12 @@ final class MaskTry {
       sent.forEach(request -> request.cancel(false));
     }
     List<Integer> missing = session.missing();
-    missing.stream().filter(this::isReported).forEach(parts.servers()::reportedSilent);
+    member.suspicions.wentWithout(missing);
+    for (int j = 1; j <= parameters.authorities(); j++) {
+      if (isReported(j)) {
+        parts.servers().reportedSilent(j);
+      }
+    }
     return missing.size() <= parameters.maxStandby();
   }
 

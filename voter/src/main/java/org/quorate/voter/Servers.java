@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.quorate.reader.Directory;
 import org.quorate.wire.Endpoint;
 import org.quorate.wire.Futures;
@@ -21,7 +22,10 @@ final class Servers {
 
   private final Directory network;
   private final Window window = new Window();
-  private final SlowServers slow;
+
+  /** Null at home, where there is no later voter to spare. */
+  private final @Nullable SlowServers slow;
+
   private final Pace pace;
 
   Servers(Directory network) {
@@ -87,11 +91,13 @@ final class Servers {
 
   /** Whether an authority keeps voters here waiting, though it answers the other authorities. */
   boolean needsRelay(int authority) {
-    return avoids(authority) && !slow.isReported(of(authority).getFirst());
+    return slow != null && avoids(authority) && !slow.isReported(of(authority).getFirst());
   }
 
   void keptWaiting(Endpoint server) {
-    slow.keptWaiting(server, false);
+    if (slow != null) {
+      slow.keptWaiting(server, false);
+    }
   }
 
   void reportedSilent(int authority) {
@@ -136,6 +142,6 @@ final class Servers {
   }
 
   private boolean avoids(Endpoint server) {
-    return slow.avoids(server, network, pace.silence());
+    return slow != null && slow.avoids(server, network, pace.silence());
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.voter;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class Suspicions {
   private final Set<Integer> liedAsSealer = new HashSet<>();
   private final Map<Integer, Long> maskFailedAt = new HashMap<>();
   private final Set<Integer> failedAsSealer = new HashSet<>();
+  private List<Integer> missed = List.of();
   private boolean tooFewMasks;
   private volatile int round;
 
@@ -65,6 +67,11 @@ final class Suspicions {
         .toList();
   }
 
+  /** Her latest try got no mask from these. */
+  synchronized void wentWithout(List<Integer> authorities) {
+    missed = authorities;
+  }
+
   synchronized void sealerFailed(int authority) {
     failedAsSealer.add(authority);
   }
@@ -84,8 +91,7 @@ final class Suspicions {
     }
     Collections.shuffle(sealers, ThreadLocalRandom.current());
     // One that gave her no mask may have come back since, but it is the last that she tries.
-    sealers.sort(
-        (a, b) -> Boolean.compare(maskFailedAt.containsKey(a), maskFailedAt.containsKey(b)));
+    sealers.sort(Comparator.comparing(missed::contains));
     return sealers;
   }
 
