@@ -30,9 +30,9 @@ public final class Policy {
   private record KeyName(String name, int id) {}
 
   private final String origin;
-  private final List<NoteKey> logs = new ArrayList<>();
-  private final List<NoteKey> cosigners = new ArrayList<>();
-  private final Map<KeyName, NoteKey> byName = new HashMap<>();
+  private final List<NoteKey> logs;
+  private final List<NoteKey> cosigners;
+  private final Map<KeyName, NoteKey> byName;
   private final SignatureCache cache;
 
   private Policy(String origin, List<ReplicaKeys> replicas) {
@@ -40,7 +40,10 @@ public final class Policy {
       throw new IllegalArgumentException("a log needs 1 to " + MAX_REPLICAS + " replicas");
     }
     this.origin = origin;
-    this.cache = new SignatureCache(origin);
+    this.logs = new ArrayList<>();
+    this.cosigners = new ArrayList<>();
+    this.byName = new HashMap<>();
+    this.cache = new SignatureCache(origin, SignatureCache.SLOTS);
     Set<VerifyingKey> seen = new HashSet<>();
     for (int replica = 1; replica <= replicas.size(); replica++) {
       ReplicaKeys keys = replicas.get(replica - 1);
@@ -54,6 +57,19 @@ public final class Policy {
         }
       }
     }
+  }
+
+  private Policy(Policy same) {
+    origin = same.origin;
+    logs = same.logs;
+    cosigners = same.cosigners;
+    byName = same.byName;
+    cache = new SignatureCache(origin, logs.size());
+  }
+
+  /** The same policy for a reader of a few heads, who takes nobody else's checks for granted. */
+  public Policy apart() {
+    return new Policy(this);
   }
 
   /** The policy for replicas numbered from 1 in the order given. */

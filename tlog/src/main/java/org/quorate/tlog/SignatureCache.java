@@ -10,20 +10,21 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  */
 final class SignatureCache {
   /** Several seconds of heads from ten replicas, in about a megabyte. */
-  private static final int SLOTS = 4096;
+  static final int SLOTS = 4096;
 
   private record Valid(NoteKey key, TreeHead head, byte[] signature) {}
 
-  private final AtomicReferenceArray<Valid> slots = new AtomicReferenceArray<>(SLOTS);
+  private final AtomicReferenceArray<Valid> slots;
   private final String origin;
 
-  SignatureCache(String origin) {
+  SignatureCache(String origin, int size) {
+    this.slots = new AtomicReferenceArray<>(size);
     this.origin = origin;
   }
 
   /** Whether {@code signature}, which must never change afterwards, is the key's on the head. */
   boolean isValid(NoteKey key, TreeHead head, byte[] signature) {
-    int slot = Math.floorMod(Arrays.hashCode(signature), SLOTS);
+    int slot = Math.floorMod(Arrays.hashCode(signature), slots.length());
     Valid known = slots.get(slot);
     if (known != null
         && Arrays.equals(known.signature, signature)

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.WorkerChoice;
+import org.quorate.tlog.Policy;
 import org.quorate.voter.Counters.Event;
 import org.quorate.voter.Inquiry.Ruling;
 import org.quorate.wire.Network;
@@ -17,6 +18,7 @@ import org.quorate.wire.Response;
 /** What a member asks of the board. Every call blocks her own thread. */
 record Board(
     Manifest manifest,
+    Policy policy,
     Network network,
     ForkWatch forks,
     WorkerChoice workers,
@@ -30,9 +32,10 @@ record Board(
   }
 
   /** A board of which nothing is known yet. It is cheap to make. */
-  Board(Manifest manifest, Network network, ForkWatch forks, Counters counters) {
+  Board(Manifest manifest, Policy policy, Network network, ForkWatch forks, Counters counters) {
     this(
         manifest,
+        policy,
         network,
         forks,
         WorkerChoice.of(manifest.definition(), network),
@@ -41,7 +44,7 @@ record Board(
   }
 
   Board over(Network other) {
-    return new Board(manifest, other, forks, workers, retries, counters);
+    return new Board(manifest, policy, other, forks, workers, retries, counters);
   }
 
   /** The preferred replica, unless this client finds it slow, or another much less loaded. */
@@ -62,7 +65,7 @@ record Board(
     if (reply.status() != 200 && (ballot == null || reply.status() != 409)) {
       return Optional.empty();
     }
-    Testimony testimony = new Testimony(manifest, forks, member);
+    Testimony testimony = new Testimony(manifest, policy, forks, member);
     try {
       return Optional.of(
           ballot == null ? testimony.herBallot(reply) : testimony.logged(ballot, reply));
@@ -72,7 +75,7 @@ record Board(
   }
 
   Verdict post(int member, byte[] ballot, int replica) throws InterruptedException {
-    Testimony testimony = new Testimony(manifest, forks, member);
+    Testimony testimony = new Testimony(manifest, policy, forks, member);
     return inquiry(member, replica, Request.post("/ballots", ballot))
         .settle(reply -> testimony.onPost(ballot, reply));
   }
@@ -84,13 +87,13 @@ record Board(
 
   Optional<Verdict> lookUp(int member, int replica) throws InterruptedException {
     return inquiry(member, replica, Request.get("/members/" + member))
-        .settle(new Testimony(manifest, forks, member)::onLookUp);
+        .settle(new Testimony(manifest, policy, forks, member)::onLookUp);
   }
 
   /** A look-up that is empty too when the board does not answer soon. */
   Optional<Verdict> glance(int member) throws InterruptedException {
     return inquiry(member, anyReplica(), Request.get("/members/" + member))
-        .tryOnce(new Testimony(manifest, forks, member)::onLookUp)
+        .tryOnce(new Testimony(manifest, policy, forks, member)::onLookUp)
         .orElse(Optional.empty());
   }
 

@@ -18,7 +18,8 @@ record Parts(
   static Parts ofBooth(Manifest manifest, Network sockets, Curve curve) {
     Directory network = Directory.of(sockets, manifest);
     Counters counters = new Counters();
-    Board board = new Board(manifest, network, new ForkWatch(manifest, network), counters);
+    Board board =
+        new Board(manifest, manifest.policy(), network, new ForkWatch(manifest, network), counters);
     return new Parts(
         manifest,
         Setting.BOOTH,
@@ -39,8 +40,8 @@ record Parts(
   /** A member at home, who shares only arithmetic and what is gathered for reports. */
   Parts apart(Network sockets, Setting home) {
     Directory own = servers.directory().apart(sockets);
-    Board hers = new Board(manifest, own, board.forks(), counters);
-    return with(home, new Servers(own), hers, own, new RetryBudget(System::nanoTime));
+    Board hers = new Board(manifest, manifest.policy().apart(), own, board.forks(), counters);
+    return with(home, Servers.atHome(own), hers, own, new RetryBudget(System::nanoTime));
   }
 
   private Parts with(Setting where, Servers via, Board at, Network network, RetryBudget budget) {

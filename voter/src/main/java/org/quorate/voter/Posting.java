@@ -111,7 +111,7 @@ final class Posting {
         network
             .send(worker, Request.get("/checkpoint"), HEAD_TIMEOUT)
             .thenAcceptAsync(
-                head -> board.forks().saw(manifest.policy().verify(head.body())),
+                head -> board.forks().saw(board.policy().verify(head.body())),
                 Thread::startVirtualThread)
             .handle((_, _) -> true);
   }

@@ -32,10 +32,15 @@ final class Servers {
     this(network, new SlowServers(), new Pace(SessionTiming.NEXT_SERVER));
   }
 
-  private Servers(Directory network, SlowServers slow, Pace pace) {
+  private Servers(Directory network, @Nullable SlowServers slow, Pace pace) {
     this.network = network;
     this.slow = slow;
     this.pace = pace;
+  }
+
+  /** For one member, on her own connections. */
+  static Servers atHome(Directory network) {
+    return new Servers(network, null, new Pace(SessionTiming.NEXT_SERVER));
   }
 
   /** Other connections, and the same measures. */
@@ -101,7 +106,11 @@ final class Servers {
   }
 
   void reportedSilent(int authority) {
-    of(authority).forEach(server -> slow.keptWaiting(server, true));
+    if (slow != null) {
+      for (Endpoint server : of(authority)) {
+        slow.keptWaiting(server, true);
+      }
+    }
   }
 
   /** One request, sent once. */

@@ -7,6 +7,7 @@ import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.Proven;
+import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
 import org.quorate.voter.Inquiry.Ruling;
 import org.quorate.wire.Response;
@@ -22,6 +23,7 @@ final class Testimony {
   private static final int MAX_CAUSE = 200;
 
   private final Manifest manifest;
+  private final Policy policy;
   private final ForkWatch forks;
   private final int member;
   private final int needed;
@@ -29,8 +31,9 @@ final class Testimony {
   private int sayInvalid;
   private int sayNone;
 
-  Testimony(Manifest manifest, ForkWatch forks, int member) {
+  Testimony(Manifest manifest, Policy policy, ForkWatch forks, int member) {
     this.manifest = manifest;
+    this.policy = policy;
     this.forks = forks;
     this.member = member;
     this.needed = manifest.definition().faults() + 1;
@@ -105,7 +108,7 @@ final class Testimony {
   }
 
   private long certified(Proven proven) {
-    Receipt receipt = proven.verify(manifest.policy());
+    Receipt receipt = proven.verify(policy);
     forks.saw(receipt.head());
     return receipt.index();
   }

@@ -21,6 +21,7 @@ class OutageTest extends ClientFixture {
       Board board =
           new Board(
               election.manifest,
+              election.manifest.policy(),
               cluster,
               forks,
               WorkerChoice.of(election.manifest.definition(), cluster),
