@@ -119,11 +119,22 @@ public final class ElectionFile {
               + line
               + ": this is not TOML: "
               + SafeText.spelled(e.getOriginalMessage())
-              + TOML_HINT,
+              + (e.getLocation() == null ? TOML_HINT : hint(text, e.getLocation().getLineNr())),
           e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Names what a web page or a chat leaves in copied text, which is hard to see. */
+  private static String hint(String text, int lineNumber) {
+    String line = text.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
+    if (line.strip().startsWith("```")) {
+      return "\nDelete the lines of backquotes.";
+    }
+    return line.matches(".*[\\p{Zs}\\p{Cf}&&[^ ]].*")
+        ? "\nThat line has a no-break space or an invisible mark. Type it again."
+        : TOML_HINT;
   }
 
   /** With this many replicas, no group too small to read a ballot can fork the board. */

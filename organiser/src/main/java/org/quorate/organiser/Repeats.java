@@ -41,7 +41,7 @@ final class Repeats {
   void add(Member row) {
     fingerprints.add(fingerprint(idKey(row.id())));
     if (row.email().contains("@")) {
-      fingerprints.add(fingerprint(personKey(row)));
+      fingerprints.add(fingerprint(addressKey(row)));
     }
   }
 
@@ -59,7 +59,11 @@ final class Repeats {
         new Seen(
             row.line(), row.id(), Headings.key(row.name()), row.email().toLowerCase(Locale.ROOT));
     Seen sameId = earlier(idKey(row.id()), seen);
-    Seen samePerson = row.email().contains("@") ? earlier(personKey(row), seen) : seen;
+    Seen sameAddress = row.email().contains("@") ? earlier(addressKey(row), seen) : seen;
+    Seen samePerson =
+        sameAddress.name.equals(seen.name)
+            ? sameAddress
+            : firstOfKey.computeIfAbsent(addressKey(row) + "\n" + seen.name, _ -> seen);
     if (suspects.test(fingerprint(idKey(row.id())))) {
       Long first = firstLineOfId.putIfAbsent(row.id(), row.line());
       if (first != null) {
@@ -74,10 +78,16 @@ final class Repeats {
       } else {
         findings.warnings.add(row.about("is much like " + twin + ". Both count as members"));
       }
-    } else if (!samePerson.equals(seen)) {
+    } else if (!samePerson.equals(seen) && !seen.name.isEmpty()) {
       findings.warnings.add(
           row.about(
               "has the name and address of line " + samePerson.line + ". Both count as members"));
+    } else if (!sameAddress.equals(seen)) {
+      findings.addressWarnings.add(
+          row.about(
+              "shares her address with line "
+                  + sameAddress.line
+                  + ", so its reader gets both codes"));
     }
   }
 
@@ -119,9 +129,7 @@ final class Repeats {
     return visible(a.id).equals(visible(b.id))
         || (a.id.contains("@") && a.id.equalsIgnoreCase(b.id))
         || (!a.name.isEmpty() && a.name.equals(b.name))
-        || (a.address.contains("@")
-            && a.address.equals(b.address)
-            && (a.name.isEmpty() || b.name.isEmpty()));
+        || (a.address.contains("@") && a.address.equals(b.address));
   }
 
   private static String visible(String id) {
@@ -135,8 +143,8 @@ final class Repeats {
         : SPELLING.matcher(visible(id).toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
-  private static String personKey(Member row) {
-    return (row.name() + "\n" + row.email()).toLowerCase(Locale.ROOT);
+  private static String addressKey(Member row) {
+    return "\n" + row.email().toLowerCase(Locale.ROOT);
   }
 
   private long fingerprint(String key) {

@@ -75,6 +75,11 @@ class ElectionFileTest {
   }
 
   @Test
+  void anyLineEndingWillDo() throws IOException {
+    assertEquals(5000, read(FILE.replace('\n', '\r')).members());
+  }
+
+  @Test
   void anOffsetSettlesAnHourThatOccursTwice() throws IOException {
     Definition definition = read(FILE.replace("2030-04-01T18:00:00", "\"2030-10-27 01:30+01:00\""));
     assertEquals(Instant.parse("2030-10-27T00:30:00Z"), definition.closes());
@@ -85,7 +90,7 @@ class ElectionFileTest {
     "America/Vancouver, 2030-12-01 20:00, 2030-12-02T03:00:00Z, 1 Dec 2030 20:00",
     "America/Vancouver, 2030-12-01 20:00-07:00, 2030-12-02T03:00:00Z, 1 Dec 2030 20:00",
     "+05:45, 2030-12-01 20:00, 2030-12-01T14:15:00Z, 1 Dec 2030 20:00",
-    "europe/london, 2030-5-1 9:00, 2030-05-01T08:00:00Z, 1 May 2030 09:00",
+    "europe/london, 2030/5/1 9:00, 2030-05-01T08:00:00Z, 1 May 2030 09:00",
     "Europe/London, 2030-05-31 24:00, 2030-05-31T23:00:00Z, 1 Jun 2030 00:00"
   })
   void aTimeFollowsCurrentZoneRulesHoweverItIsTyped(
@@ -155,6 +160,8 @@ class ElectionFileTest {
           version = 1                 | version = 2         | version must be 1
           members = 5000              | members = "5,000"   | members must be a whole number
           members = 5000              | members = 5,000     | line 4
+          members = 5000              | members\u00a0= 5000 | no-break space
+          version = 1                 | ```toml             | backquotes
           Europe/London               | BST                 | not a known zone
           time_zone =                 | # time_zone =       | time_zone is missing
           2030-03-30 09:00            | 03/04/2030 09:00    | year-month-day
