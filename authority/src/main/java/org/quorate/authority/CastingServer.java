@@ -20,6 +20,7 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.MaskRequest;
 import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.RelayFrame;
+import org.quorate.wire.Futures;
 import org.quorate.wire.Handler;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Pin;
@@ -197,7 +198,15 @@ final class CastingServer implements AutoCloseable {
     Job job =
         new CastingSteps.Signed(
             request, early, connection, uptime.getAsLong(), new CompletableFuture<>());
-    return (forgeries.isEmpty(connection) ? slow : usual).submit(job, step == Step.OPEN);
+    boolean open = step == Step.OPEN;
+    if (forgeries.isEmpty(connection)) {
+      return slow.submit(job, open);
+    }
+    if (open && early) {
+      prompt.admission().queued(true);
+      Futures.then(job.reply(), (_, _) -> prompt.admission().finished(true));
+    }
+    return usual.submit(job, open);
   }
 
   private @Nullable Response refusal(Step step, BoothRequest request, Lane lane) {
@@ -239,7 +248,9 @@ final class CastingServer implements AutoCloseable {
     if (!sessions.isFresh(member, open.stamp())) {
       return CastingSteps.STALE_OPEN;
     }
-    if (!lane.admission().admitsOpen()) {
+    // Most of an open's cost is the other authorities' masks, and theirs fill this prompt lane.
+    if (!prompt.admission().admitsOpen()
+        || (lane.equals(ahead) && !ahead.admission().admitsOpen())) {
       return line.refuse();
     }
     line.admitted();

@@ -63,6 +63,11 @@ final class PeerServer {
     }
   }
 
+  /** Ends its time on trial, if it is answering in good time. */
+  void trust() {
+    stalled &= late;
+  }
+
   boolean isWell() {
     return !failed && !late && !stalled;
   }

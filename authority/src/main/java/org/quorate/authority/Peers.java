@@ -188,6 +188,11 @@ final class Peers {
       all.forEach(s -> s.judge(s.excess(oldest.getOrDefault(s, 0L)) > limit, now));
     }
     publish();
+    if (silent.size() > self.parameters().maxStandby()) {
+      // No ballot can do without so many, so voters may as well wait for those that are back.
+      servers.values().forEach(all -> all.forEach(PeerServer::trust));
+      publish();
+    }
   }
 
   private void publish() {

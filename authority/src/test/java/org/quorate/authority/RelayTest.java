@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +59,7 @@ class RelayTest {
   private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
   private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
   private Peers sealersPeers;
+  private Hours hours;
 
   @BeforeAll
   static void setUp(@TempDir Path folder) throws IOException {
@@ -66,7 +68,7 @@ class RelayTest {
 
   @BeforeEach
   void start() {
-    Hours hours = new Hours(fixture.definition, clock);
+    hours = new Hours(fixture.definition, clock);
     BoardRelay board =
         new BoardRelay(
             (_, ballot) -> Response.text(200, "posted " + posted.add(ballot)).now(),
@@ -176,6 +178,42 @@ class RelayTest {
     assertEquals(List.of(5), sealersPeers.silent());
     watchUntil(peers -> peers.silent().isEmpty());
     assertTrue(uptime.get() - back >= PeerServer.RECOVERED_AFTER);
+  }
+
+  @Test
+  void whenAllComeBackAtOnceNoneIsKeptOnTrial() {
+    var handlers = Map.copyOf(network.handlers);
+    network.handlers.clear();
+    sealersPeers.issued(100 * Peers.LOAD);
+    watchUntil(_ -> uptime.get() > Duration.ofSeconds(1).toNanos());
+    network.handlers.putAll(handlers);
+
+    long back = uptime.get();
+    watchUntil(peers -> peers.silent().size() <= 3);
+    assertTrue(uptime.get() - back < PeerServer.RECOVERED_AFTER);
+  }
+
+  @Test
+  void otherSealersFramesCanMakeAServerQueueItsOwnReaders() {
+    // Each look at this clock finds 60 ms gone, so every frame seems to have queued too long.
+    Authority self = fixture.authority(2);
+    LongSupplier racing = () -> uptime.addAndGet(Duration.ofMillis(60).toNanos());
+    Routes own = new Routes();
+    Peers peers = new Peers(self, network, uptime::get);
+    stall(address(3, 0));
+    servers.add(new CastingServer(self, hours, peers, 1, 1000, racing, new Metrics()));
+    servers.getLast().addTo(own, new BoardRelay((_, _) -> Lane.FULL.now(), _ -> Lane.FULL.now()));
+    MaskOrder order = new MaskOrder(List.of(3), key.wrapKey());
+    Request probe = from(1, Request.post(Peers.PATH, new RelayFrame(1, List.of()).encode()));
+    for (int member = 0; ; member++) {
+      byte[] open = attempt(member, 2).openRequest(new OpenRequest(1, MaskNote.NO_PASS, order));
+      CompletableFuture<Response> reply = own.handle(Request.post("/ahead/open", open));
+      if (reply.isDone()) {
+        assertTrue(reply.join().isQueued());
+        return;
+      }
+      own.handle(probe).join();
+    }
   }
 
   @Test
