@@ -243,7 +243,7 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
     if (address.equals(self.listing().counter())) {
-      Counter counter = own(newCounter(archive, backlog -> allowance(casting, backlog)));
+      Counter counter = own(newCounter(archive, metrics, backlog -> allowance(casting, backlog)));
       counter.addTo(routes, metrics, around);
       counter.start();
       counting = () -> counter.status().health();
@@ -301,11 +301,13 @@ public final class AuthorityNode implements AutoCloseable {
     return casting.delay().compareTo(VOTERS_FIRST) > 0 ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
   }
 
-  private Counter newCounter(Archive archive, LongToIntFunction allowance) {
+  private Counter newCounter(Archive archive, Metrics metrics, LongToIntFunction allowance) {
     HeadTracker heads = newTracker();
     List<Endpoint> shards =
         config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
-    LocalCounting local = own(new LocalCounting(self, config.threads()));
+    LocalCounting local = own(new LocalCounting(self, config.threads(), network));
+    metrics.gauge(
+        "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
     Witnesses witnesses = new Witnesses(self, network, heads);
     return new Counter(
         self,
@@ -317,7 +319,8 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   private void serveShard(String address) {
-    Shard shard = new Shard(self, newTracker(), own(new LocalCounting(self, config.threads())));
+    Shard shard =
+        new Shard(self, newTracker(), own(new LocalCounting(self, config.threads(), network)));
     ListenOptions options =
         ListenOptions.peers(
             address, self.keys().tls(), Shard.MAX_REQUEST_BYTES, Set.of(self.keys().tls().pin()));

@@ -10,10 +10,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Amendment;
-import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Extension;
@@ -37,7 +37,7 @@ final class Count {
   /**
    * Larger batches verify hardly any cheaper, and their decoded points outlive young collections.
    */
-  private static final int VERIFIED_TOGETHER = 128;
+  private static final int VERIFIED_TOGETHER = 256;
 
   /** The close entry, and the tree head that ends with it. */
   record Closing(long size, byte[] root, byte[] entry) {
@@ -106,7 +106,11 @@ final class Count {
    * @throws Halt if an entry is invalid. The {@link Ledger} checks their order
    */
   static Segment verify(
-      Authority self, BallotVerifier verifier, CertifiedLog log, long from, List<byte[]> entries)
+      Authority self,
+      Function<List<byte[]>, List<Result<VerifiedBallot>>> verifier,
+      CertifiedLog log,
+      long from,
+      List<byte[]> entries)
       throws IOException {
     Count count = empty(self, from);
     List<byte[]> ballots = new ArrayList<>();
@@ -125,7 +129,7 @@ final class Count {
     for (int start = 0; start < ballots.size(); start += VERIFIED_TOGETHER) {
       List<VerifiedBallot> verified = new ArrayList<>();
       int end = Math.min(ballots.size(), start + VERIFIED_TOGETHER);
-      for (Result<VerifiedBallot> result : verifier.verify(ballots.subList(start, end))) {
+      for (Result<VerifiedBallot> result : verifier.apply(ballots.subList(start, end))) {
         if (!result.ok()) {
           long position = positions.get(start + verified.size());
           throw new Halt("entry " + position + " is an invalid ballot: " + result.cause());

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.PendingFile;
 import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Opening;
@@ -285,7 +290,7 @@ class CounterTest {
     board.lowestEntryServed.set(Long.MAX_VALUE);
     start(1);
     awaitSize(1, 322);
-    assertEquals(state.equals("stale") ? 256 : 0, board.lowestEntryServed.get());
+    assertEquals(state.equals("stale") ? 301 : 0, board.lowestEntryServed.get());
     assertOpensRightly(320);
   }
 
@@ -371,6 +376,96 @@ class CounterTest {
     assertEquals(count, result(5).ballots());
     assertEquals(List.of(), result(5).excluded());
     assertFalse(result(5).waitingFor().contains(1));
+  }
+
+  private long vouched(int authority) {
+    return get(authority, "/metrics")
+        .text()
+        .lines()
+        .filter(line -> line.startsWith("quorate_counter_vouched "))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
+        .sum();
+  }
+
+  @Test
+  void ballotsThatTheirOwnReplicasVerifiedCountTheSame() throws IOException {
+    useBoard(boardWith(100));
+    board.append(fixture.officersClose());
+    board.vouchedFor = IntStream.range(0, 40).mapToObj(i -> ballots.get(2 * i)).toList();
+    for (int authority : List.of(1, 2, 3, 5)) {
+      start(authority);
+    }
+    eventually("a result", () -> result(1).state() == Outcome.State.FINAL);
+    assertEquals(Fixture.yesOfFirst(100), result(1).yes());
+    assertEquals(40, vouched(1));
+    assertEquals(0, vouched(5), "it has no replica of its own");
+  }
+
+  @Test
+  void onlyItsOwnReplicasWordForThatVeryBallotSparesAProof() throws IOException {
+    byte[] invalid = spoiled(ballots.get(20));
+    useBoard(boardWith(20).append(invalid));
+    board.vouchedFor = List.of(invalid);
+    MockBoard own = boardWith(20).append(invalid);
+    own.vouchedFor = List.of(ballots.get(20));
+    network.handlers.put(workerAddress(1), own);
+    start(1);
+    eventually("a halt", () -> status(1).state() == Health.State.HALTED);
+  }
+
+  @Test
+  void aDamagedRollEntryDelaysTheCountAndIsFetchedFromAReplica() throws IOException {
+    Path copy = folder.resolve("election");
+    for (String name : fixture.election.folder().fileNames()) {
+      PendingFile.replace(
+          copy.resolve(name), Files.readAllBytes(fixture.election.folder().file(name)));
+    }
+    ElectionFolder own = ElectionFolder.open(copy);
+    byte[] roll = Files.readAllBytes(copy.resolve("roll"));
+    try (RandomAccessFile file = new RandomAccessFile(copy.resolve("roll").toFile(), "rw")) {
+      file.seek(32 + 32 * 3);
+      file.writeLong(0);
+    }
+    useBoard(boardWith(10));
+    var config = AuthorityNode.Config.of(own, fixture.election.authorityKeys(1), data(1));
+    nodes.put(1, AuthorityNode.start(config.withClock(clock), network, fatal::add));
+    eventually("it notices", () -> status(1).state() == Health.State.DAMAGED);
+
+    byte[] firstBlock = Arrays.copyOfRange(roll, 32, 32 + 64 * 32);
+    network.handlers.put(
+        workerAddress(3),
+        request ->
+            request.path().equals("/roll")
+                ? Response.bytes(206, firstBlock).now()
+                : board.handle(request));
+    awaitSize(1, 11);
+    assertArrayEquals(roll, Files.readAllBytes(copy.resolve("roll")));
+  }
+
+  @Test
+  void aDamagedOpeningIsWrittenAgainAndItsCopyOutlivesARestart() throws IOException {
+    board.logsOpenings = false;
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    start(1);
+    eventually("an opening", () -> !board.postedOpenings.isEmpty());
+    byte[] opening = board.postedOpenings.getFirst();
+    Files.write(file(1, "opening"), spoiled(opening));
+    eventually("a repair", () -> holds(file(1, "opening"), opening));
+
+    stop(1);
+    Files.write(file(1, "opening"), spoiled(opening));
+    board.postedOpenings.clear();
+    start(1);
+    eventually("an opening", () -> !board.postedOpenings.isEmpty());
+    assertArrayEquals(opening, board.postedOpenings.getFirst());
+  }
+
+  private static boolean holds(Path file, byte[] bytes) {
+    try {
+      return Arrays.equals(Files.readAllBytes(file), bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private MockBoard boardWith(int count) {

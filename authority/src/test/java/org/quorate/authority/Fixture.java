@@ -54,6 +54,7 @@ final class Fixture {
             .opens(OPENS)
             .closes(CLOSES)
             .grace(GRACE)
+            .ownReplicas()
             .create(folder);
     manifest = election.folder().manifest();
     definition = manifest.definition();

@@ -14,6 +14,7 @@ import org.quorate.protocol.Entry;
 import org.quorate.reader.BoardClocks;
 import org.quorate.reader.Proven;
 import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
@@ -31,6 +32,7 @@ final class MockBoard implements Handler {
   final List<byte[]> postedOpenings = new CopyOnWriteArrayList<>();
   final AtomicInteger headsServed = new AtomicInteger();
   final AtomicLong lowestEntryServed = new AtomicLong(Long.MAX_VALUE);
+  volatile List<byte[]> vouchedFor = List.of();
   volatile boolean logsOpenings = true;
   volatile int signers;
   volatile Instant now = Instant.EPOCH;
@@ -89,7 +91,7 @@ final class MockBoard implements Handler {
           case "/extension/signatures" -> take(extensionSignatures, request);
           case String path when path.startsWith(BoardClocks.PATH) -> passed(path);
           case "/openings" -> opening(request.body());
-          default -> tile(Tile.parse(request.path()));
+          default -> byPrefix(request.path());
         })
         .now();
   }
@@ -114,6 +116,23 @@ final class MockBoard implements Handler {
       }
     }
     return Response.text(404, "not closed");
+  }
+
+  private Response byPrefix(String path) {
+    String[] parts = path.split("/", -1);
+    return switch (parts[1]) {
+      case "verified" -> Response.ok(Hash.join(vouchedFor.stream().map(Merkle::leaf).toList()));
+      case "entries" -> {
+        int from = Integer.parseInt(parts[2]);
+        int to = Integer.parseInt(parts[3]);
+        lowestEntryServed.accumulateAndGet(from, Math::min);
+        yield to > entries.size()
+            ? Response.text(404, "no such entries")
+            : Response.ok(EntryBundle.encode(entries.subList(from, to)));
+      }
+      case "tile" -> tile(Tile.parse(path));
+      default -> Response.text(404, "no such route");
+    };
   }
 
   private Response opening(byte[] entry) {

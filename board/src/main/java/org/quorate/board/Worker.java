@@ -39,6 +39,7 @@ final class Worker implements Closeable {
   private final Deadline deadline;
   private final DeadlineEntries deadlineEntries;
   private final Beat beat = new Beat();
+  private final VerifiedEntries verified;
   private final VerifyQueue queue;
   private final BatchReceiver receiver;
   private final BatchSender sender;
@@ -66,6 +67,7 @@ final class Worker implements Closeable {
     Admission admission = new Admission(replica, log, deadline);
     quota = new Quota(peers.count(), System::nanoTime);
     sender = new BatchSender(replica, index, log, vault, ordering);
+    verified = new VerifiedEntries(replica, log, admission::verified);
     queue = new VerifyQueue(replica.threads(), admission, beat, sender);
     receiver = new BatchReceiver(peers, admission, queue, vault, quota);
 
@@ -100,6 +102,7 @@ final class Worker implements Closeable {
 
   private void committed(Feed.Batch batch) {
     intake.committed(batch);
+    verified.committed(batch);
     if (ownsLane(batch.lane()) || store.batches().has(batch.digest())) {
       quota.earn(
           batch.origin(),
@@ -169,6 +172,8 @@ final class Worker implements Closeable {
             .get("/close", whenReady(_ -> intake.closeEntry()))
             .get("/checkpoint", whenReady(_ -> record.checkpoint()))
             .get("/tile/", whenReady(record::tile))
+            .get(RecordRoutes.ENTRIES, whenReady(record::entries))
+            .get(VerifiedEntries.ROUTE, verified::answer)
             .get(RecordRoutes.CONSISTENCY, whenReady(record::consistency))
             .get(RecordRoutes.STANDBY, record::standby)
             .get(RecordRoutes.ROLL, record::rollKey)

@@ -97,6 +97,7 @@ final class TestBoard implements AutoCloseable {
             .members(MEMBERS)
             .questions(3)
             .threshold(4)
+            .ownReplicas()
             .create(folder.resolve("set-up"));
     manifest = election.folder().manifest();
     List<AuthoritySecrets> secrets = new ArrayList<>();

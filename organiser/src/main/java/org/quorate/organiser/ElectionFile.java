@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -70,7 +71,7 @@ public final class ElectionFile {
           "authority",
           "replica");
   private static final Set<String> AUTHORITY =
-      Set.of("name", "card", "address", "servers", "counter");
+      Set.of("name", "card", "address", "servers", "counter", "replica");
   private static final Set<String> REPLICA =
       Set.of("name", "card", "address", "peer_address", "workers", "sequencer");
   private static final Set<String> WORKER = Set.of("address", "peer_address");
@@ -181,7 +182,7 @@ public final class ElectionFile {
                 : null,
             authorities,
             replicas);
-    definition = paper.addTo(withRollTerms(definition));
+    definition = paper.addTo(withRollTerms(withOwnReplicas(definition)));
     requireEnoughReplicas(definition);
     if (definition.replicas().size() > MAX_REPLICAS) {
       throw new IllegalArgumentException(
@@ -190,6 +191,22 @@ public final class ElectionFile {
     requireOwnAddresses(definition);
     requireBrowsersCanConnect(definition);
     return definition;
+  }
+
+  private Definition withOwnReplicas(Definition plain) {
+    List<String> names = plain.replicas().stream().map(Definition.Replica::name).toList();
+    List<Integer> own = new ArrayList<>();
+    for (Section section : top.sections("authority", AUTHORITY)) {
+      int replica = section.has("replica") ? names.indexOf(section.text("replica")) + 1 : 0;
+      if (section.has("replica") && Collections.frequency(names, section.text("replica")) != 1) {
+        throw section.wrong("replica", "must be the name of exactly one [[replica]].");
+      }
+      if (replica > 0 && own.contains(replica)) {
+        throw section.wrong("replica", "is already another authority's own.");
+      }
+      own.add(replica);
+    }
+    return Collections.max(own) == 0 ? plain : plain.with(Term.OWN_REPLICAS, List.copyOf(own));
   }
 
   private Definition withRollTerms(Definition plain) {

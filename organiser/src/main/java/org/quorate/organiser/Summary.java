@@ -125,6 +125,12 @@ public final class Summary {
     for (int j = 1; j <= n; j++) {
       Definition.Authority a = d.authority(j);
       party(j, a.name(), Card.of(a), Stream.concat(a.servers().stream(), Stream.of(a.counter())));
+      int own = d.ownReplica(j);
+      if (own > 0) {
+        lines.add(
+            "      one organisation with replica %d (%s), whose word it takes that a ballot is valid"
+                .formatted(own, SafeText.spelled(d.replica(own).name())));
+      }
     }
     lines.add("");
     lines.add(

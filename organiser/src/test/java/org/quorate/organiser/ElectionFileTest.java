@@ -64,6 +64,23 @@ class ElectionFileTest {
   }
 
   @Test
+  void anAuthorityMayNameItsOwnReplica() throws IOException {
+    String north = "name = \"North\"\n";
+    String south = "name = \"South\"\n";
+    String own = "replica = \"East\"\n";
+    assertEquals(0, read(FILE).ownReplica(2));
+    Definition definition = read(FILE.replace(south, south + own));
+    assertEquals(List.of(0, 1), List.of(definition.ownReplica(1), definition.ownReplica(2)));
+    for (String wrong :
+        List.of(
+            FILE.replace(south, south + own.replace("East", "West")),
+            FILE.replace(south, south + own).replace(north, north + own))) {
+      String message = assertThrows(IllegalArgumentException.class, () -> read(wrong)).getMessage();
+      assertTrue(message.contains("replica"), message);
+    }
+  }
+
+  @Test
   void timesAreInTheNamedZoneOnBothSidesOfAClockChange() throws IOException {
     Definition definition = read("\uFEFF" + FILE.replace("\n", "\r\n"));
     assertEquals(Instant.parse("2030-03-30T09:00:00Z"), definition.opens());

@@ -193,6 +193,11 @@ public record Definition(
     return terms.get(Term.MINIMUM_TURNOUT).orElse(0);
   }
 
+  /** The replica that the same organisation runs as this authority, or 0. */
+  public int ownReplica(int authority) {
+    return terms.get(Term.OWN_REPLICAS).map(all -> all.get(authority - 1)).orElse(0);
+  }
+
   /** How each question is answered and decided. */
   public List<QuestionRule> rules() {
     return layout(questions, terms).rules();

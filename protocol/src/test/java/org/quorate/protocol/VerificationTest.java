@@ -14,6 +14,7 @@ import static org.quorate.protocol.Fixtures.verify;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -38,6 +39,23 @@ class VerificationTest {
     assertEquals(Entry.Kind.BALLOT, Entry.kind(ENTRY));
     assertEquals(5, Entry.member(ENTRY));
     assertEquals(5, verify(ENTRY).value().member());
+  }
+
+  @Test
+  void ballotsReadWithoutTheirProofsAddUpTheSame() {
+    List<byte[]> entries = new ArrayList<>(ELECTION.ballots(0, List.of(ANSWERS, ANSWERS)));
+    entries.addAll(ELECTION.ballots(2, List.of(ANSWERS, ANSWERS), Set.of(3, 6)));
+    Set<String> encoded = new HashSet<>();
+    for (var results : List.of(VERIFIER.verify(entries), VERIFIER.readVerified(entries))) {
+      List<VerifiedBallot> ballots = results.stream().map(Result::value).toList();
+      PublicSums all = new PublicSums(STANDARD);
+      PrivateSums own = new PrivateSums(MANIFEST, 3, ELECTION.secrets(3));
+      all.add(ballots);
+      own.add(ballots);
+      assertTrue(all.opens(own.open(all, 1, new byte[32])));
+      encoded.add(HexFormat.of().formatHex(all.encode()));
+    }
+    assertEquals(1, encoded.size());
   }
 
   @Test
