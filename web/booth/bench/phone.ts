@@ -1,4 +1,4 @@
-// Times the voting page on a slow phone: `npm run bench [RUNS]`. Every run has a new browser, so
+// Times the voting page on a slow phone: `npm run bench [RUNS [PART OF A CASE'S NAME]]`. Every run has a new browser, so
 // nothing is cached. The election has Kestrel's shape, and the site is served as a CDN would.
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -23,6 +23,12 @@ const CASES = [
   { name: "DevTools throttling", workerToo: false, reviewing: 3 },
   { name: "worker slowed too", workerToo: true, reviewing: 3 },
   { name: "worker slowed too, long review", workerToo: true, reviewing: 25 },
+  {
+    name: "worker slowed too, 3 authorities and 3 replicas silent",
+    workerToo: true,
+    reviewing: 3,
+    silent: true,
+  },
 ];
 
 const WATCH = `globalThis.longest = 0;
@@ -92,7 +98,14 @@ try {
   await cluster.start(...cluster.addresses.keys());
   let member = 0;
   while (member < WARM_UP_BALLOTS) await arrive(cluster, member++).cast(questions.map(() => true));
-  for (const one of CASES) {
+  for (const one of CASES.filter(({ name }) => name.includes(process.argv[3] ?? ""))) {
+    if (one.silent) {
+      cluster.signal(
+        "SIGSTOP",
+        ...[1, 2, 3].flatMap((n) => [`authority-${n}`, `replica-${n}`] as const),
+      );
+      await sleep(3000);
+    }
     const runs: Awaited<ReturnType<typeof run>>[] = [];
     while (runs.length < RUNS) runs.push(await run(member++, one));
     const range = (name: keyof (typeof runs)[number], digits = 0) => {

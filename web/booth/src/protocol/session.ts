@@ -43,6 +43,8 @@ import {
   readScalars,
   residueHolds,
   type Slot,
+  type StandbyPads,
+  standbyPads,
   standbySlots,
 } from "./slots.ts";
 
@@ -111,6 +113,7 @@ class Once<T> {
 export class Session {
   private readonly bases: Generators;
   private readonly slots = new Map<number, Slot>();
+  private readonly pads = new Map<number, StandbyPads>();
   private readonly opened = new Once<Opened>();
   private readonly prepared = new Once<Prepared>();
   private readonly committed = new Once<Committed>();
@@ -166,7 +169,13 @@ export class Session {
 
   /** Throws Invalid if the replica's proofs are wrong, and the session goes on. */
   takeStandby(authorities: number[], proofs: Bytes): void {
-    for (const slot of standbySlots(this.manifest, this.bases, this.key, authorities, proofs)) {
+    for (const slot of standbySlots(
+      this.manifest,
+      this.key,
+      (j) => this.padsFor(j),
+      authorities,
+      proofs,
+    )) {
       this.slots.set(slot.authority, slot);
     }
   }
@@ -175,6 +184,7 @@ export class Session {
   prepare(): void {
     const opened = this.opened.peek();
     const { bases } = this;
+    for (const j of this.missing()) this.padsFor(j);
     const { layout } = this.manifest;
     const a = complete(layout, times(layout.sent, randomScalar), 0n);
     const r = randomScalar;
@@ -319,6 +329,13 @@ export class Session {
     const shares = encodeScalars(...y, tau);
     const fields = [state.name, encodeSlots(slots, true), state.first, shares, responses, seal];
     return this.signed("ballot", concat(header(Tag.ballot), ...fields));
+  }
+
+  private padsFor(authority: number): StandbyPads {
+    const pads =
+      this.pads.get(authority) ?? standbyPads(this.manifest, this.bases, this.key, authority);
+    this.pads.set(authority, pads);
+    return pads;
   }
 
   /** An authority is blamed only if k is the session's and its residue is wrong. */

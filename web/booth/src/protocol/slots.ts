@@ -92,11 +92,31 @@ export function freshSlot(
   });
 }
 
-/** A slot is clear only if the entry proven to be at exactly (j, i) differs from her own. */
-export function standbySlots(
+export type StandbyPads = ReturnType<typeof standbyPads>;
+
+/** What her code gives for an authority's standby slot, and the entry that its table should hold. */
+export function standbyPads(
   manifest: Manifest,
   bases: Generators,
   key: MemberKey,
+  authority: number,
+) {
+  const shared = secretSum([key.secret, decodePoint(authorityOf(manifest, authority).standbyKey)]);
+  const fields = [manifest.definitionHash, u32(key.member), u8(authority), shared.toBytes()];
+  const [count, width] = [manifest.version === 1 ? 1 : 3, manifest.lanes + 1];
+  const drawn = expand(hash("standby", ...fields), count * width);
+  const pads = times(count, (d) => drawn.slice(d * width, (d + 1) * width));
+  const commitments = pads.map((pad) => secretSum(...bases.com(pad, at(pad, manifest.lanes))));
+  const encoded = concat(...commitments.map((point) => point.toBytes()));
+  const entry = count === 1 ? encoded : hash("standby-entry", encoded).slice(0, 32);
+  return { pads, commitments, entry };
+}
+
+/** A slot is clear only if the entry proven to be at exactly (j, i) differs from her own. */
+export function standbySlots(
+  manifest: Manifest,
+  key: MemberKey,
+  own: (authority: number) => StandbyPads,
   wanted: number[],
   proofs: Bytes,
 ): Slot[] {
@@ -113,22 +133,11 @@ export function standbySlots(
     check(item !== undefined, "an entry is missing");
     const table = { size: manifest.rollSize, root: at(manifest.tableRoots, authority - 1) };
     checkInclusion(table, key.member, leafHash(item.entry), item.path);
-
-    const shared = secretSum([
-      key.secret,
-      decodePoint(authorityOf(manifest, authority).standbyKey),
-    ]);
-    const fields = [manifest.definitionHash, u32(key.member), u8(authority), shared.toBytes()];
-    const [count, width] = [manifest.version === 1 ? 1 : 3, manifest.lanes + 1];
-    const drawn = expand(hash("standby", ...fields), count * width);
-    const pads = times(count, (d) => drawn.slice(d * width, (d + 1) * width));
-    const commitments = pads.map((pad) => secretSum(...bases.com(pad, at(pad, manifest.lanes))));
-    const encoded = concat(...commitments.map((point) => point.toBytes()));
-    const entry = count === 1 ? encoded : hash("standby-entry", encoded).slice(0, 32);
+    const { pads, commitments, entry } = own(authority);
     const common = { authority, serial: NONE, signature: NONE, residue: Point.ZERO };
     return equal(entry, item.entry)
       ? { ...common, kind: "standby", commitments, pads }
-      : { ...common, kind: "clear", commitments: [], pads: [times(width, () => 0n)] };
+      : { ...common, kind: "clear", commitments: [], pads: [times(manifest.lanes + 1, () => 0n)] };
   });
 }
 
