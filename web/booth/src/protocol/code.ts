@@ -1,26 +1,38 @@
-import { type Bytes, equal, Reader, times } from "./bytes.ts";
+import { at, type Bytes, equal, Reader, times } from "./bytes.ts";
 import { hash } from "./hash.ts";
 import type { Manifest } from "./manifest.ts";
 
 /** A code that is typed right. */
 export interface Code {
   readonly member: number;
-  /** Her index and her secret. */
-  readonly body: Bytes;
+  /** Her index and her secret, from each registrar. */
+  readonly bodies: Bytes[];
 }
 
 export type Mistyped =
   | { readonly slip: "length"; readonly found: number }
   | { readonly slip: "letter"; readonly group: number }
-  | { readonly slip: "check" };
+  | { readonly slip: "check" | "pair" | "same" };
 
 export const CODE_LETTERS = 40;
 const GROUP_LETTERS = 5;
 const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CHECK_BYTES = 5;
 
-/** Case, spaces and dashes do not matter. */
+/** Her code or, with two registrars, both of hers with a space between. */
 export function readCode(manifest: Manifest, typed: string): Code | Mistyped {
+  if (manifest.registrars !== 2) return readOneCode(manifest, typed);
+  const [first = "", second = ""] = typed.split(" ");
+  const [one, other] = [readOneCode(manifest, first), readOneCode(manifest, second)];
+  if ("slip" in one) return one;
+  if ("slip" in other) return other;
+  if (one.member !== other.member) return { slip: "pair" };
+  if (equal(at(one.bodies, 0), at(other.bodies, 0))) return { slip: "same" };
+  return { member: one.member, bodies: [...one.bodies, ...other.bodies] };
+}
+
+/** Case, spaces and dashes do not matter. */
+export function readOneCode(manifest: Manifest, typed: string): Code | Mistyped {
   const letters = [...typed.replace(/[\s\p{Z}\p{Pd}]/gu, "")];
   if (letters.length !== CODE_LETTERS) return { slip: "length", found: letters.length };
   const values = letters.map(valueOfLetter);
@@ -36,7 +48,7 @@ export function readCode(manifest: Manifest, typed: string): Code | Mistyped {
     bytes.slice(body.length),
   );
   if (member >= manifest.rollSize || !fits) return { slip: "check" };
-  return { member, body };
+  return { member, bodies: [body] };
 }
 
 function valueOfLetter(letter: string): number {

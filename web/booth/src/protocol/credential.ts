@@ -6,7 +6,9 @@ export interface MemberKey extends KeyPair {
   readonly member: number;
 }
 
-export function memberKey(manifest: Manifest, { member, body }: Code): MemberKey {
-  const secret = hashToScalar("credential-key", manifest.definitionHash, body);
+export function memberKey(manifest: Manifest, { member, bodies }: Code): MemberKey {
+  const secret = bodies
+    .map((body) => hashToScalar("credential-key", manifest.definitionHash, body))
+    .reduce((sum, part) => Point.Fn.add(sum, part));
   return { member, secret, publicKey: Point.BASE.multiply(secret).toBytes() };
 }

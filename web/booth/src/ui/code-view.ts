@@ -12,6 +12,10 @@ function describe(mistyped: Mistyped): string {
       return t("code.letter", { group: mistyped.group });
     case "check":
       return t("code.check");
+    case "pair":
+      return t("code.pair");
+    case "same":
+      return t("code.same");
   }
 }
 

@@ -5,7 +5,7 @@ import { hasEnded } from "../device/known-ending.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
 import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
 import { at } from "../protocol/bytes.ts";
-import { type Mistyped, readCode } from "../protocol/code.ts";
+import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
@@ -33,6 +33,8 @@ export class VotePage {
   private stage: "code" | "answering" | "locked" | "posting" | "done" = "code";
   private readonly hours = h("div");
   private ending = "";
+  /** With two registrars, the code that waits for her other one. */
+  private half: string | undefined;
   /** A reload has cleared her answers, and she has not chosen again. */
   private cleared = false;
 
@@ -49,7 +51,7 @@ export class VotePage {
     this.listen();
     const { code, member } = this.tab.visit;
     if (location.hash.length > 1) this.followLink();
-    else if (code !== undefined) this.enter(code);
+    else if (code !== undefined) this.use(code);
     else if (member !== undefined) this.begin(member);
     else this.run(this.welcome());
   }
@@ -104,12 +106,24 @@ export class VotePage {
   }
 
   private enter(typed: string): Mistyped | undefined {
-    const tries = possibleCodes(typed).map((code) => ({
-      code,
-      key: readCode(this.site.manifest, code),
-    }));
-    const { code, key } = tries.find(({ key }) => !("slip" in key)) ?? at(tries, 0);
+    const { manifest } = this.site;
+    const tries = possibleCodes(typed);
+    const code = tries.find((one) => !("slip" in readOneCode(manifest, one))) ?? at(tries, 0);
+    if (manifest.registrars < 2) return this.use(code);
+    const alone = readOneCode(manifest, code);
+    if ("slip" in alone) return alone;
+    const [waiting, latest] = [this.half, code.replace(/\s/g, "")];
+    this.half = latest;
+    if (waiting !== undefined) return this.use(`${waiting} ${latest}`);
+    if (this.stage === "answering") this.lock();
+    this.askCode([h("p", { role: "status" }, t("code.other"))]);
+    return undefined;
+  }
+
+  private use(code: string): Mistyped | undefined {
+    const key = readCode(this.site.manifest, code);
     if ("slip" in key) return key;
+    this.half = undefined;
     const same = this.tab.visit.member === key.member;
     const visit = { ...(same && this.tab.visit), member: key.member, code, touched: Date.now() };
     if (this.stage === "code") {

@@ -33,6 +33,8 @@ final class HelpDeskCommands {
   private static final String AGAIN =
       "%nIf it is interrupted, run it again: it makes no second code.";
 
+  private static final int AWAITS_SECOND = 3;
+
   private HelpDeskCommands() {}
 
   abstract static class Desk implements Callable<Integer> {
@@ -85,6 +87,16 @@ final class HelpDeskCommands {
         description = "The list's encoding, such as windows-1252. Default: UTF-8.")
     private Charset encoding = UTF_8;
 
+    @Option(
+        names = "--request",
+        paramLabel = "FILE",
+        description = "With two registrars: the file that the first writes, and the second signs.")
+    private @Nullable Path request;
+
+    Amender amender(HelpDesk desk, Action action, boolean allowLikeIds) {
+      return new Amender(desk, action, allowLikeIds, request);
+    }
+
     boolean isList() {
       return list != null;
     }
@@ -103,8 +115,15 @@ final class HelpDeskCommands {
       return members;
     }
 
-    static int report(String done, Amender.Report report) {
+    int report(String done, Amender.Report report) {
       report.refusals().forEach(refusal -> System.err.println("quorate: " + refusal));
+      if (report.requested() > 0) {
+        System.err.printf(
+            "Nothing has changed yet. Give %s to the second registrar, who runs this command with it."
+                + " Then run it again.%n",
+            request);
+        return AWAITS_SECOND;
+      }
       System.err.printf(
           "%s: %d. Spare codes left: %d.%n", done, report.done(), report.sparesLeft());
       return report.refusals().isEmpty() ? 0 : 1;
@@ -166,7 +185,7 @@ final class HelpDeskCommands {
   static final class Replace extends GiveCodes {
     @Override
     int run(HelpDesk desk) throws IOException {
-      return report("Codes replaced", give(desk, new Amender(desk, Action.REPLACE, false)));
+      return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, false)));
     }
   }
 
@@ -187,7 +206,7 @@ final class HelpDeskCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      return report("Members added", give(desk, new Amender(desk, Action.ADD, anotherPerson)));
+      return report("Members added", give(desk, amender(desk, Action.ADD, anotherPerson)));
     }
   }
 
@@ -201,7 +220,7 @@ final class HelpDeskCommands {
   static final class Revoke extends Amend {
     @Override
     int run(HelpDesk desk) throws IOException {
-      Amender amender = new Amender(desk, Action.REVOKE, false);
+      Amender amender = amender(desk, Action.REVOKE, false);
       return report("Codes revoked", amender.run(members("", ""), _ -> {}));
     }
   }

@@ -117,8 +117,21 @@ final class RollCommand {
         "%nExample:",
         "  quorate roll publish members.csv --election election --secret roll.secret"
       })
-  void publish(@Mixin RegistrarOptions options) throws IOException {
-    report(options.registrar().publishRoll());
+  void publish(
+      @Mixin RegistrarOptions options,
+      @Option(
+              names = "--registrar",
+              paramLabel = "1|2",
+              defaultValue = "0",
+              description = "Which one you are, if the election has two registrars.")
+          int number)
+      throws IOException {
+    Registrar.Published published = options.registrar().publishRoll(number);
+    report(published.list());
+    if (published.next().isPresent()) {
+      System.out.println("There is no roll yet. " + published.next().get());
+      return;
+    }
     System.out.printf(
         "Keep %s private until `quorate roll issue`.%nSend %s to every authority, for `quorate election table`.%n",
         options.secret, options.folder.dir);

@@ -84,7 +84,7 @@ public final class CredentialSeed {
   public List<Credential> credentials(int[] members) {
     List<byte[]> secrets =
         Arrays.stream(members)
-            .mapToObj(member -> Arrays.copyOf(prf(CREDENTIAL, member), CREDENTIAL_BYTES))
+            .mapToObj(member -> Arrays.copyOf(prf(CREDENTIAL, seed, member), CREDENTIAL_BYTES))
             .toList();
     return Credential.ofAll(definition, members, secrets);
   }
@@ -95,10 +95,14 @@ public final class CredentialSeed {
 
   /** The roll index of each row of the member list: a secret, uniform permutation. */
   public int[] rollOrder() {
-    int[] order = new int[definition.members()];
+    return rollOrder(seed, definition.members());
+  }
+
+  static int[] rollOrder(byte[] seed, int members) {
+    int[] order = new int[members];
     for (int row = 0; row < order.length; row++) {
       // Fisher-Yates, inside out. Reducing 64 bits to at most 31 leaves a bias under 2^-33.
-      int other = Math.floorMod(ByteBuffer.wrap(prf(ORDER, row)).getLong(), row + 1);
+      int other = Math.floorMod(ByteBuffer.wrap(prf(ORDER, seed, row)).getLong(), row + 1);
       order[row] = order[other];
       order[other] = row;
     }
@@ -106,7 +110,7 @@ public final class CredentialSeed {
   }
 
   /** Inputs under one label have one length, so SHA-256's length extension gains nothing. */
-  private byte[] prf(byte[] label, int index) {
+  private static byte[] prf(byte[] label, byte[] seed, int index) {
     return Sha256.of(label, seed, ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
   }
 

@@ -88,7 +88,11 @@ public final class SetUp {
 
   /** Writes the roll of the credentials that follow from this seed. */
   public void publishRoll(CredentialSeed seed) throws IOException {
-    write(0, "Making the roll", (from, to) -> Roll.keys(definition, seed.credentials(from, to)));
+    publishRoll((from, to) -> Roll.keys(definition, seed.credentials(from, to)));
+  }
+
+  void publishRoll(ColumnFile.Source keys) throws IOException {
+    write(0, "Making the roll", keys);
   }
 
   /** Checks that every credential of this seed has its key at its place in the roll. */

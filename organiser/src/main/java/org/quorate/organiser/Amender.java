@@ -2,17 +2,23 @@ package org.quorate.organiser;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.Register.Change;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Manifest;
@@ -65,17 +71,29 @@ public final class Amender {
   /**
    * What became of the members.
    *
+   * @param requested how many wait for the second registrar; then no code was handed out
    * @param refusals a sentence for each one whom the board would not amend
    */
-  public record Report(int done, List<String> refusals, long sparesLeft) {}
+  public record Report(int done, int requested, List<String> refusals, long sparesLeft) {}
 
   private final HelpDesk desk;
   private final Manifest manifest;
   private final Action action;
   private final boolean allowLikeIds;
+  private final @Nullable Path requestFile;
 
-  /** {@code allowLikeIds} adds a member although an id like hers, as 7 is like 007, has a code. */
-  public Amender(HelpDesk desk, Action action, boolean allowLikeIds) {
+  /**
+   * @param allowLikeIds add a member although an id like hers, as 7 is like 007, has a code
+   * @param requestFile with two registrars, what the first writes and the second reads
+   */
+  public Amender(HelpDesk desk, Action action, boolean allowLikeIds, @Nullable Path requestFile) {
+    if ((requestFile != null) != (desk.board().manifest().definition().registrars() == 2)) {
+      throw new IllegalArgumentException(
+          requestFile == null
+              ? "this election has two registrars. Give --request FILE, which the first writes and the second reads."
+              : "this election has one registrar, so leave out --request.");
+    }
+    this.requestFile = requestFile;
     this.desk = desk;
     this.manifest = desk.board().manifest();
     this.action = action;
@@ -87,13 +105,22 @@ public final class Amender {
     try (Register register = desk.open(members.stream().map(Holder::id).toList())) {
       CredentialStates states = desk.catchUp(register);
       List<String> refusals = new ArrayList<>();
-      List<Change> fresh = plan(register, states, members, refusals);
-      register.begin(fresh);
+      boolean proposes = register.key().member() == manifest.definition().registrarIndex(1);
+      Map<String, AmendmentRequest> requests =
+          requestFile == null || proposes
+              ? null
+              : AmendmentRequest.read(requestFile, ElectionFolder.open(desk.election()));
+      register.begin(plan(register, states, members, requests, refusals));
       Map<String, Change> pending = register.pending();
-      post(
-          register,
-          members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList(),
-          refusals);
+      List<Change> changes =
+          members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
+      MemberKey key = MemberKey.derive(manifest, List.of(register.key())).getFirst();
+      if (requestFile != null && proposes && !changes.isEmpty()) {
+        AmendmentRequest.write(
+            requestFile, changes.stream().map(change -> request(change, key)).toList());
+        return new Report(0, changes.size(), refusals, sparesLeft(register, states));
+      }
+      post(register, changes, change -> entry(change, key, requests), refusals);
 
       List<NewCode> codes = new ArrayList<>();
       for (Holder asked : members) {
@@ -106,17 +133,57 @@ public final class Amender {
       }
       delivery.deliver(codes);
       register.erase(codes.stream().map(code -> code.holder().index()).toList());
-      long left = register.freeSpares().filter(i -> !states.activated().get(i)).count();
-      return new Report(members.size() - refusals.size(), refusals, left);
+      return new Report(
+          members.size() - refusals.size(), 0, refusals, sparesLeft(register, states));
     }
   }
 
+  private static long sparesLeft(Register register, CredentialStates states) {
+    return register.freeSpares().filter(index -> !states.activated().get(index)).count();
+  }
+
+  private AmendmentRequest request(Change change, MemberKey key) {
+    Amendment amendment = change.amendment();
+    return new AmendmentRequest(change.holder().id(), amendment, amendment.sign(manifest, key));
+  }
+
+  private byte[] entry(
+      Change change, MemberKey key, @Nullable Map<String, AmendmentRequest> requests) {
+    byte[] own = change.amendment().sign(manifest, key);
+    return change
+        .amendment()
+        .encode(
+            requests == null
+                ? List.of(own)
+                : List.of(requested(requests, change.holder()).signature(), own));
+  }
+
+  /**
+   * The second registrar signs only what her own register shows to be this change for this member.
+   */
+  private AmendmentRequest requested(Map<String, AmendmentRequest> requests, Holder holder) {
+    AmendmentRequest request = requests.get(holder.id());
+    if (request == null
+        || request.amendment().revoke() != holder.index()
+        || Action.of(new Change(holder, request.amendment().activate())) != action) {
+      throw new IllegalArgumentException(
+          "%s holds no request for %s of %s."
+              .formatted(requestFile, action.command(), Text.quoted(holder.id())));
+    }
+    return request;
+  }
+
   private List<Change> plan(
-      Register register, CredentialStates states, List<Holder> members, List<String> refusals) {
+      Register register,
+      CredentialStates states,
+      List<Holder> members,
+      @Nullable Map<String, AmendmentRequest> requests,
+      List<String> refusals) {
     Map<String, Change> pending = register.pending();
     Map<String, Holder> like = register.byLikeness();
-    Iterator<Integer> spares =
-        register.freeSpares().filter(index -> !states.activated().get(index)).iterator();
+    SortedSet<Integer> spares =
+        new TreeSet<>(
+            register.freeSpares().filter(index -> !states.activated().get(index)).toList());
     Problems mistakes = new Problems();
     List<Change> changes = new ArrayList<>();
     for (Holder asked : members) {
@@ -128,12 +195,8 @@ public final class Amender {
         Optional<String> bar = bar(holder.get(), states);
         if (bar.isPresent()) {
           refusals.add(bar.get());
-        } else if (action == Action.REVOKE || spares.hasNext()) {
-          changes.add(
-              new Change(holder.get(), action == Action.REVOKE ? Amendment.NONE : spares.next()));
         } else {
-          throw new IllegalArgumentException(
-              "there are no spare codes left for " + Text.quoted(asked.id()) + ".");
+          changes.add(new Change(holder.get(), takeSpare(holder.get(), spares, requests)));
         }
       } catch (IllegalArgumentException e) {
         mistakes.add(String.valueOf(e.getMessage()));
@@ -147,6 +210,25 @@ public final class Amender {
       throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
     }
     return changes;
+  }
+
+  private int takeSpare(
+      Holder holder, SortedSet<Integer> spares, @Nullable Map<String, AmendmentRequest> requests) {
+    int spare =
+        requests != null
+            ? requested(requests, holder).amendment().activate()
+            : spares.isEmpty() ? Amendment.NONE : spares.first();
+    if (action == Action.REVOKE) {
+      return Amendment.NONE;
+    }
+    if (!spares.remove(spare)) {
+      throw new IllegalArgumentException(
+          (requests == null
+                  ? "there are no spare codes left for %s."
+                  : "the request for %s names a spare that is taken.")
+              .formatted(Text.quoted(holder.id())));
+    }
+    return spare;
   }
 
   /** The member as she stands, or empty if an earlier run has begun or done this for her. */
@@ -205,14 +287,17 @@ public final class Amender {
     return Optional.empty();
   }
 
-  private void post(Register register, List<Change> changes, List<String> refusals)
+  private void post(
+      Register register,
+      List<Change> changes,
+      Function<Change, byte[]> entry,
+      List<String> refusals)
       throws IOException {
-    MemberKey key = MemberKey.derive(manifest, List.of(register.key())).getFirst();
     AtomicBoolean boardIsDown = new AtomicBoolean();
     List<Callable<Boolean>> posts = new ArrayList<>();
     for (Change change : changes) {
-      Amendment amendment = change.amendment();
-      posts.add(() -> send(amendment.encode(List.of(amendment.sign(manifest, key))), boardIsDown));
+      byte[] signed = entry.apply(change);
+      posts.add(() -> send(signed, boardIsDown));
     }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();

@@ -4,25 +4,33 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionCount;
 import org.quorate.protocol.Wording;
 import org.quorate.reader.Outcome;
+import org.quorate.reader.Proceedings;
 import org.quorate.reader.PublicRecord;
 
 /**
  * A final result, with the names and texts that make it readable.
  *
- * @param closes the scheduled closing time; an officer may have closed sooner
+ * @param closes the closing time in the definition
+ * @param deadline that, or the later one that the authorities signed
+ * @param endedAt the deadline, or the time of the officer's order; null for one of version 1
+ * @param notes how voting ended, any extension and amendments, and who made the codes, in words
+ * @param members how many there were at the close
  * @param quorum the ballots without which nothing is decided; 0 if there is no such rule
  * @param closeSize the log's size just after the close entry, at which its root is {@code
  *     closeRoot}
@@ -34,6 +42,12 @@ public record ElectionResult(
     String timeZone,
     Instant opens,
     Instant closes,
+    Instant deadline,
+    Proceedings.EndedBy endedBy,
+    @Nullable Instant endedAt,
+    Amendment.Counts amendments,
+    int registrars,
+    List<String> notes,
     int members,
     long ballots,
     int quorum,
@@ -74,6 +88,12 @@ public record ElectionResult(
     }
     List<QuestionCount> counts = QuestionCount.all(d, outcome.ballots(), yes);
     List<Wording> wordings = d.wordings();
+    Proceedings proceedings = Objects.requireNonNull(outcome.proceedings());
+    List<String> notes = new ArrayList<>(proceedings.sentences(d));
+    notes.add(
+        d.registrars() == 2
+            ? "Two registrars each made half of every code."
+            : "One registrar made the codes.");
     return new ElectionResult(
         VERSION,
         manifest.idHex(),
@@ -81,7 +101,13 @@ public record ElectionResult(
         d.zone().getId(),
         d.opens(),
         d.closes(),
-        d.members(),
+        proceedings.deadline(),
+        Objects.requireNonNull(proceedings.endedBy()),
+        proceedings.endedAt(),
+        proceedings.amendments(),
+        Math.max(1, d.registrars()),
+        notes,
+        proceedings.amendments().members(d.members()),
         outcome.ballots(),
         d.ballotsForQuorum(),
         IntStream.range(0, counts.size())

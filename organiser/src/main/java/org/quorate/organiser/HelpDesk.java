@@ -21,7 +21,8 @@ import org.quorate.wire.Network;
  *
  * @param patience how long to wait for the board at each step
  */
-public record HelpDesk(BoardQuery board, Path secret, Duration patience, Consumer<String> warn) {
+public record HelpDesk(
+    BoardQuery board, Path election, Path secret, Duration patience, Consumer<String> warn) {
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
       throws IOException {
@@ -31,7 +32,7 @@ public record HelpDesk(BoardQuery board, Path secret, Duration patience, Consume
           "this election was defined by release 0.2.0, so its registrar has kept no list of"
               + " members' places, and its roll cannot be amended.");
     }
-    return new HelpDesk(new BoardQuery(manifest, network), secret, patience, warn);
+    return new HelpDesk(new BoardQuery(manifest, network), election, secret, patience, warn);
   }
 
   /** Writes the current members who have not voted as CSV, and returns how many they are. */
@@ -99,14 +100,18 @@ public record HelpDesk(BoardQuery board, Path secret, Duration patience, Consume
   CredentialStates catchUp(Register register) throws IOException {
     CredentialStates states = CredentialStates.ask(board, patience);
     List<Change> logged = new ArrayList<>();
+    List<Change> refused = new ArrayList<>();
     for (Change change : register.pending().values()) {
       int revoke = change.holder().index();
       if ((revoke == Amendment.NONE || states.revoked().get(revoke))
           && (change.activate() == Amendment.NONE || states.activated().get(change.activate()))) {
         logged.add(change);
+      } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
+        refused.add(change);
       }
     }
     register.logged(logged);
+    register.refused(refused);
     return states;
   }
 }

@@ -11,10 +11,12 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.quorate.base.PendingFile;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
+import org.quorate.election.RollHalves;
 import org.quorate.election.SetUp;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
@@ -30,10 +32,29 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   /** Rows whose credentials are derived in one call. */
   private static final int ROWS_AT_ONCE = 1024;
 
+  /**
+   * What {@code roll publish} came to.
+   *
+   * @param next what one of two registrars must do before there can be a roll
+   */
+  public record Published(MemberList.Checked list, Optional<String> next) {}
+
   /** Makes the secret and the roll. Run again with the same secret, it writes the same roll. */
   public MemberList.Checked publishRoll() throws IOException {
+    return publishRoll(0).list();
+  }
+
+  /** The same for registrar 1 or 2 of two, or with 0 for the only one. */
+  public Published publishRoll(int number) throws IOException {
     SetUp setUp = SetUp.open(election, progress);
     ElectionFolder.requireOutside(election, secret);
+    boolean two = setUp.definition().registrars() == 2;
+    if (two ? number != 1 && number != 2 : number != 0) {
+      throw new IllegalArgumentException(
+          two
+              ? "this election has two registrars, who each run `quorate roll publish` with --registrar 1 or --registrar 2."
+              : "this election has one registrar, so leave out --registrar.");
+    }
     if (setUp.hasRoll() && !Files.exists(secret)) {
       throw new IllegalStateException(
           "%s has a roll already, but there is no secret at %s. Name that roll's secret, or start again from `quorate election define`."
@@ -51,8 +72,12 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     }
     CredentialSeed seed = seedFor(setUp);
     var _ = PublishedIds.beside(secret).rowsOf(list, checked, seed, progress);
+    if (two) {
+      RollHalves halves = new RollHalves(election, setUp.definition(), seed, secret, number);
+      return new Published(checked, halves.publish(setUp, SortedIds.of(list, progress).digest()));
+    }
     setUp.publishRoll(seed);
-    return checked;
+    return new Published(checked, Optional.empty());
   }
 
   /**
@@ -77,13 +102,23 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     MemberList.Checked checked = list.checkAgain(progress);
     CredentialSeed seed = seedFor(setUp);
     PublishedIds ids = PublishedIds.beside(secret);
-    int[] rollOrder = seed.rollOrder();
-    int[] places =
-        Arrays.stream(ids.rowsOf(list, checked, seed, progress))
-            .map(row -> rollOrder[row])
-            .toArray();
-    Manifest manifest = ElectionFolder.openAndCheck(election, progress).manifest();
-    setUp.checkRollMatches(seed);
+    int[] rows = ids.rowsOf(list, checked, seed, progress);
+    ElectionFolder folder = ElectionFolder.openAndCheck(election, progress);
+    Manifest manifest = folder.manifest();
+    int number = 1;
+    int[] rollOrder;
+    if (manifest.definition().registrars() == 2) {
+      number = RollHalves.numberOf(seed, folder);
+      RollHalves halves = new RollHalves(election, manifest.definition(), seed, secret, number);
+      SortedIds sorted = SortedIds.of(list, progress);
+      halves.checkRoll(folder, sorted.digest());
+      rollOrder = halves.rollOrder(folder);
+      rows = sorted.ranks();
+    } else {
+      setUp.checkRollMatches(seed);
+      rollOrder = seed.rollOrder();
+    }
+    int[] places = Arrays.stream(rows).map(row -> rollOrder[row]).toArray();
     Path real = secret.toRealPath();
     boolean amendable = manifest.definition().registrars() > 0;
     try (PendingFile file = PendingFile.openSecret(out);
@@ -92,7 +127,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       CodesFile codes = new CodesFile(file.stream(), list.header(), checked.filledColumns(), links);
       OutputStream register = new BufferedOutputStream(successor.stream());
       if (amendable) {
-        Register.writeHead(register, manifest, seed, 1);
+        Register.writeHead(register, manifest, seed, number);
       }
       Issue issue = new Issue(seed, manifest, places, codes, register);
       list.forEach("Writing the codes", progress, issue::add);
@@ -105,6 +140,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       }
     }
     Files.deleteIfExists(ids.file());
+    Files.deleteIfExists(RollHalves.noteBeside(secret));
     return checked;
   }
 

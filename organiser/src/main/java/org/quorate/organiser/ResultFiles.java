@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import org.quorate.audit.CountTable;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
@@ -30,6 +32,7 @@ public final class ResultFiles {
     List<String> lines = new ArrayList<>();
     lines.add(result.title());
     lines.add("Election id " + result.election());
+    lines.addAll(result.notes());
     lines.add("Turnout " + Text.turnout(result.ballots(), result.members()));
     if (result.quorum() > 0) {
       lines.add(Text.quorum(result.ballots(), result.quorum()));
@@ -63,7 +66,9 @@ public final class ResultFiles {
             "abstain",
             "decision",
             "majority",
-            "option");
+            "option",
+            "ended_by",
+            "ended_at");
     for (QuestionResult q : result.questions()) {
       QuestionCount count = q.count(result.ballots());
       boolean motion = !count.rule().hasOptions();
@@ -78,7 +83,9 @@ public final class ResultFiles {
             q.abstain(),
             count.decisions().get(row),
             q.majority(),
-            motion ? "" : count.rule().options().get(row));
+            motion ? "" : count.rule().options().get(row),
+            result.endedBy().name().toLowerCase(Locale.ROOT),
+            Objects.toString(result.endedAt(), ""));
       }
     }
     csv.flush();

@@ -29,6 +29,7 @@ final class ResultPage {
         Map.ofEntries(
             Map.entry("title", SafeText.html(result.title())),
             Map.entry("opens", Text.time(result.opens(), zone)),
+            Map.entry("notes", SafeText.html(String.join(" ", result.notes()))),
             Map.entry("closes", Text.time(result.closes(), zone)),
             Map.entry("turnout", Text.turnout(result.ballots(), result.members())),
             Map.entry(

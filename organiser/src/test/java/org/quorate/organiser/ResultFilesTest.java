@@ -8,19 +8,29 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.LocalElection;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Majority;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionRule;
 import org.quorate.reader.Outcome;
+import org.quorate.reader.Proceedings;
 import org.quorate.wire.Json;
 import tools.jackson.databind.JsonNode;
 
 class ResultFilesTest {
+  private static final Proceedings ENDED =
+      new Proceedings(
+          Instant.parse("2030-05-14T19:00:00Z"),
+          Amendment.Counts.NONE,
+          Proceedings.EndedBy.OFFICER,
+          Instant.parse("2030-05-02T10:00:00Z"));
+
   private static final String ROOT = "ab".repeat(32);
   private static final String HOSTILE = "=<script>$1 {{title}}</script>";
 
@@ -51,7 +61,7 @@ class ResultFilesTest {
             List.of(),
             10L,
             ROOT,
-            null);
+            ENDED);
     ElectionResult result = ElectionResult.of(manifest, outcome);
 
     ResultFiles.write(result, dir);
@@ -60,10 +70,10 @@ class ResultFilesTest {
         result, Json.read(Files.readAllBytes(dir.resolve("result.json")), ElectionResult.class));
     assertEquals(
         List.of(
-            "\"1\",\"Merge?\",\"6\",\"2\",\"8\",\"10\",\"0\",\"carried\",\"more than half\",\"\"",
+            "\"1\",\"Merge?\",\"6\",\"2\",\"8\",\"10\",\"0\",\"carried\",\"more than half\",\"\",\"officer\",\"2030-05-02T10:00:00Z\"",
             "\"2\",\"'"
                 + HOSTILE
-                + "\",\"4\",\"4\",\"8\",\"10\",\"0\",\"tied\",\"more than half\",\"\""),
+                + "\",\"4\",\"4\",\"8\",\"10\",\"0\",\"tied\",\"more than half\",\"\",\"officer\",\"2030-05-02T10:00:00Z\""),
         Files.readAllLines(dir.resolve("result.csv")).subList(1, 3));
     String page = Files.readString(dir.resolve("result.html"));
     for (String part :
@@ -106,7 +116,7 @@ class ResultFilesTest {
                 List.of(),
                 10L,
                 ROOT,
-                null));
+                ENDED));
 
     ResultFiles.write(result, other);
 
@@ -125,7 +135,9 @@ class ResultFilesTest {
         questions.at("/1/options/0").toString());
     assertFalse(questions.get(1).has("yes"));
     assertEquals(
-        "2,Directors,50,,10010,10,9900,tied,plurality,'" + HOSTILE,
+        "2,Directors,50,,10010,10,9900,tied,plurality,'"
+            + HOSTILE
+            + ",officer,2030-05-02T10:00:00Z",
         Files.readAllLines(other.resolve("result.csv")).get(3).replace("\"", ""));
     String page = Files.readString(other.resolve("result.html"));
     assertTrue(page.contains("Yes 5,999 (59.99%)</span> <strong class=\"decision\">lost"), page);
@@ -138,7 +150,7 @@ class ResultFilesTest {
   void thereIsNoReportWithoutAResult() {
     Outcome waiting =
         new Outcome(
-            Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT, null);
+            Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT, ENDED);
     String message =
         assertThrows(IllegalStateException.class, () -> ElectionResult.of(manifest, waiting))
             .getMessage();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
 
 /**
@@ -21,7 +22,15 @@ public final class Credential {
   private final int member;
   private final byte[] secret;
 
+  /** With two registrars, the secret of her other code, once she has given both. */
+  private final byte @Nullable [] second;
+
   private Credential(int member, byte[] secret) {
+    this(member, secret, null);
+  }
+
+  private Credential(int member, byte[] secret, byte @Nullable [] second) {
+    this.second = second;
     this.member = member;
     this.secret = secret;
   }
@@ -95,6 +104,27 @@ public final class Credential {
   /** Returns the code to type, for this election id only: eight groups of five characters. */
   public String code(Manifest manifest) {
     return TypedCode.format(tiedTo(manifest));
+  }
+
+  /**
+   * Joins the codes that two registrars sent her, in either order.
+   *
+   * @throws IllegalArgumentException unless they are one member's two codes
+   */
+  public Credential and(Credential other) {
+    if (member != other.member) {
+      throw new IllegalArgumentException(
+          "the two codes do not belong together: use the latest from each registrar");
+    }
+    if (MessageDigest.isEqual(secret, other.secret)) {
+      throw new IllegalArgumentException("that is the same code again: give the other registrar's");
+    }
+    return new Credential(member, secret, other.secret);
+  }
+
+  /** Each of these gives a key, and hers is their sum. */
+  List<byte[]> secrets() {
+    return second == null ? List.of(secret) : List.of(secret, second);
   }
 
   public int member() {

@@ -30,8 +30,11 @@ public final class MemberKey {
     Scalar[] scalars = new Scalar[credentials.size()];
     for (int i = 0; i < scalars.length; i++) {
       Credential credential = credentials.get(i);
-      Writer input = Label.CREDENTIAL_KEY.begin().raw(definitionHash);
-      scalars[i] = Hashes.scalar(input.u32(credential.member()).raw(credential.secret()));
+      scalars[i] = Scalar.ZERO;
+      for (byte[] secret : credential.secrets()) {
+        Writer input = Label.CREDENTIAL_KEY.begin().raw(definitionHash);
+        scalars[i] = scalars[i].add(Hashes.scalar(input.u32(credential.member()).raw(secret)));
+      }
     }
     SigningKey[] pairs = SigningKey.ofAll(scalars);
     List<MemberKey> keys = new ArrayList<>(pairs.length);

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
 
-/** The roll: one 32-byte public key per member. Both calls take any stretch of it. */
+/** The roll: one 32-byte public key per member. The calls take any stretch of it. */
 public final class Roll {
   private Roll() {}
 
@@ -23,6 +23,29 @@ public final class Roll {
    */
   public static void check(byte[] keys, int firstMember) {
     var _ = decode(keys, firstMember);
+  }
+
+  /**
+   * Adds two stretches of keys, or takes the second from the first. Either may hold the identity.
+   */
+  public static byte[] sum(byte[] first, byte[] second, boolean subtract) {
+    @Nullable Point[] left = Point.decodeAll(first);
+    @Nullable Point[] right = Point.decodeAll(second);
+    Point[] sums = new Point[left.length];
+    for (int i = 0; i < sums.length; i++) {
+      Point one = left[i];
+      Point other = right[i];
+      if (one == null || other == null) {
+        throw new IllegalArgumentException("a half of the roll holds something that is not a key");
+      }
+      sums[i] = subtract ? one.subtract(other) : one.add(other);
+    }
+    return new Writer(first.length).raw(List.of(Point.encodeAll(sums))).bytes();
+  }
+
+  /** The Diffie-Hellman value of two registrars' keys. */
+  public static byte[] sharedSecret(MemberKey own, byte[] theirs) {
+    return Point.decode(theirs).multiply(own.signing().scalar()).encode();
   }
 
   static Point[] decode(byte[] keys, int firstMember) {

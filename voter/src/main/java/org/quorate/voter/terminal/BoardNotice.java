@@ -18,6 +18,9 @@ import org.quorate.wire.Request;
 public final class BoardNotice {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** A late start that was given a moment ago takes less than this to show. */
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
+
   private BoardNotice() {}
 
   /**
@@ -25,17 +28,16 @@ public final class BoardNotice {
    *
    * @throws IllegalStateException if more than f replicas are joining, so that there is no quorum
    */
-  public static String deadline(Manifest manifest, Network network) throws IOException {
+  public static String deadline(Manifest manifest, Network network)
+      throws IOException, InterruptedException {
     Definition definition = manifest.definition();
     BoardQuery board = new BoardQuery(manifest, network);
-    List<ReplicaStatus> replicas =
-        board.ask(
-            Request.get("/status"),
-            reply -> Json.read(reply.body(), ReplicaStatus.class),
-            definition.quorum(),
-            PATIENCE);
-    if (replicas.stream().filter(r -> r.state() == Health.State.JOINING).count()
-        > definition.faults()) {
+    List<ReplicaStatus> replicas = statuses(board);
+    if (areJoining(definition, replicas)) {
+      Thread.sleep(SECOND_LOOK);
+      replicas = statuses(board);
+    }
+    if (areJoining(definition, replicas)) {
       throw new IllegalStateException(
           "the board is not running, and nothing was cast: its replicas began after voting opened,"
               + " with no log. Tell the organiser. If the board has never run, each replica's"
@@ -46,5 +48,18 @@ public final class BoardNotice {
       deadline = board.provenDeadline(PATIENCE).orElse(deadline);
     }
     return "The deadline is " + Zones.text(deadline, definition.zone()) + ".";
+  }
+
+  private static List<ReplicaStatus> statuses(BoardQuery board) throws IOException {
+    return board.ask(
+        Request.get("/status"),
+        reply -> Json.read(reply.body(), ReplicaStatus.class),
+        board.manifest().definition().quorum(),
+        PATIENCE);
+  }
+
+  private static boolean areJoining(Definition definition, List<ReplicaStatus> replicas) {
+    return replicas.stream().filter(r -> r.state() == Health.State.JOINING).count()
+        > definition.faults();
   }
 }

@@ -9,6 +9,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.AnswerText;
@@ -46,16 +47,25 @@ public final class Dialogue {
 
   /** At a terminal she may try again after a slip; otherwise it is an error. */
   Credential askCode(Manifest manifest) throws IOException {
+    if (manifest.definition().registrars() < 2) {
+      return askCode(manifest, "Your voting code", code -> code);
+    }
+    Credential first = askCode(manifest, "Either of your two voting codes", code -> code);
+    return askCode(manifest, "Your other code", first::and);
+  }
+
+  private Credential askCode(Manifest manifest, String prompt, UnaryOperator<Credential> then)
+      throws IOException {
     if (console == null) {
-      return Credential.parse(manifest, Pasted.code(ask("Your voting code: ")));
+      return then.apply(Credential.parse(manifest, Pasted.code(ask(prompt + ": "))));
     }
     while (true) {
-      char[] typed = console.readPassword("Your voting code (it will not be shown): ");
+      char[] typed = console.readPassword("%s (it will not be shown): ", prompt);
       if (typed == null) {
         throw endOfInput();
       }
       try {
-        return Credential.parse(manifest, Pasted.code(new String(typed)));
+        return then.apply(Credential.parse(manifest, Pasted.code(new String(typed))));
       } catch (IllegalArgumentException mistyped) {
         say(String.valueOf(mistyped.getMessage()));
       }

@@ -2,6 +2,8 @@ package org.quorate.voter.terminal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,8 +36,7 @@ public final class Pasted {
 
   /** The code in a link or a sentence. Anything else only loses the punctuation around it. */
   public static String code(String pasted) {
-    String text = INVISIBLE.matcher(pasted).replaceAll("");
-    text = ESCAPED_DASH.matcher(ESCAPED_MARK.matcher(text).replaceAll("#")).replaceAll("-");
+    String text = plain(pasted);
     String afterMark = text.substring(text.indexOf('#') + 1);
     for (String part : new String[] {afterMark, text}) {
       Matcher code = CODE.matcher(part);
@@ -44,6 +45,18 @@ public final class Pasted {
       }
     }
     return afterMark.split("[?&]", 2)[0].replaceAll("[\\p{P}<>`&&[^\\p{Pd}]]", "");
+  }
+
+  /** Every different code in the text, or else what {@link #code} makes of it. */
+  public static List<String> codes(String pasted) {
+    List<String> found =
+        CODE.matcher(plain(pasted)).results().map(MatchResult::group).distinct().toList();
+    return found.size() > 1 ? found : List.of(code(pasted));
+  }
+
+  private static String plain(String pasted) {
+    String text = INVISIBLE.matcher(pasted).replaceAll("");
+    return ESCAPED_DASH.matcher(ESCAPED_MARK.matcher(text).replaceAll("#")).replaceAll("-");
   }
 
   /**

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -71,8 +72,7 @@ public final class TerminalVote {
   public Ending run(@Nullable String code, boolean @Nullable [] answers, Path data)
       throws IOException, InterruptedException {
     dialogue.say(SafeText.blanked(wording.title()));
-    Credential credential =
-        code == null ? dialogue.askCode(manifest) : Credential.parse(manifest, Pasted.code(code));
+    Credential credential = code == null ? dialogue.askCode(manifest) : read(code);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       Verdict verdict = decide(credential, answers, folder);
@@ -92,6 +92,18 @@ public final class TerminalVote {
       warnOfFork(folder);
       return new Ending(verdict, folder.resolve(RECEIPT));
     }
+  }
+
+  private Credential read(String text) {
+    if (definition.registrars() < 2) {
+      return Credential.parse(manifest, Pasted.code(text));
+    }
+    List<String> codes = Pasted.codes(text);
+    if (codes.size() != 2) {
+      throw new IllegalArgumentException(
+          "two registrars each sent you a code. Put both in the file, each on a line of its own");
+    }
+    return Credential.parse(manifest, codes.get(0)).and(Credential.parse(manifest, codes.get(1)));
   }
 
   private Verdict decide(Credential credential, boolean @Nullable [] answers, DataFolder folder)

@@ -1,0 +1,203 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.cli.Cli.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.quorate.authority.AuthorityNode;
+import org.quorate.board.Part;
+import org.quorate.board.ReplicaNode;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.PortBlock;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.wire.HttpNetwork;
+import org.quorate.wire.Network;
+
+/**
+ * An election that the commands set up, open since a minute ago and for an hour. Its three
+ * authorities and four replicas run in this JVM, by a clock that a test can move.
+ */
+final class SmallElection {
+  static final String SITE = "--site=https://vote.example.org/";
+
+  private static final Pattern CODE = Pattern.compile("(?<![#\\w-])\\w{5}(-\\w{5}){7}");
+
+  final Path dir;
+  final Path election;
+  final Path members;
+  volatile Duration ahead = Duration.ZERO;
+  private final PortBlock ports = PortBlock.reserve();
+  private final Map<String, List<AutoCloseable>> running = new HashMap<>();
+
+  private final Clock clock =
+      ((InstantSource) () -> Instant.now().plus(ahead)).withZone(ZoneOffset.UTC);
+
+  /** Goes as far as the definition. */
+  SmallElection(Path dir, String settings) throws IOException {
+    this.dir = dir;
+    election = dir.resolve("election");
+    members =
+        Files.writeString(
+            dir.resolve("members.csv"),
+            """
+            member_id,name,email
+            01,Ada,ada@example.org
+            02,Bo,bo@example.org
+            03,Cy,cy@example.org
+            04,Di,di@example.org
+            05,Ed,ed@example.org
+            """);
+    newKeys("officer", "officer");
+    StringBuilder file =
+        new StringBuilder(
+            """
+            version = 1
+            title = "Small"
+            questions = ["Agreed?"]
+            members = 5
+            time_zone = "UTC"
+            opens = "%s"
+            closes = "%s"
+            officer_card = "officer.card"
+            %s
+            """
+                .formatted(inMinutes(-1), inMinutes(60), settings));
+    for (String name : List.of("a1", "a2", "a3", "r1", "r2", "r3", "r4")) {
+      String role = name.startsWith("a") ? "authority" : "replica";
+      newKeys(role, name);
+      file.append(
+          "[[%s]]\nname = \"%s\"\ncard = \"%s.card\"\naddress = \"%s\"\n"
+              .formatted(role, name, name, ports.nextAddress()));
+      if (role.equals("replica")) {
+        file.append("peer_address = \"" + ports.nextAddress() + "\"\n");
+      }
+    }
+    command(0, "election", "define", Files.writeString(dir.resolve("election.toml"), file));
+  }
+
+  static String inMinutes(int minutes) {
+    return DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm")
+        .format(Instant.now().plus(Duration.ofMinutes(minutes)).atZone(ZoneOffset.UTC));
+  }
+
+  private void newKeys(String role, String name) {
+    run(0, "keys", "new", role, keys(name), "--card", dir.resolve(name + ".card"));
+  }
+
+  String keys(String name) {
+    return "--keys=" + dir.resolve(name + ".key");
+  }
+
+  /** Runs a command with {@code --election}. */
+  String command(int status, Object... words) {
+    return run(
+        status, Stream.concat(Stream.of(words), Stream.of("--election", election)).toArray());
+  }
+
+  static List<String> codesIn(String text) {
+    return CODE.matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  static void assertHolds(String wanted, String output) {
+    assertTrue(output.contains(wanted), () -> "no \"" + wanted + "\" in:\n" + output);
+  }
+
+  /** From the published roll to the manifest. */
+  void sign() {
+    List.of("a1", "a2", "a3").forEach(j -> command(0, "election", "table", keys(j)));
+    List.of("a1", "a2", "a3").forEach(j -> command(0, "election", "sign", keys(j), "--yes"));
+    command(0, "election", "assemble");
+  }
+
+  /** And on to running nodes, which wait for a late start. */
+  void signAndStart() throws IOException {
+    sign();
+    start("a1", "a2", "a3", "r1", "r2", "r3", "r4");
+  }
+
+  void startLate() {
+    List.of("r1", "r2", "r3").forEach(r -> command(0, "replica", "start-late", keys(r), "--yes"));
+  }
+
+  String id() throws IOException {
+    return "--id=" + ElectionFolder.readManifest(election).idHex();
+  }
+
+  /** Votes yes, each time from a new device. */
+  String vote(int status, String code) throws IOException {
+    Path device = Files.createTempDirectory(dir, "device");
+    Path file = Files.writeString(device.resolve("code"), code);
+    return command(status, "vote", id(), "--code-file", file, "--answers=yes", "--data", device);
+  }
+
+  void start(String... names) throws IOException {
+    for (String name : names) {
+      ElectionFolder folder = ElectionFolder.open(election);
+      Path keyFile = dir.resolve(name + ".key");
+      Path data = dir.resolve(name + "-data");
+      List<AutoCloseable> parts = running.computeIfAbsent(name, _ -> new ArrayList<>());
+      if (name.startsWith("a")) {
+        AuthorityKeyring keys = AuthorityKeyring.read(keyFile);
+        Network network = HttpNetwork.node(keys.tls(), 1);
+        parts.add(network);
+        var config = AuthorityNode.Config.of(folder, keys, data).withClock(clock).withThreads(1);
+        parts.addFirst(AuthorityNode.start(config, network));
+      } else {
+        ReplicaKeyring keys = ReplicaKeyring.read(keyFile);
+        Network network = HttpNetwork.node(keys.tls(), 1);
+        parts.add(network);
+        var config = new ReplicaNode.Config(folder, keys, data, Part.WHOLE, clock, null);
+        parts.addFirst(ReplicaNode.start(config, network));
+      }
+    }
+  }
+
+  void stop(String... names) throws Exception {
+    for (String name : names) {
+      for (AutoCloseable part : running.remove(name)) {
+        part.close();
+      }
+    }
+  }
+
+  /** Waits until {@code quorate status} exits with 0 and says this. */
+  void awaitStatus(String wanted) throws InterruptedException {
+    while (true) {
+      try {
+        if (command(0, "status").contains(wanted)) {
+          return;
+        }
+      } catch (AssertionError notYet) {
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  /** The text of the result, once all have opened. Its files are in {@code result}. */
+  String result() throws Exception {
+    awaitStatus("3 of 3 authorities have opened");
+    run(0, "mirror", election, "--replicas", "--out", dir.resolve("record"));
+    return run(0, "result", dir.resolve("record"), id(), "--out", dir.resolve("result"));
+  }
+
+  void close() throws Exception {
+    stop(running.keySet().toArray(String[]::new));
+    ports.close();
+  }
+}
