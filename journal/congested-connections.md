@@ -4,6 +4,8 @@ Thousands of requests share one HTTP/2 connection: a booth's voters, or a replic
 showed only when such a connection filled up. None gave a wrong answer, and the clients' time-outs and
 retries hid the first three from every drill.
 
+This is about 0.2.0, which ran on Vert.x. [The transport that replaced it](transport-on-netty.md) keeps the bounds and the tests.
+
 ## How we knew
 
 A test of 5,000 concurrent requests had always passed, and then timed out once in CI. Looped six times in each of 96

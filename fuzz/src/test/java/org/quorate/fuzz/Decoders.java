@@ -59,6 +59,7 @@ import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.MaskReply;
 import org.quorate.protocol.MaskRequest;
+import org.quorate.protocol.Notice;
 import org.quorate.protocol.OpenReply;
 import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.Opening;
@@ -77,6 +78,7 @@ import org.quorate.protocol.VoterSession;
 import org.quorate.protocol.WrapKey;
 import org.quorate.protocol.lab.LocalAuthority;
 import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.reader.AddressBook;
 import org.quorate.reader.CredentialStates;
 import org.quorate.reader.Proven;
 import org.quorate.sequencer.Ack;
@@ -229,6 +231,14 @@ final class Decoders {
         "code",
         utf8(election.credential(1).code(election.manifest())),
         input -> Credential.parse(election.manifest(), text(input)));
+    List<Notice.Change> changes =
+        List.of(
+            new Notice.AddServer("a.example:443"),
+            new Notice.Move("a.example:443", "b.example:443"));
+    Notice notice = Notice.sign(manifest, 1, changes, election.secrets(1));
+    AddressBook listed = new AddressBook(manifest.definition());
+    add("notice", notice.encode(), input -> Notice.decode(manifest, input));
+    add("notices", listed.with(notice).encode(), input -> listed.withAll(manifest, input));
     add(
         "roll-proof",
         election.rollProof(1).encode(),

@@ -1,0 +1,20 @@
+# Saying why a node cannot serve
+
+## The problem
+
+Readiness was one flag that meant "has caught up since it started". A replica cut off from all others kept it for good, an authority halted by a
+fork looked like one that was starting, and `status` took any node with the right TLS key for this election's.
+
+## Choices
+
+| for | option | verdict |
+|---|---|---|
+| No quorum | Watch the round number | An idle board has no rounds. |
+| | Count the peers that consensus has heard | It misses a replica that can hear and not send, and counts another election's replicas, whose heartbeats are unsigned. |
+| | Ask each sequencer's `/health` every second | Chosen. It proves both directions from this very process, and the answer names the election. |
+| The wrong election folder | Believe any peer that names another | One liar would make every node unready. It takes f + 1. |
+| A bad certificate | Refuse to start | Only for a key that does not fit. A replica that restarts the day after its certificate expired is still needed for the quorum. |
+| A halted counter | Stop the process | Auditors need its evidence. It refuses POSTs and goes on answering GETs, and servers in other processes ask it every second. |
+
+`status` exits with 1 for a halt, a wrong folder or a bad certificate even while enough nodes are up, since none of them mends by itself. One lying
+node can therefore make it fail, and is named in the table.
