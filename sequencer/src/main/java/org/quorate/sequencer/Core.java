@@ -141,9 +141,9 @@ final class Core implements AutoCloseable {
     effects.sends().stream()
         .filter(send -> !(send.message() instanceof Block))
         .forEach(send -> mail.add(send.to(), send.message()));
-    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
     dropCommitted();
     long gossipAt = gossip.spread(now, mail);
+    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
     mail.sendAll(outbox);
 
     journal.compactIfLarge(simplex::snapshot);
@@ -279,6 +279,12 @@ final class Core implements AutoCloseable {
     public void commit(History history) {
       long before = ledger.size();
       chain.append(history);
+      // Catching up, it would only decode blocks that nobody waits for any more.
+      if (simplex.isReady()) {
+        for (Block block : history.blocks()) {
+          Payload.decode(block.payload()).forEach(one -> heads.awaitedBy(one.header().origin()));
+        }
+      }
       grewFrom(before);
     }
 

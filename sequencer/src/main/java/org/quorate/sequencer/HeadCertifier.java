@@ -1,5 +1,6 @@
 package org.quorate.sequencer;
 
+import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,9 @@ import org.quorate.tlog.TreeHead;
 /**
  * Signs this replica's heads and gathers a quorum of signatures on them. It keeps nothing on disk:
  * whoever lacks a certified head for its latest size asks the others to sign again.
+ *
+ * <p>Voters wait only at the replicas whose batches a commit holds. Under load the others get the
+ * signature with the next round's vote, which saves a third of all messages.
  */
 final class HeadCertifier {
   /** Of many commits in one turn, only this many latest are signed: no peer waits for the rest. */
@@ -20,6 +24,9 @@ final class HeadCertifier {
 
   /** Sizes remembered for each replica: a few seconds of rounds, by which replicas may differ. */
   private static final int MAX_SIZES = 256;
+
+  /** A signature waits this long at most for other mail, and only if the last was as recent. */
+  private static final long POSTPONED_MS = Long.getLong("quorate.x.postpone", 22);
 
   private record Own(TreeHead head, byte[] signature) {}
 
@@ -42,6 +49,10 @@ final class HeadCertifier {
   private final TreeMap<Long, Own> signed = new TreeMap<>();
   private final List<TreeMap<Long, Offer>> offers = new ArrayList<>();
   private final boolean[] asking;
+  private final BitSet waiting = new BitSet();
+  private final List<List<HeadVote>> postponed = new ArrayList<>();
+  private long signedAt = -Timing.NEVER;
+  private long postponedUntil = Timing.NEVER;
   private @Nullable Own latest;
   private long askAt = Timing.NEVER;
   private long certifiedSize;
@@ -55,6 +66,7 @@ final class HeadCertifier {
     asking = new boolean[members.size() + 1];
     for (int replica = 0; replica <= members.size(); replica++) {
       offers.add(new TreeMap<>());
+      postponed.add(new ArrayList<>());
     }
   }
 
@@ -72,6 +84,11 @@ final class HeadCertifier {
     if (unsigned.size() > MAX_SIGNED_PER_TURN) {
       unsigned.removeFirst();
     }
+  }
+
+  /** Notes a replica that has voters waiting for the next head. */
+  void awaitedBy(int origin) {
+    waiting.set(origin);
   }
 
   void receive(int peer, HeadVote vote) {
@@ -96,9 +113,12 @@ final class HeadCertifier {
       latest = own;
       askAt = now + timing.beatMs();
       for (int peer : others) {
-        mail.add(peer, new HeadVote(head.size(), own.signature(), first));
+        postponed.get(peer).add(new HeadVote(head.size(), own.signature(), first));
       }
+      postponedUntil = now - signedAt > POSTPONED_MS ? now : Math.min(postponedUntil, now + POSTPONED_MS);
+      signedAt = now;
     }
+    sendPostponed(now, mail);
     for (Own own : signed.descendingMap().values()) {
       if (certify(own)) {
         break;
@@ -119,7 +139,20 @@ final class HeadCertifier {
     if (ask) {
       askAt = now + timing.beatMs();
     }
-    return askAt;
+    return Math.min(askAt, postponedUntil);
+  }
+
+  private void sendPostponed(long now, Mailbag mail) {
+    boolean left = false;
+    for (int peer : others) {
+      if (now >= postponedUntil || waiting.get(peer) || mail.hasMailFor(peer)) {
+        postponed.get(peer).forEach(vote -> mail.add(peer, vote));
+        postponed.get(peer).clear();
+      }
+      left |= !postponed.get(peer).isEmpty();
+    }
+    waiting.clear();
+    postponedUntil = left ? postponedUntil : Timing.NEVER;
   }
 
   private boolean certify(Own own) {

@@ -29,6 +29,10 @@ final class Mailbag {
     addIfRoom(envelope(peer).heads(), vote);
   }
 
+  boolean hasMailFor(int peer) {
+    return envelopes.containsKey(peer);
+  }
+
   void sendAll(Outbox outbox) {
     envelopes.forEach((peer, envelope) -> outbox.send(peer, envelope.encode()));
     histories.forEach(
