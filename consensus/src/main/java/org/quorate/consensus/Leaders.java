@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.TreeMap;
 
 /**
  * Which replicas to pass over when their turn comes: those whose votes lag, which costs no turn to
@@ -16,39 +16,47 @@ final class Leaders {
 
   private static final int MAX_FAULTS = 10;
 
-  private record Notarized(long round, long at) {}
+  /** After this many late votes in a row, a peer lags until one is in time. */
+  private static final int LATE_VOTES = 3;
+
+  private static final int ROUNDS_REMEMBERED = 64;
 
   private final Timing timing;
   private final Peers peers;
   private final int[] faults;
   private final long[] benchedUntil;
-  private final ArrayDeque<Notarized> recent = new ArrayDeque<>();
-
-  /** The latest round whose votes should all be here by now. */
-  private long overdueRound;
+  private final int[] lateVotes;
+  private final TreeMap<Long, Long> notarizedAt = new TreeMap<>();
 
   Leaders(Membership members, Timing timing, Peers peers) {
     this.timing = timing;
     this.peers = peers;
+    lateVotes = new int[members.size() + 1];
     faults = new int[members.size() + 1];
     benchedUntil = new long[members.size() + 1];
   }
 
   void notarized(long round, long now) {
-    recent.add(new Notarized(round, now));
-    expectVotesFrom(now - timing.timeoutMs());
-  }
-
-  /** Takes in the rounds that were notarized at or before this time. */
-  void expectVotesFrom(long time) {
-    while (!recent.isEmpty() && recent.element().at() <= time) {
-      overdueRound = Math.max(overdueRound, recent.remove().round());
+    notarizedAt.put(round, now);
+    if (notarizedAt.size() > ROUNDS_REMEMBERED) {
+      notarizedAt.pollFirstEntry();
     }
   }
 
-  /** Whether a quorum has been well ahead of the peer: it is slow, silent or catching up. */
-  boolean lags(int peer) {
-    return peers.votedThrough(peer) < overdueRound;
+  /** Notes a vote to notarize. It is late if its round was notarized before {@code cutOff}. */
+  void voted(int peer, long round, long cutOff) {
+    boolean late = notarizedAt.getOrDefault(round, Timing.NEVER) < cutOff;
+    lateVotes[peer] = late ? Math.min(LATE_VOTES, lateVotes[peer] + 1) : 0;
+  }
+
+  /** Whether the peer's votes come late, or one is missing that was due by {@code cutOff}. */
+  boolean lags(int peer, long cutOff) {
+    return lateVotes[peer] == LATE_VOTES || isAbsent(peer, cutOff);
+  }
+
+  boolean isAbsent(int peer, long cutOff) {
+    var missed = notarizedAt.higherEntry(peers.votedThrough(peer));
+    return missed != null && missed.getValue() < cutOff;
   }
 
   boolean isBenched(int leader, long now) {

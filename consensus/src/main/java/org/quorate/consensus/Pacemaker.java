@@ -20,6 +20,8 @@ final class Pacemaker {
   /** The patience is this many times the usual wait for a proposal, or for its notarization. */
   private static final int PATIENCE_FACTOR = 4;
 
+  private static final int TARDY_FACTOR = 3;
+
   /** The patience is at least this part of the least time-out. */
   private static final int LEAST_PATIENCE_PART = 8;
 
@@ -37,6 +39,7 @@ final class Pacemaker {
   private final Median proposalWait;
   private final Median voteWait;
   private long lastNotarizedAt = -Timing.NEVER;
+  private long committedAt = -Timing.NEVER;
   private int timeoutsSinceCommit;
   private int skipsSinceWait;
   private long workSince = Timing.NEVER;
@@ -65,6 +68,11 @@ final class Pacemaker {
         : Math.clamp(usual, timing.timeoutMs() / LEAST_PATIENCE_PART, timeout());
   }
 
+  /** A wait beyond this is worth passing a replica over for, though not giving a round up. */
+  private long tardy(Median usual) {
+    return Math.max(timing.paceMs(), TARDY_FACTOR * usual.value());
+  }
+
   /** Returns the time from which a peer counts as silent. */
   long silentAt(int peer) {
     return peers.silentAt(peer, Math.min(timeout(), MAX_SILENCE_FACTOR * timing.timeoutMs()));
@@ -86,16 +94,16 @@ final class Pacemaker {
 
   /** Returns the time at which to nullify the round, as things stand. */
   long deadline(Round round, long now) {
-    leaders.expectVotesFrom(now - patience() / 3);
+
     int leader = members.leader(round.number);
-    boolean passedOver = leader != self && (leaders.lags(leader) || leaders.isBenched(leader, now));
+    boolean passedOver = isPassedOver(leader, now);
     if (!isWorking() && round.givenUpCount() == 0) {
       // Between two bursts of work there is time to get such a leader out of the way.
       boolean betweenBursts = now - lastNotarizedAt < timing.beatMs();
       return passedOver && betweenBursts && skipsSinceWait < members.size() ? now : Timing.NEVER;
     }
     if (round.proposal == null) {
-      round.awaitedSince = workSince;
+      round.awaitedSince = Math.max(workSince, committedAt);
     }
     long full = workSince + timeout();
     boolean cannotBeFinalized = round.givenUpCount() > members.faults();
@@ -115,6 +123,33 @@ final class Pacemaker {
     return isWorking() ? Math.min(workSince + patience(), silentAt(leader)) : full;
   }
 
+  /** The replicas that this one would pass over, as {@link Status#slowLeaders}. */
+  long slowLeaders(long now) {
+    long slow = 0;
+    for (int leader = 1; leader <= members.size(); leader++) {
+      slow |= findsSlow(leader, now) ? 1L << (leader - 1) : 0;
+    }
+    return slow;
+  }
+
+  private boolean findsSlow(int leader, long now) {
+    return leader != self
+        && (leaders.lags(leader, now - tardy(voteWait)) || leaders.isBenched(leader, now));
+  }
+
+  /**
+   * It takes more than f opinions, and then all act on them. A replica that gave up by its own
+   * opinion alone would keep a good block from being finalized while f others are down.
+   */
+  private boolean isPassedOver(int leader, long now) {
+    int opinions = 0;
+    for (int replica = 1; replica <= members.size(); replica++) {
+      opinions +=
+          (replica == self ? findsSlow(leader, now) : peers.findsSlow(replica, leader)) ? 1 : 0;
+    }
+    return leader != self && opinions > members.faults();
+  }
+
   private boolean hasLeft(int peer, Round round) {
     return round.hasGivenUp(peer) || peers.abstains(peer, round.number);
   }
@@ -125,7 +160,9 @@ final class Pacemaker {
     for (int replica = 1; replica <= members.size(); replica++) {
       boolean present =
           replica == self
-              || (!hasLeft(replica, round) && now < silentAt(replica) && !leaders.lags(replica));
+              || (!hasLeft(replica, round)
+                  && now < silentAt(replica)
+                  && !leaders.isAbsent(replica, now - patience()));
       if (present && round.vote(Kind.NOTARIZE, replica) == null) {
         undecided++;
       }
@@ -148,6 +185,8 @@ final class Pacemaker {
       // More rounds have failed than there are faulty leaders, so the network is to blame.
       leaders.forgiveAll();
     } else {
+      // It counts twice, since every waiting voter has paid for it.
+      leaders.wastedTurn(leader, now);
       leaders.wastedTurn(leader, now);
     }
   }
@@ -155,6 +194,7 @@ final class Pacemaker {
   /** Notes that a round's block is notarized, and judges how soon its leader sent it. */
   void notarized(Round round, long now) {
     leaders.notarized(round.number, now);
+    long previousAt = lastNotarizedAt;
     lastNotarizedAt = now;
     Block proposal = round.proposal;
     if (proposal == null || round.proposedAt > now) {
@@ -162,9 +202,12 @@ final class Pacemaker {
     }
     voteWait.add(Math.min(now - round.proposedAt, timeout()));
     // An honest leader with nothing new waits before it proposes an empty block.
+    // One whose last block is not final yet may have had nothing new for much of the wait.
+    boolean waitedForLeader = committedAt >= previousAt && committedAt <= round.proposedAt;
     if (proposal.payload().length > 0) {
-      long waited = Math.clamp(round.proposedAt - round.awaitedSince, 0, timeout());
-      if (waited > patience() / 2) {
+      long waited =
+          waitedForLeader ? Math.clamp(round.proposedAt - round.awaitedSince, 0, timeout()) : 0;
+      if (waited > Math.min(tardy(proposalWait), patience())) {
         leaders.wastedTurn(members.leader(round.number), now);
       } else {
         leaders.usedTurn(members.leader(round.number));
@@ -173,7 +216,14 @@ final class Pacemaker {
     }
   }
 
-  void committed() {
+  void heard(int peer, Vote vote, long now) {
+    if (vote.kind() == Kind.NOTARIZE) {
+      leaders.voted(peer, vote.subject().round(), now - tardy(voteWait));
+    }
+  }
+
+  void committed(long now) {
+    committedAt = now;
     timeoutsSinceCommit = 0;
     skipsSinceWait = 0;
   }

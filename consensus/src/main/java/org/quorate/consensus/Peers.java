@@ -56,6 +56,11 @@ final class Peers {
     return status == null ? 0 : status.committed();
   }
 
+  boolean findsSlow(int peer, int leader) {
+    Status status = statuses[peer];
+    return status != null && (status.slowLeaders() >> (leader - 1) & 1) != 0;
+  }
+
   boolean abstains(int peer, long round) {
     Status status = statuses[peer];
     return status != null && status.abstainsThrough() >= round;

@@ -23,6 +23,7 @@ final class Repair {
   private long proposalRepeatedAt = -Timing.NEVER;
   private long roundAtLastBeat;
   private boolean saidIdle;
+  private long saidSlow;
 
   Repair(
       int self,
@@ -60,8 +61,12 @@ final class Repair {
     lastBeatAt = -Timing.NEVER;
   }
 
-  void run(long round, long missing, boolean idle, long now, Effects effects) {
+  void run(long round, long missing, boolean idle, long slowLeaders, long now, Effects effects) {
     saidIdle &= idle;
+    if ((slowLeaders & ~saidSlow) != 0 && effects.due(lastBeatAt + 2 * timing.paceMs(), now)) {
+      roundAtLastBeat = 0;
+      beatAtOnce();
+    }
     boolean beat = effects.due(nextBeatAt(), now);
     if (beat) {
       if (round == roundAtLastBeat) {
@@ -70,6 +75,7 @@ final class Repair {
       roundAtLastBeat = round;
       lastBeatAt = now;
       saidIdle = idle;
+      saidSlow = slowLeaders;
       effects.due(nextBeatAt(), now);
     }
     long committed = tree.committed().round();
@@ -89,7 +95,15 @@ final class Repair {
         long abstains = recovery.abstainsThrough();
         effects.send(
             peer,
-            new Status(recovery.incarnation(), echo, round, committed, missing, abstains, idle));
+            new Status(
+                recovery.incarnation(),
+                echo,
+                round,
+                committed,
+                missing,
+                abstains,
+                idle,
+                slowLeaders));
       }
     }
     restarted = 0;

@@ -115,7 +115,10 @@ public final class Simplex {
     Decoder.require(from != self && members.contains(from), "the sender is not a peer");
     switch (message) {
       case Block block -> receiveProposal(from, block, now);
-      case Vote vote -> count(from, vote, now);
+      case Vote vote -> {
+        pacemaker.heard(from, vote, now);
+        count(from, vote, now);
+      }
       case QuorumCertificate certificate -> receiveCertificate(from, certificate, now);
       case Status status -> receiveStatus(from, status);
       case Fetch fetch -> historyServer.request(from, fetch);
@@ -143,7 +146,13 @@ public final class Simplex {
     Footing footing = footing(tree.at(current));
     fetcher.want(firstAbsent(footing), now, effects);
     historyServer.answer(now, effects);
-    repair.run(current, footing.missing(), isReady() && !pacemaker.isWorking(), now, effects);
+    repair.run(
+        current,
+        footing.missing(),
+        isReady() && !pacemaker.isWorking(),
+        pacemaker.slowLeaders(now),
+        now,
+        effects);
     Effects done = effects;
     effects = new Effects(others);
     return done;
@@ -252,7 +261,7 @@ public final class Simplex {
       }
       application.commit(new History(chain.blocks(), next));
       tree.markCommitted(next);
-      pacemaker.committed();
+      pacemaker.committed(now);
     }
     behindSince = Timing.NEVER;
   }
@@ -314,6 +323,7 @@ public final class Simplex {
     if (block == null || round.refused || round.vote(Kind.NOTARIZE, self) != null) {
       return;
     }
+    round.refused = tree.isRuledOut(block.parent());
     if (tree.footing(block).block() == null || tree.chainTo(block.parent()).absent() != null) {
       return;
     }

@@ -11,6 +11,7 @@ package org.quorate.consensus;
  * @param missing a round whose certificates it lacks, or 0
  * @param abstainsThrough it will not propose, notarize or finalize in this round or earlier ones
  * @param idle it has no work, so its next status may be a whole idle beat away
+ * @param slowLeaders bit r - 1 is set if it would pass over replica r as leader
  */
 public record Status(
     long incarnation,
@@ -19,15 +20,29 @@ public record Status(
     long committed,
     long missing,
     long abstainsThrough,
-    boolean idle)
+    boolean idle,
+    long slowLeaders)
     implements Message {
+  /** From a replica that finds no leader slow. */
+  public Status(
+      long incarnation,
+      long echo,
+      long round,
+      long committed,
+      long missing,
+      long abstainsThrough,
+      boolean idle) {
+    this(incarnation, echo, round, committed, missing, abstainsThrough, idle, 0);
+  }
+
   @Override
   public void write(Encoder out) {
     out.u64(incarnation).u64(echo).u64(round).u64(committed).u64(missing);
-    out.u64(abstainsThrough).flag(idle);
+    out.u64(abstainsThrough).flag(idle).u64(slowLeaders);
   }
 
   static Status read(Decoder in) {
-    return new Status(in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.flag());
+    return new Status(
+        in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.flag(), in.u64());
   }
 }

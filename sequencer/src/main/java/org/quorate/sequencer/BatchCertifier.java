@@ -166,6 +166,8 @@ public final class BatchCertifier<B> {
     boolean signed = signature != null && signature.length == Signatures.BYTES;
     if (!signed || now - ask.sentAt > patience()) {
       blame(ask, now);
+    } else if (ask.verify && now - ask.sentAt > Math.max(LEAST_PATIENCE_MS / 2, 2 * usualMs)) {
+      record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
     } else if (ask.verify) {
       record(ask.replica, ask.worker).verifiedPromptly(now);
     }

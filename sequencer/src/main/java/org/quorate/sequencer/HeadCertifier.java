@@ -1,8 +1,8 @@
 package org.quorate.sequencer;
 
-import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -115,7 +115,8 @@ final class HeadCertifier {
       for (int peer : others) {
         postponed.get(peer).add(new HeadVote(head.size(), own.signature(), first));
       }
-      postponedUntil = now - signedAt > POSTPONED_MS ? now : Math.min(postponedUntil, now + POSTPONED_MS);
+      postponedUntil =
+          now - signedAt > POSTPONED_MS ? now : Math.min(postponedUntil, now + POSTPONED_MS);
       signedAt = now;
     }
     sendPostponed(now, mail);

@@ -18,6 +18,7 @@ final class WorkerRecord {
   private int trialsLeft;
   private int strikes;
   private int prompt;
+  private boolean wasSlow;
   private long struckAt = Long.MIN_VALUE;
   private long nextTrialAt;
 
@@ -39,7 +40,16 @@ final class WorkerRecord {
     return due;
   }
 
+  /** Once may be chance. Twice running is a fault, though nothing was asked again for it. */
+  void verifiedSlowly(long askedAt, long now) {
+    if (wasSlow || !isQuick()) {
+      failed(askedAt, true, now);
+    }
+    wasSlow = true;
+  }
+
   void verifiedPromptly(long now) {
+    wasSlow = false;
     if (trialsLeft > 0) {
       trialsLeft--;
       nextTrialAt = now;

@@ -113,6 +113,11 @@ final class SimChecker {
     tree.append(Hash.of(item.leafHash()));
   }
 
+  /** Beyond every head if it is not in the log. */
+  long positionOf(Item item) {
+    return logged.contains(item) ? log.lastIndexOf(item) + 1L : Long.MAX_VALUE;
+  }
+
   void reachedSize(long size) {
     if (size == size()) {
       heads.computeIfAbsent(size, _ -> tree.head());

@@ -7,6 +7,7 @@ import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.History;
+import org.quorate.consensus.Membership;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Signatures;
@@ -29,8 +30,14 @@ enum SimLiar {
   FORGE,
   /** Builds on old parents, and proposes in others' rounds. */
   REWIND,
+  /** Proposes early on a parent that does not exist. */
+  BAD_PARENT,
+  /** Holds its proposals back, for a little less than the others wait. */
+  SLOW_LEADER,
   /** Tells starting replicas that nothing has happened, or that far too much has. */
   MISREPORT;
+
+  private static final int SLOW_LEADER_MS = 35;
 
   Envelope rewrite(int self, int to, Envelope honest, Simulation world) {
     Random random = world.random;
@@ -48,6 +55,15 @@ enum SimLiar {
         }
         case FORGE -> forge(message, keys, random, out);
         case REWIND -> rewind(message, keys, world.checker, out);
+        case BAD_PARENT -> proposeOnNothing(message, self, world.members, out);
+        case SLOW_LEADER -> {
+          if (message instanceof Block) {
+            Envelope late = new Envelope(List.of(), List.of(message), List.of());
+            world.after(SLOW_LEADER_MS, () -> world.transmit(world.replica(self), to, late));
+          } else {
+            out.add(message);
+          }
+        }
         case MISREPORT -> out.add(message instanceof Status s ? misreport(s, to) : message);
       }
     }
@@ -102,6 +118,19 @@ enum SimLiar {
       propose(new Block(block.round(), seen.parentOf(block.parent()), block.payload()), keys, out);
       propose(new Block(block.round() + 1, block.parent(), new byte[0]), keys, out);
     } else {
+      out.add(message);
+    }
+  }
+
+  private static void proposeOnNothing(
+      Message message, int self, Membership members, List<Message> out) {
+    if (message instanceof Vote vote && members.leader(vote.subject().round() + 1) == self) {
+      long round = vote.subject().round();
+      out.add(
+          new Block(
+              round + 1, new BlockId(round, Digest.hash("nothing", new byte[0])), new byte[0]));
+    }
+    if (!(message instanceof Block)) {
       out.add(message);
     }
   }
