@@ -3,6 +3,9 @@
 The page must run the voter's whole side, finish within 2 s of the review, and never make a second
 ballot, on a device whose tab can be reloaded, duplicated or cut off at any moment.
 
+This is the first design. [A slow phone](page-on-a-phone.md), [one device and many people](one-device.md) and
+[a site that outlives its nodes](site-after-the-close.md) say what changed since.
+
 ## Arithmetic
 
 `@noble/curves` has no constant-time multi-scalar multiplication, so each secret term is a
@@ -43,8 +46,7 @@ cast it.
 It was first kept in local storage under a Web Lock. We assumed that `setItem` had saved it, and tested
 only reloads. The independent check killed Chromium 0.3 s and 4.4 s after the post, and both times she
 was asked again and posted a second ballot: Chromium writes local storage seconds later. The second
-time, the page had already told her that her ballot was safe. Local storage is now only read, for
-ballots saved before the change.
+time, the page had already told her that her ballot was safe.
 
 Answers and booth messages are never stored, so a reload before the ballot exists asks the questions
 again. Saving the answers would be kinder, and would leave her vote on the disk. The code is kept in

@@ -48,7 +48,7 @@ const tls = { key: "key.pem", cert: "cert.pem" };
 const site = createSecureServer(
   { key: readFileSync(cluster.path(tls.key)), cert: readFileSync(cluster.path(tls.cert)) },
   ({ url }, response) => {
-    const name = url === "/" ? "index.html" : url.slice(1);
+    const name = url.slice(1).replace(/\?.*/, "") || "index.html";
     try {
       const body = gzipSync(readFileSync(cluster.path("site", name)));
       const headers = { "content-encoding": "gzip", "cache-control": "max-age=600" };

@@ -1,5 +1,5 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
-import { isTooOld } from "./device/browser.ts";
+import { isTooOld, ownAddress } from "./device/browser.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { Frame, type PageName } from "./ui/frame.ts";
@@ -13,7 +13,7 @@ import { VotePage } from "./ui/vote-page.ts";
 
 /** With no options, so that it meets the HTML's preload. */
 async function ownFile(name: string): Promise<Response> {
-  const response = await fetch(name);
+  const response = await fetch(ownAddress(name));
   if (!response.ok) throw new Error(`${name}: HTTP ${response.status}`);
   return response;
 }

@@ -6,13 +6,14 @@ import type { Client } from "../client/client.ts";
 import { httpNetwork } from "../client/network.ts";
 import type { Bytes } from "../protocol/bytes.ts";
 import type { Connect, Requests } from "../worker.ts";
+import { ownAddress } from "./browser.ts";
 
 export type RemoteClient = Remote<Client>;
 
 declare const trustedTypes: { createPolicy<Rules>(name: string, rules: Rules): Rules } | undefined;
 
 function startWorker(): Worker {
-  const rules = { createScriptURL: (_: string) => "worker.js" };
+  const rules = { createScriptURL: (_: string) => ownAddress("worker.js") };
   const policy =
     typeof trustedTypes === "undefined" ? rules : trustedTypes.createPolicy("worker", rules);
   return new Worker(policy.createScriptURL(""));

@@ -34,6 +34,13 @@ import {
 import { hash } from "./hash.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 import { allBits, complete } from "./questions.ts";
+import {
+  type Committed,
+  Once,
+  type Opened,
+  type Prepared,
+  type Responded,
+} from "./session-states.ts";
 import { combine, dot, pack, plus, share, weights } from "./sharing.ts";
 import {
   encodeSlots,
@@ -56,59 +63,6 @@ export class FalseMasks extends Error {
 }
 
 const Step = { open: 1, mask: 2, commit: 3, respond: 4 } as const;
-
-interface Opened {
-  /** E. */
-  readonly id: Bytes;
-  /** Member, sealer and E, encoded. */
-  readonly name: Bytes;
-  /** B_q. */
-  readonly blinders: Point[];
-}
-
-/** Her random choices, and all of her first move that does not depend on her answers. */
-interface Prepared extends Opened {
-  readonly a: Scalar[];
-  readonly blinds: Record<"tau" | "xi" | "eta" | "zeta" | "c", Scalar>;
-  readonly salt: Bytes;
-  /** Each bit's part of X~, if it is 0 and if it is 1. */
-  readonly xParts: [Point, Point][];
-  readonly y: Point;
-  readonly z: Point;
-}
-
-interface Committed extends Prepared {
-  readonly slots: Slot[];
-  readonly masks: ReturnType<typeof masksOf>;
-  readonly bits: Scalar[];
-  /** y~. */
-  readonly shares: Scalar[];
-}
-
-interface Responded extends Committed {
-  /** T, X, Y and Z, encoded. */
-  readonly first: Bytes;
-  readonly points: Record<"T" | "X" | "Y" | "Z" | "N", Point>;
-  readonly digest: Bytes;
-  readonly e: Scalar;
-  readonly w: Scalar[];
-}
-
-/** A state that can be taken once, so that she never answers two challenges to one commit. */
-class Once<T> {
-  value: T | undefined;
-
-  peek(): T {
-    if (this.value === undefined) throw new Error("the session is not at this step");
-    return this.value;
-  }
-
-  take(): T {
-    const value = this.peek();
-    this.value = undefined;
-    return value;
-  }
-}
 
 export class Session {
   private readonly bases: Generators;

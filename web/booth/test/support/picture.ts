@@ -17,18 +17,18 @@ await cluster.setUp({
 try {
   await cluster.start(...cluster.addresses.keys());
   const browser = await launch(cluster.certificateHash);
-  const desktop = await newDevice(browser, { viewport: { width: 860, height: 830 } });
+  const desktop = await newDevice(browser, { viewport: { width: 860, height: 940 } });
   await desktop.goto(`${cluster.site}#${cluster.codes[0]}`);
   await answer(desktop, (q) => q !== 1);
   await press(desktop, "Change my answers");
   await heading(desktop, "Your ballot");
-  const phone = await newDevice(browser, { ...PHONE, viewport: { width: 375, height: 830 } });
+  const phone = await newDevice(browser, { ...PHONE, viewport: { width: 375, height: 940 } });
   await phone.goto(`${cluster.site}#${cluster.codes[1]}`);
   await answer(phone, () => true);
   await cast(phone);
 
   const shots = [await desktop.screenshot(), await phone.screenshot()];
-  const sheet = await newDevice(browser, { viewport: { width: 1311, height: 880 } });
+  const sheet = await newDevice(browser, { viewport: { width: 1311, height: 990 } });
   await sheet.setContent(
     `<body style="margin:24px;display:flex;gap:24px">${shots
       .map(

@@ -26,7 +26,8 @@ import org.quorate.wire.Response;
  * Serves an election's pages on loopback, and relays their requests to the manifest's nodes, whose
  * self-signed certificates no browser trusts.
  *
- * <p>For demonstrations only. A relay sees every mask and the ballot, and so could read the vote.
+ * <p>For demonstrations only. It sees the masks in their wrapping, which with her keys are a
+ * receipt, and speaks for every node.
  */
 public final class DemoSite implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";

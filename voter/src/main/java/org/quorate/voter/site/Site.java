@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.reader.Endpoints;
@@ -34,18 +35,22 @@ public final class Site {
   private final Map<String, byte[]> files = new LinkedHashMap<>();
 
   private Site(Manifest manifest, byte[] texts, String relay, String origins) throws IOException {
-    String template =
-        new String(resource("page.html"), UTF_8)
-            .replace("{{id}}", manifest.idHex())
-            .replace("{{relay}}", relay)
-            .replace("{{origins}}", origins);
-    PAGES.forEach(
-        (name, page) -> files.put(name, template.replace("{{page}}", page).getBytes(UTF_8)));
     for (String name : List.of("page.js", "worker.js", "old-browser.js", "page.css")) {
       files.put(name, resource(name));
     }
     files.put("texts.json", texts);
     files.put("manifest", manifest.encode());
+    // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
+    CRC32C edition = new CRC32C();
+    files.values().forEach(edition::update);
+    String template =
+        new String(resource("page.html"), UTF_8)
+            .replace("{{id}}", manifest.idHex())
+            .replace("{{edition}}", Long.toHexString(edition.getValue()))
+            .replace("{{relay}}", relay)
+            .replace("{{origins}}", origins);
+    PAGES.forEach(
+        (name, page) -> files.put(name, template.replace("{{page}}", page).getBytes(UTF_8)));
   }
 
   /**

@@ -30,7 +30,9 @@ class SiteTest {
     for (String page : new String[] {"index.html", "receipt.html", "status.html"}) {
       String html = Files.readString(folder.resolve(page));
       assertTrue(html.contains("data-election=\"" + manifest.idHex() + "\""));
-      assertTrue(html.matches("(?s).*connect-src 'self'( https://[ar][1-7]:1){14};.*"), html);
+      assertTrue(
+          html.matches("(?s).*connect-src 'self'( https://[ar][1-7]:1| https://a7:2){15};.*"),
+          html);
       assertFalse(html.contains("{{"));
     }
     assertArrayEquals(manifest.encode(), Files.readAllBytes(folder.resolve("manifest")));
