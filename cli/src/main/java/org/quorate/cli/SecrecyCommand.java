@@ -20,6 +20,7 @@ import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Definition;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.PublicFiles;
@@ -28,6 +29,7 @@ import org.quorate.protocol.lab.Answers;
 import org.quorate.protocol.lab.CarriedNotes;
 import org.quorate.protocol.lab.Coalition;
 import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.protocol.lab.SecondBallotTrial;
 import org.quorate.reader.CertifiedLog;
 import org.quorate.reader.HeadTracker;
 import org.quorate.reader.PublicRecord;
@@ -94,12 +96,41 @@ final class SecrecyCommand implements Callable<Integer> {
       description = "In memory only: who pools their secrets. Default: ${DEFAULT-VALUE}.")
   Set<Integer> colluders;
 
+  @Option(
+      names = "--second-ballot",
+      description = "Instead, let one authority compare two ballots of a member, in each version.")
+  boolean secondBallot;
+
   @ArgGroup(exclusive = false)
   @Nullable Recorded recorded;
 
   @Override
   public Integer call() throws IOException {
+    if (secondBallot) {
+      return compareBallots();
+    }
     return recorded == null ? inMemory() : onRecord(recorded);
+  }
+
+  /** Version 1 is the control. */
+  private int compareBallots() {
+    BallotLayout layout = Rehearsal.standard(1).layout();
+    boolean[] first = Answers.random(layout, Entropy.secure());
+    boolean[] second = Answers.random(layout, Entropy.secure());
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "With three authorities down, a member votes %s and then %s.%n",
+        Answers.format(first), Answers.format(second));
+    boolean held = true;
+    for (int version = 1; version <= Definition.VERSION; version++) {
+      Optional<List<Integer>> read = SecondBallotTrial.run(version, first, second);
+      held &= read.isPresent() == (version == 1);
+      out.printf(
+          "Version %d: one authority reads %s.%n",
+          version, read.map(changes -> "her changes, " + changes).orElse("nothing"));
+    }
+    out.flush();
+    return held ? 0 : 1;
   }
 
   private int inMemory() {

@@ -68,6 +68,8 @@ class LabCommandsTest {
   @Test
   void threeColludersCanExplainAnyAnswersAndFourReadTheBallot() {
     assertTrue(run(0, "secrecy", "--claim", CLAIMED).contains(CLAIMED + "  fits"));
+    assertTrue(
+        run(0, "secrecy", "--second-ballot").contains("Version 2: one authority reads nothing"));
     assertTrue(run(1, "secrecy", "--colluders", "1,3,5,7").contains("They read the ballot"));
   }
 }

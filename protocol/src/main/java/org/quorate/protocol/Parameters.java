@@ -75,10 +75,6 @@ public record Parameters(
     return digitBits(members);
   }
 
-  public int questions() {
-    return layout.rules().size();
-  }
-
   /** How many bits are packed and counted. A question of yes or no is one. */
   public int answers() {
     return layout.answers();

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -13,23 +12,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.protocol.BallotLayout;
-import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Parameters;
 
 /** A member makes two ballots while three authorities are down, and a fourth compares them. */
 class SecondBallotTest {
   private static final boolean[] LAPTOP = Answers.parse("10110", 5);
   private static final boolean[] PHONE = Answers.parse("00111", 5);
-  private static final Set<Integer> DOWN = Set.of(2, 5, 7);
 
   @Test
   void inVersion1OneAuthorityReadsEveryAnswerThatSheChanged() {
-    assertEquals(Optional.of(List.of(-1, 0, 0, 0, 1)), changes(1));
+    assertEquals(Optional.of(List.of(-1, 0, 0, 0, 1)), SecondBallotTrial.run(1, LAPTOP, PHONE));
   }
 
   @Test
   void inVersion2ItReadsNothing() {
-    assertEquals(Optional.empty(), changes(2));
+    assertEquals(Optional.empty(), SecondBallotTrial.run(2, LAPTOP, PHONE));
   }
 
   @ParameterizedTest
@@ -44,19 +41,5 @@ class SecondBallotTest {
     Set<Integer> tooMany = Set.copyOf(all.subList(0, most + 1));
     assertThrows(
         IllegalArgumentException.class, () -> election.ballots(0, List.of(PHONE), tooMany));
-  }
-
-  private static Optional<List<Integer>> changes(int version) {
-    Rehearsal election =
-        Rehearsal.create(new Parameters(7, 4, BallotLayout.plain(5), 3, 3, version), new Random(1));
-    return view(election, LAPTOP).changesIn(view(election, PHONE));
-  }
-
-  private static Coalition view(Rehearsal election, boolean[] answers) {
-    List<byte[]> ballot = election.ballots(0, List.of(answers), DOWN);
-    return new Coalition(
-        election.manifest(),
-        Map.of(1, election.secrets(1)),
-        new BallotVerifier(election.manifest(), election).verify(ballot).getFirst().value());
   }
 }
