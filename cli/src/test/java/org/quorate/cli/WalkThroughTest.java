@@ -56,6 +56,8 @@ class WalkThroughTest {
         Json.read(
             Files.readAllBytes(work.resolve("organiser/result/result.json")), ElectionResult.class);
     assertEquals(3, result.ballots());
+    assertEquals(1, result.amendments().replaced());
+    assertEquals(result.closes().plusSeconds(10), result.endedAt());
     assertEquals(List.of(3L, 1L), result.questions().stream().map(q -> q.yes()).toList());
     assertTrue(output.contains("In the count: yes"), output);
     assertEquals(List.of(), secretsOutsideTheirOwnersFolders(work));

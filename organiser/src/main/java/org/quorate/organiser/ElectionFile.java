@@ -222,8 +222,8 @@ public final class ElectionFile {
       throw top.wrong("spare_codes", "must be from 0 to " + most + ".");
     }
     int registrars = top.number("registrars", 1);
-    if (registrars != 1) {
-      throw top.wrong("registrars", "must be 1.");
+    if (registrars != 1 && registrars != 2) {
+      throw top.wrong("registrars", "must be 1 or 2.");
     }
     return plain
         .with(Term.MINIMUM_TURNOUT, turnout)
