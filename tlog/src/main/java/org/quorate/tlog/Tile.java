@@ -1,6 +1,5 @@
 package org.quorate.tlog;
 
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -73,15 +72,19 @@ public record Tile(int level, long index, int width) {
 
   /** The path below the record's root, with no leading slash. */
   public String path() {
-    StringBuilder digits = new StringBuilder(String.format(Locale.ROOT, "%03d", index % 1000));
+    StringBuilder digits = new StringBuilder(threeDigits(index));
     for (long rest = index / 1000; rest > 0; rest /= 1000) {
-      digits.insert(0, String.format(Locale.ROOT, "x%03d/", rest % 1000));
+      digits.insert(0, "x" + threeDigits(rest) + "/");
     }
     return "tile/"
         + (isEntries() ? "entries" : String.valueOf(level))
         + "/"
         + digits
         + (isFull() ? "" : ".p/" + width);
+  }
+
+  private static String threeDigits(long number) {
+    return Long.toString(1000 + number % 1000).substring(1);
   }
 
   public boolean isEntries() {
