@@ -77,4 +77,10 @@ the position reported does not depend on the number of cores, and `spoiled.test.
   longer than all the ballots on 32.
 - **Hashes come from Node.js**, since the main process hashes every entry. The curve is still plain JavaScript, and is nearly all the cost.
 
-FIGURE
+A record of 100,000 ballots took 26, 37 and 42 s on a virtual machine of 32 shared cores, start-up included. In proportion, 4.2 million
+would take 18 to 29 minutes, against an aim of 20. That size was not run. The guess from one core's 4.5 ms a ballot was 10 minutes,
+and it was wrong because with every virtual core busy a ballot took 7 to 10 ms.
+
+A profile gives half of the time to the library's multi-scalar multiplication and two fifths to decoding points, both in `BigInt`. By
+counting additions, a multiplication of our own that skips the zero digits of 128-bit coefficients would save about a sixth of the
+whole. It was left out, so that this verifier still has no curve code of its own.

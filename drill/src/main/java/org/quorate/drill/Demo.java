@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.audit.CountTable;
 import org.quorate.drill.judge.OutputFolder;
 import org.quorate.drill.report.Report;
 import org.quorate.drill.report.Summary;
@@ -17,6 +18,7 @@ import org.quorate.drill.workload.Workload;
 import org.quorate.drill.workload.Workload.Phase;
 import org.quorate.drill.workload.WorkloadFile;
 import org.quorate.election.Progress;
+import org.quorate.protocol.QuestionCount;
 import org.quorate.voter.site.DemoSite;
 
 /** A small election on this machine, from set-up to audit. */
@@ -88,15 +90,9 @@ public final class Demo {
       out.println(Summary.render(report) + "The logs and the report are in " + folder);
       return false;
     }
-    out.printf("%n%-42s %6s %6s%n", "question", "yes", "no");
-    for (int q = 0; q < yes.size(); q++) {
-      out.printf(
-          Locale.ROOT,
-          "%-42s %6d %6d%n",
-          QUESTIONS.get(q),
-          yes.get(q),
-          report.ballots() - yes.get(q));
-    }
+    out.println();
+    CountTable.lines(QUESTIONS, QuestionCount.all(WORKLOAD.layout(), 0, report.ballots(), yes))
+        .forEach(out::println);
     Waits waits = report.waits().getOrDefault("all", new Waits(0, 0, 0, 0, 0));
     out.printf(
         Locale.ROOT,

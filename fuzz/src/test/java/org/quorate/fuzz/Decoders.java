@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.drill.fleet.HostList;
 import org.quorate.drill.workload.WorkloadFile;
+import org.quorate.election.Card;
 import org.quorate.election.Fields;
 import org.quorate.election.Progress;
 import org.quorate.group.Point;
@@ -41,8 +43,10 @@ import org.quorate.organiser.MemberList;
 import org.quorate.organiser.mail.MailMerge;
 import org.quorate.organiser.setup.Invitation;
 import org.quorate.protocol.Amendment;
+import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Close;
@@ -53,6 +57,7 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Extension;
 import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Languages;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.MaskNote;
@@ -72,10 +77,13 @@ import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Sealer;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.Term;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.Wording;
 import org.quorate.protocol.WrapKey;
+import org.quorate.protocol.lab.CoercionTrial;
 import org.quorate.protocol.lab.LocalAuthority;
 import org.quorate.protocol.lab.Rehearsal;
 import org.quorate.reader.AddressBook;
@@ -104,6 +112,7 @@ import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.SigningKey;
 import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
+import org.quorate.voter.site.Translation;
 import org.quorate.voter.terminal.Pasted;
 import org.quorate.wire.TlsIdentity;
 
@@ -146,6 +155,7 @@ final class Decoders {
     log();
     board();
     files();
+    questions();
   }
 
   static Target named(String name) {
@@ -435,6 +445,62 @@ final class Decoders {
                 true)
             .encode(),
         Feed::decode);
+  }
+
+  private void questions() {
+    BallotLayout layout = CoercionTrial.EVERY_KIND;
+    Rehearsal mixed = Rehearsal.create(new Parameters(3, 2, layout, 5, 5, 2), random);
+    Definition plain = mixed.manifest().definition();
+    Wording own = plain.wordings().getFirst();
+    Languages languages =
+        new Languages("en", List.of(new Wording("pt-BR", "T", own.questions(), own.options())));
+    canonical(
+        "definition-terms",
+        plain.with(Term.QUORUM, 2).with(Term.LANGUAGES, languages),
+        Definition::encode,
+        Definition::decode);
+    String answers = "yes,abstain,2,1+3";
+    add("answers", utf8(answers), input -> AnswerText.parse(layout, text(input)));
+    BallotVerifier verifier = new BallotVerifier(mixed.manifest(), mixed);
+    add(
+        "ballot-with-pads",
+        mixed.ballots(0, List.of(AnswerText.parse(layout, answers)), Set.of(2)).getFirst(),
+        input -> verifier.verify(List.of(input)).getFirst().value());
+    Path file = scratchFile();
+    List<Card> cards =
+        List.of(
+            Card.of(plain.authority(1)), Card.of(plain.authority(2)), Card.of(plain.replica(1)));
+    add(
+        "translation",
+        utf8("{\"version\": \"1\", \"lang\": \"de\", \"early.text\": \"Beginn: {opens}\"}"),
+        input -> Translation.read(Files.write(file, input)));
+    add(
+        "question-tables",
+        utf8(
+            """
+            version = 1
+            languages = ["en", "fr"]
+            title = "t"
+            members = 5
+            quorum = "40%"
+            time_zone = "UTC"
+            opens = "2030-01-01 09:00"
+            closes = "2030-01-02 09:00"
+            allow_fewer_replicas = true
+            authority = [{ name = "a", address = "a:443" }, { name = "b", address = "b:443" }]
+            replica = [{ name = "r", address = "r:443", peer_address = "r:7000" }]
+            [[question]]
+            text = { en = "q", fr = "q" }
+            majority = "more than 2/3"
+            options = ["a", { en = "b", fr = "c" }]
+            choose = 2
+            """),
+        input ->
+            ElectionFile.read(
+                file,
+                text(input),
+                (role, n) -> cards.get(role.equals("replica") ? 2 : n % 2),
+                new byte[32]));
   }
 
   private void files() {

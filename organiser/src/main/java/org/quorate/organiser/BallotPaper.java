@@ -13,6 +13,7 @@ import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Languages;
 import org.quorate.protocol.Majority;
+import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.Term;
 import org.quorate.protocol.Wording;
@@ -83,6 +84,7 @@ final class BallotPaper {
       }
       definition = definition.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
     }
+    Manifest.requireRoomFor(definition);
     return definition;
   }
 

@@ -137,6 +137,17 @@ class BallotPaperTest {
     assertTrue(message.contains(cause), message);
   }
 
+  @Test
+  void textsTooLongForTheManifestAreRefusedBeforeAnyoneSigns() throws IOException {
+    String question =
+        "[[question]]\ntext = { en = \"%1$s\", fr = \"%1$s\" }\n".formatted("x".repeat(4000));
+    assertEquals(9, read(FILE + question.repeat(7)).questions().size());
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> read(FILE + question.repeat(9)))
+            .getMessage();
+    assertTrue(message.contains("shorten the questions"), message);
+  }
+
   private static Definition read(String text) throws IOException {
     return ElectionFile.read(Files.writeString(dir.resolve("election.toml"), text));
   }

@@ -111,13 +111,25 @@ public final class Manifest {
     sessionKeys = keys.stream().map(k -> FixedBase.of(Point.decode(k.session()))).toList();
   }
 
-  /** Reads a manifest and checks every signature. The caller must still trust its {@link #id}. */
-  public static Manifest decode(byte[] entry) {
-    if (entry.length > Entry.MAX_BYTES) {
+  /** Refuses a definition whose manifest would not fit in a log entry, before anyone signs it. */
+  public static void requireRoomFor(Definition definition) {
+    int perAuthority = Sizes.HASH + Sizes.SIGNATURE;
+    int fixed = Sizes.HEADER + Integer.BYTES + Sizes.HASH;
+    requireFits(
+        fixed + definition.encode().length + definition.authorities().size() * perAuthority);
+  }
+
+  private static void requireFits(int bytes) {
+    if (bytes > Entry.MAX_BYTES) {
       throw new IllegalArgumentException(
           "the manifest takes %d bytes and a log entry holds %d: shorten the questions"
-              .formatted(entry.length, Entry.MAX_BYTES));
+              .formatted(bytes, Entry.MAX_BYTES));
     }
+  }
+
+  /** Reads a manifest and checks every signature. The caller must still trust its {@link #id}. */
+  public static Manifest decode(byte[] entry) {
+    requireFits(entry.length);
     Draft signed =
         Reader.whole(
             Format.MANIFEST,

@@ -30,12 +30,16 @@ public record QuestionCount(
 
   /** Decides every question, from the tally's count of each answer. */
   public static List<QuestionCount> all(Definition definition, long ballots, List<Long> counts) {
-    BallotLayout layout = definition.parameters().layout();
+    return all(definition.parameters().layout(), definition.ballotsForQuorum(), ballots, counts);
+  }
+
+  public static List<QuestionCount> all(
+      BallotLayout layout, int quorum, long ballots, List<Long> counts) {
     List<QuestionCount> all = new ArrayList<>();
     for (QuestionRule rule : layout.rules()) {
       int first = layout.firstAnswer(all.size());
       List<Long> own = counts.subList(first, first + rule.answers());
-      all.add(of(rule, ballots, own, ballots >= definition.ballotsForQuorum()));
+      all.add(of(rule, ballots, own, ballots >= quorum));
     }
     return all;
   }
