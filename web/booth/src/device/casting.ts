@@ -2,7 +2,7 @@
 import { proxy } from "comlink";
 import type { Verdict } from "../client/board.ts";
 import type { Observer } from "../client/visit.ts";
-import { type Bytes, equal } from "../protocol/bytes.ts";
+import type { Bytes } from "../protocol/bytes.ts";
 import type { HeldReceipt, SavedBallots } from "./saved-ballots.ts";
 import type { TabMemory } from "./tab-memory.ts";
 import type { RemoteClient } from "./worker-link.ts";
@@ -22,6 +22,9 @@ export interface CastingListener extends Observer {
   posting(saved: boolean): void;
 }
 
+/** Part of its signature, which tells a ballot from any other. */
+const endOf = (ballot: Bytes) => ballot.slice(-16).join();
+
 export class Casting {
   constructor(
     private readonly client: Promise<RemoteClient>,
@@ -34,6 +37,7 @@ export class Casting {
   /** Without her code, as after a reload, it can only find an outcome: undefined if there is none. */
   async run(code: string | undefined): Promise<Outcome | undefined> {
     const { ballot, receipt } = await this.ballots.get(this.member);
+    if (ballot) this.settleOwnership(ballot);
     if (receipt) return { kind: this.tab.visit.own ? "cast" : "already-voted", receipt };
     if (ballot) return this.post(ballot, true);
     if (code === undefined) {
@@ -43,9 +47,9 @@ export class Casting {
     this.listener.ask();
     const made = await (await this.client).make(code, proxy(this.listener));
     if ("kind" in made) return this.outcomeOf(made);
+    this.tab.update({ saving: endOf(made) });
     const first = await this.ballots.keepFirst(this.member, made);
-    this.tab.update({ own: first === undefined || equal(first, made) });
-    if (this.tab.visit.own) this.tab.update({ answered: false });
+    this.settleOwnership(first ?? made);
     return this.post(first ?? made, first !== undefined);
   }
 
@@ -55,6 +59,14 @@ export class Casting {
 
   async cast(answers: boolean[]): Promise<void> {
     await (await this.client).cast(answers);
+  }
+
+  /** Notes whether the ballot that stands holds the answers that she gave in this tab. */
+  private settleOwnership(standing: Bytes): void {
+    const { saving } = this.tab.visit;
+    if (saving === undefined) return;
+    const own = saving === endOf(standing);
+    this.tab.update({ saving: undefined, own, answered: !own });
   }
 
   private async post(ballot: Bytes, saved: boolean): Promise<Outcome> {

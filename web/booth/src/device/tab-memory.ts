@@ -12,6 +12,8 @@ export interface Visit {
   readonly touched?: number;
   /** She has chosen answers, which a reload clears. */
   readonly answered?: boolean;
+  /** The end of the ballot that this tab is saving, in case a reload comes just then. */
+  readonly saving?: string;
   /** The ballot that this device holds is the one that she cast in this tab. */
   readonly own?: boolean;
 }

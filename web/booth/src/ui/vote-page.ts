@@ -4,7 +4,6 @@ import { Casting, type Outcome } from "../device/casting.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
 import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
-import { at } from "../protocol/bytes.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
@@ -33,8 +32,8 @@ export class VotePage {
   private stage: "code" | "answering" | "locked" | "posting" | "done" = "code";
   private readonly hours = h("div");
   private ending = "";
-  /** With two registrars, the code that waits for her other one. */
-  private half: string | undefined;
+  /** With two registrars, the codes that wait for their other half, the latest first. */
+  private halves: string[] = [];
   /** A reload has cleared her answers, and she has not chosen again. */
   private cleared = false;
 
@@ -108,13 +107,17 @@ export class VotePage {
   private enter(typed: string): Mistyped | undefined {
     const { manifest } = this.site;
     const tries = possibleCodes(typed);
-    const code = tries.find((one) => !("slip" in readOneCode(manifest, one))) ?? at(tries, 0);
+    const right = tries.filter((one) => !("slip" in readOneCode(manifest, one)));
+    const [code = "", ...others] = right.map((one) => one.replace(/[\s\p{Pd}]/gu, ""));
+    if (code === "") return readOneCode(manifest, tries[0]) as Mistyped;
     if (manifest.registrars < 2) return this.use(code);
-    const alone = readOneCode(manifest, code);
-    if ("slip" in alone) return alone;
-    const [waiting, latest] = [this.half, code.replace(/\s/g, "")];
-    this.half = latest;
-    if (waiting !== undefined) return this.use(`${waiting} ${latest}`);
+    // A wrong pair does not say which of the two is hers, so both go on waiting.
+    const pairs = [...others, ...this.halves].map((other) => `${other} ${code}`);
+    const pair = pairs.find((both) => !("slip" in readCode(manifest, both)));
+    if (pair !== undefined) return this.use(pair);
+    const [waiting] = this.halves;
+    this.halves.unshift(code);
+    if (waiting !== undefined) return this.use(`${waiting} ${code}`);
     if (this.stage === "answering") this.lock();
     this.askCode([h("p", { role: "status" }, t("code.other"))]);
     return undefined;
@@ -123,7 +126,7 @@ export class VotePage {
   private use(code: string): Mistyped | undefined {
     const key = readCode(this.site.manifest, code);
     if ("slip" in key) return key;
-    this.half = undefined;
+    this.halves = [];
     const same = this.tab.visit.member === key.member;
     const visit = { ...(same && this.tab.visit), member: key.member, code, touched: Date.now() };
     if (this.stage === "code") {

@@ -37,6 +37,8 @@ export interface Plan {
   readonly mixed?: boolean;
   /** Its deadline has just passed, and its grace period has not. It has spare codes. */
   readonly overdue?: boolean;
+  /** Each of `codes` is then her two, with a space between. */
+  readonly twoRegistrars?: boolean;
 }
 
 /** As in "authority-3" or "replica-1". */
@@ -81,13 +83,16 @@ export class Cluster {
     }
     times(replicas.length / 2, (i) => this.addresses.set(`replica-${i + 1}`, at(replicas, 2 * i)));
     writeFileSync(this.path("texts"), [plan.title, ...plan.questions].join("\f"));
-    const printed = await java(
+    let printed = await java(
       `${ROOT}web/booth/test/support/MakeElection.java`,
       ...[this.path("made"), plan.members, plan.opensInHours ?? 0, this.path("texts")].map(String),
       ...[authorities, replicas, plan.version ?? 2, plan.mixed ?? false, plan.overdue ?? false].map(
         String,
       ),
     );
+    if (plan.twoRegistrars) {
+      printed = await java(`${ROOT}web/booth/test/support/TwoRegistrars.java`, this.path("made"));
+    }
     [this.id = "", ...this.codes] = printed.trim().split("\n");
 
     await run("openssl", [
