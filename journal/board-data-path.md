@@ -21,6 +21,8 @@ order, so "a quorum of clocks" needed no code in consensus.
 
 ## What a worker keeps
 
+This was release 0.2.0. [Settled history](settled-history.md) says what changed, and why.
+
 Only batches. The tree, the members' positions and each entry's batch are rebuilt from the sequencer at
 every start, so no two files can disagree after a crash. Each run writes a new file and indexes the
 old ones in the background. That removed truncating torn tails, and a restart does not wait for 9 GB

@@ -36,6 +36,8 @@ for in strict rotation, twice a second, whatever a replica's standing.
 
 ## Partial bundles
 
+The follower measured here was never used by a counter, and is gone. [Slow links](slow-links.md#the-quiet-hours) has what replaced the idea.
+
 A partial bundle is fetched whole each time, so a follower that takes one at every 100 ms poll fetches
 the same entries again and again. Both policies were run for 8 s at each rate:
 

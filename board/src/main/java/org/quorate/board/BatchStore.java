@@ -42,7 +42,12 @@ final class BatchStore implements Closeable {
   /** One file. */
   record Segment(String name, RecordLog log) {}
 
-  private record Place(Segment segment, long offset) {}
+  /** {@code loggedBelow} is a position that the batch's logged entries precede, if one is known. */
+  private record Place(Segment segment, long offset, long loggedBelow) {
+    Place(Segment segment, long offset) {
+      this(segment, offset, Long.MAX_VALUE);
+    }
+  }
 
   private final Path folder;
   private final Disk disk;
@@ -135,6 +140,12 @@ final class BatchStore implements Closeable {
     }
   }
 
+  /** Notes that the log has taken a batch, which spares {@link #retire} from reading it again. */
+  void logged(Digest digest, long below) {
+    places.computeIfPresent(
+        digest, (_, place) -> new Place(place.segment(), place.offset(), below));
+  }
+
   boolean has(Digest digest) {
     return places.containsKey(digest);
   }
@@ -171,13 +182,18 @@ final class BatchStore implements Closeable {
   /**
    * Deletes a full segment, after moving the batches that are still needed to the current one. If
    * those are most of it, it stays as it is, and the result is false.
+   *
+   * @param settled no batch that was {@link #logged} below this position is needed
+   * @param needed judges the others
    */
-  boolean retire(Segment segment, Predicate<Batch> needed) throws IOException {
+  boolean retire(Segment segment, long settled, Predicate<Batch> needed) throws IOException {
     List<byte[]> keep = new ArrayList<>();
-    RecordLog.Cursor cursor = segment.log().cursor(0);
-    for (byte[] record; (record = cursor.next()) != null; ) {
-      if (cursor.start() > 0 && needed.test(Batch.decode(batchIn(record)))) {
-        keep.add(record);
+    for (Place place : places.values()) {
+      if (place.segment().equals(segment) && place.loggedBelow() > settled) {
+        byte[] record = segment.log().read(place.offset());
+        if (record != null && needed.test(Batch.decode(batchIn(record)))) {
+          keep.add(record);
+        }
       }
     }
     if (keep.stream().mapToLong(record -> record.length).sum() > SEGMENT_BYTES / 2) {

@@ -3,7 +3,10 @@ package org.quorate.board;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.SignedHead;
@@ -11,12 +14,17 @@ import org.quorate.tlog.Tile;
 
 /**
  * A worker's full entry bundles, as the public record lays them out, and the last certified head
- * that it knew. Nothing read from here is checked yet. Thread-safe.
+ * that it knew. Thread-safe.
  */
 final class BundleFiles {
   private static final String CHECKPOINT = "checkpoint";
 
   private final Path folder;
+
+  /**
+   * Of the bundles that were checked against the tree in this run. A CRC costs a twentieth of that.
+   */
+  private final Map<Long, Integer> checksums = new ConcurrentHashMap<>();
 
   BundleFiles(Path workerFolder) throws IOException {
     folder = PendingFile.createFolder(workerFolder.resolve("record"));
@@ -39,7 +47,7 @@ final class BundleFiles {
     return Files.exists(path(bundle));
   }
 
-  /** The file's bytes; none if it is absent or unreadable. */
+  /** The file's bytes, unchecked; none if it is absent or unreadable. */
   byte[] read(long bundle) {
     return read(path(bundle), EntryBundle.MAX_BYTES);
   }
@@ -52,9 +60,26 @@ final class BundleFiles {
     }
   }
 
-  /** Returns once it is durable. */
+  /** Tells whether these are the bytes that were last written or {@link #checked}. */
+  boolean isKnownGood(long bundle, byte[] bytes) {
+    Integer known = checksums.get(bundle);
+    return known != null && known == checksum(bytes);
+  }
+
+  void checked(long bundle, byte[] bytes) {
+    checksums.put(bundle, checksum(bytes));
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  /** Takes a bundle that has been checked, and returns once it is durable. */
   void write(long bundle, byte[] bytes) throws IOException {
     PendingFile.replace(path(bundle), bytes);
+    checked(bundle, bytes);
   }
 
   byte[] readHead() {

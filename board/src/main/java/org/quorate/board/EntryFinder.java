@@ -71,8 +71,15 @@ final class EntryFinder {
   Gathering inOwnFile(long from, long to) {
     Gathering found = new Gathering(log, from, to);
     byte[] file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
+    if (file.length > 0 && files.isKnownGood(found.bundle(), file)) {
+      found.takeFrom(file);
+      return found;
+    }
     found.offerBundle(found.bundle() * Tile.WIDTH, file);
     boolean right = to - from == Tile.WIDTH ? found.cameWholeFrom(file) : found.isComplete();
+    if (right && to - from == Tile.WIDTH) {
+      files.checked(found.bundle(), file);
+    }
     if (!right && file.length > 0 && damaged.add(found.bundle())) {
       LOG.warn("bundle {} is damaged, and will be fetched again", found.bundle());
     }

@@ -77,6 +77,14 @@ final class Gathering {
     }
   }
 
+  /** Takes everything from a full bundle that is known to be right. */
+  void takeFrom(byte[] bundle) {
+    int first = (int) (from % Tile.WIDTH);
+    EntryBundle.decode(bundle, Tile.WIDTH).subList(first, first + entries.length).toArray(entries);
+    missing = 0;
+    intact = entries.length == Tile.WIDTH ? bundle : null;
+  }
+
   /** Tells whether these very bytes were the whole answer. */
   boolean cameWholeFrom(byte[] bytes) {
     return Arrays.equals(intact, bytes);

@@ -47,7 +47,7 @@ final class SegmentRetirer {
     long settled = settledInReplica();
     for (BatchStore.Segment segment : full) {
       if (dueAt.getOrDefault(segment.name(), 0L) <= settled && settled > 0) {
-        if (store.retire(segment, batch -> isNeeded(batch, settled))) {
+        if (store.retire(segment, settled, batch -> isNeeded(batch, settled))) {
           dueAt.remove(segment.name());
         } else {
           dueAt.put(segment.name(), size + size / 8);

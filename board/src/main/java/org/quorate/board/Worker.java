@@ -103,6 +103,7 @@ final class Worker implements Closeable {
   private void committed(Feed.Batch batch) {
     intake.committed(batch);
     verified.committed(batch);
+    store.batches().logged(batch.digest(), log.tree().size());
     if (ownsLane(batch.lane()) || store.batches().has(batch.digest())) {
       quota.earn(
           batch.origin(),

@@ -47,8 +47,18 @@ class BatchStoreTest {
     Digest undecided = batches.get(7).digest();
     try (BatchStore store = withOneFullSegment(batches)) {
       assertFalse(
-          store.retire(store.fullSegments().getFirst(), _ -> true), "copying would not pay");
-      assertTrue(store.retire(store.fullSegments().getFirst(), b -> b.digest().equals(undecided)));
+          store.retire(store.fullSegments().getFirst(), 0, _ -> true), "copying would not pay");
+      store.logged(batches.get(8).digest(), 500);
+      store.logged(batches.get(9).digest(), 501);
+      assertTrue(
+          store.retire(
+              store.fullSegments().getFirst(),
+              500,
+              b ->
+                  batches.subList(7, 10).stream()
+                      .anyMatch(one -> one.digest().equals(b.digest()))));
+      assertTrue(store.has(batches.get(9).digest()));
+      assertFalse(store.has(batches.get(10).digest()));
       assertFalse(store.has(batches.get(8).digest()));
       assertArrayEquals(batches.get(7).encode(), store.get(undecided));
       assertFalse(Files.exists(folder.resolve("segment-000001")));

@@ -9,19 +9,20 @@ import static org.quorate.reader.FakeReplica.forked;
 import static org.quorate.reader.FakeReplica.honest;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.tlog.EntryBundle;
 
 @Timeout(120)
 class ReadingTest {
-  private static final Duration LONG = Duration.ofMinutes(1);
   private static final FakeReplica TRUTH = honest(1);
 
   private static final FakeReplica.Fault DEAD =
@@ -65,14 +66,6 @@ class ReadingTest {
     AtomicLong next = new AtomicLong(from);
     log.read(from, to, 2, Function.identity(), entries -> next.set(expect(next.get(), entries)));
     assertEquals(to, next.get());
-  }
-
-  private static void follow(LogFollower follower, long from, long to) throws Exception {
-    long next = from;
-    while (next < to) {
-      next = expect(next, follower.next(LONG).orElseThrow());
-    }
-    assertEquals(to, next);
   }
 
   @Test
@@ -128,9 +121,12 @@ class ReadingTest {
             honest(3),
             forked(10, size + 1, 4),
             honest(size));
-    try (PublicRecord record = PublicRecord.of(replicas);
-        LogFollower follower = new LogFollower(track(record), 0)) {
-      follow(follower, 0, size);
+    try (PublicRecord record = PublicRecord.of(replicas)) {
+      HeadTracker tracker = track(record);
+      while (tracker.refresh().size() < size) {
+        // The replica that is behind may have answered first.
+      }
+      read(tracker.refresh(), 0, size);
     }
   }
 
@@ -144,19 +140,31 @@ class ReadingTest {
   }
 
   @Test
-  void aFollowerWaitsOutAnOutageAndStopsAtAFork() throws Exception {
-    FakeReplica replica = honest(10);
-    try (PublicRecord record = PublicRecord.of(List.of(replica))) {
-      HeadTracker tracker = track(record);
-      try (LogFollower follower = new LogFollower(tracker, 3)) {
-        follow(follower, 3, 10);
-        replica.with(DEAD).show(600, 1, 2, 4);
-        assertEquals(Optional.empty(), follower.next(Duration.ofMillis(300)));
-        replica.with((_, right) -> right);
-        follow(follower, 10, 600);
-        tracker.offer(forked(5, 600, 1, 2, 3).head);
-        assertThrows(ForkException.class, () -> follower.next(LONG));
-      }
+  void theEndOfABundleComesAloneFromASourceThatCanSendItAndIsChecked() throws IOException {
+    FakeReplica files = honest(300);
+    AtomicLong shift = new AtomicLong();
+    RecordSource node =
+        new RecordSource() {
+          @Override
+          public InputStream open(String path, long offset) throws IOException {
+            return files.open(path, offset);
+          }
+
+          @Override
+          public Optional<byte[]> readEntries(long from, long to) {
+            return Optional.of(
+                EntryBundle.encode(
+                    LongStream.range(from, to)
+                        .mapToObj(at -> TRUTH.entry(at + shift.get()))
+                        .toList()));
+          }
+        };
+    try (PublicRecord record = PublicRecord.of(List.of(node))) {
+      CertifiedLog log = track(record).refresh();
+      read(log, 290, 300);
+      assertTrue(files.asked.stream().noneMatch(path -> path.startsWith("tile/entries")));
+      shift.set(1);
+      assertEquals(290, assertThrows(BadRecordException.class, () -> read(log, 290, 300)).entry());
     }
   }
 }
