@@ -3,6 +3,7 @@ package org.quorate.drill;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import org.quorate.drill.cluster.Cluster;
 import org.quorate.drill.cluster.FaultPlayer;
 import org.quorate.drill.cluster.NodeProcess.Crash;
 import org.quorate.drill.cluster.UsageMeter;
+import org.quorate.drill.judge.Extender;
 import org.quorate.drill.judge.Judge;
 import org.quorate.drill.judge.OutputFolder;
 import org.quorate.drill.judge.Stage;
@@ -19,6 +21,7 @@ import org.quorate.drill.load.LoadSummary;
 import org.quorate.drill.report.Report;
 import org.quorate.drill.report.Usage;
 import org.quorate.drill.workload.Fault;
+import org.quorate.drill.workload.PlannedDeadline;
 import org.quorate.drill.workload.Workload;
 import org.quorate.election.Progress;
 
@@ -80,8 +83,16 @@ public final class LocalDrill {
       LoadClock clock = new LoadClock(start);
       Narrator say = new Narrator(clock, lines);
       lines.accept("Voting starts at " + start);
+      PlannedDeadline deadline = workload.deadline();
+      if (deadline != null) {
+        Instant due = start.plusMillis(Math.round(deadline.atS() * 1000));
+        rig.cluster().setClocks(Duration.between(due, rig.manifest().definition().closes()));
+      }
       try (FaultPlayer faults =
               new FaultPlayer(workload.faults(), rig.cluster(), clock, rig.probe()::leader, say);
+          Background<Boolean> _ =
+              new Background<>(
+                  "extension", () -> Extender.play(workload, rig.election(), clock, say));
           Background<LoadSummary.WithHistory> load =
               new Background<>("load", () -> generator.run(clock, say))) {
         var officerKey = rig.election().officerKeys().signing();

@@ -83,7 +83,7 @@ public final class Miniature {
       for (NodeSpec spec : specs) {
         String data = work.resolve(spec.name()).toString();
         Conduct honest =
-            asSent(new Conduct(work.resolve("set-up").toString(), data, false, 0, List.of()));
+            asSent(new Conduct(work.resolve("set-up").toString(), data, false, 0, List.of(), 0));
         nodes.add(new RunningNode(asSent(spec), honest, () -> honest));
       }
       awaitReady(manifest, missing);

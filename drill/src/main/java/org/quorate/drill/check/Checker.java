@@ -34,6 +34,7 @@ public final class Checker {
 
   public static List<Verdict> check(Workload workload, Observations seen, RecordFacts record) {
     Checker checker = new Checker(workload, seen, record);
+    ChangeChecks changes = new ChangeChecks(workload, seen, record, checker.onBoard);
     return List.of(
         checker.nobodyLost(),
         checker.receiptsMatchBoard(),
@@ -41,6 +42,8 @@ public final class Checker {
         checker.oneBallotEach(),
         checker.refusalsTrue(),
         checker.malformedHarmless(),
+        changes.amendmentsTrue(),
+        changes.deadlineKept(),
         checker.oneHistory(),
         checker.noEarlyResult(),
         checker.tallyPublished(),
@@ -173,7 +176,8 @@ public final class Checker {
       Outcome outcome = attempt.outcome();
       if (outcome == Outcome.INVALID && attempt.kind() != Kind.MALFORMED) {
         found.add("member %d's valid ballot was called invalid", member);
-      } else if (outcome == Outcome.ALREADY_VOTED && attempt.kind() == Kind.FIRST) {
+      } else if (outcome == Outcome.ALREADY_VOTED
+          && (attempt.kind() == Kind.FIRST || attempt.kind() == Kind.NEW_CODE)) {
         found.add("member %d was told at her first attempt that she had voted", member);
       } else if (outcome == Outcome.ALREADY_VOTED && !onBoard.get(member)) {
         found.add("member %d was told that she had voted, but has no ballot", member);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Amendment;
 
 /**
  * What the public record and its audit say.
@@ -25,12 +26,19 @@ public record RecordFacts(
     Map<Long, String> roots,
     @Nullable String auditFailure,
     @Nullable List<Long> yes,
-    Set<Integer> excluded) {
+    Set<Integer> excluded,
+    Changes changes) {
 
   public static final int NO_BALLOT = -1;
 
+  /** The log's amendments, how far its extensions moved the deadline, and who closed it. */
+  public record Changes(List<Amendment> amendments, long extendedByMs, boolean byOfficer) {
+    public static final Changes NONE = new Changes(List.of(), 0, true);
+  }
+
   /** Stands for a record that could not be read. */
   public static RecordFacts missing(String cause) {
-    return new RecordFacts(new int[0], -1, -1, Set.of(), Map.of(), cause, null, Set.of());
+    return new RecordFacts(
+        new int[0], -1, -1, Set.of(), Map.of(), cause, null, Set.of(), Changes.NONE);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.drill.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.quorate.drill.cluster.NodeProcess.Crash;
 import org.quorate.drill.workload.Target;
@@ -55,6 +56,13 @@ public final class Cluster implements AutoCloseable {
     Files.createDirectories(data);
     for (NodeProcess node : nodes) {
       node.moveTo(election, data.resolve(node.spec().name()));
+    }
+  }
+
+  /** Puts every node's clock this far ahead of the machine's. */
+  public void setClocks(Duration ahead) throws IOException {
+    for (NodeProcess node : nodes) {
+      node.setClock(ahead);
     }
   }
 

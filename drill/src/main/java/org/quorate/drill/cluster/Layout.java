@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.quorate.drill.cluster.NodeSpec.Part;
+import org.quorate.drill.workload.Amending;
 import org.quorate.drill.workload.Target;
 import org.quorate.drill.workload.Workload;
 import org.quorate.election.AuthorityAddresses;
@@ -46,6 +47,7 @@ public record Layout(List<NodeSpec> nodes) {
         .rules(workload.layout().rules())
         .threshold(Workload.THRESHOLD)
         .ownReplicas()
+        .spares(Amending.spares(workload))
         .officer(true)
         .progress(progress)
         .create(folder);

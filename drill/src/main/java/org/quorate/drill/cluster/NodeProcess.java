@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class NodeProcess {
   private @Nullable Process process;
   private @Nullable Pause pause;
   private boolean retired;
+  private long clockAheadMs;
 
   /** A node that stopped although the drill did not stop it. */
   public record Crash(NodeSpec node, String description) {}
@@ -56,6 +58,11 @@ public final class NodeProcess {
   synchronized void moveTo(Path otherElection, Path otherData) throws IOException {
     election = otherElection;
     data = otherData;
+    settle();
+  }
+
+  synchronized void setClock(Duration ahead) throws IOException {
+    clockAheadMs = ahead.toMillis();
     settle();
   }
 
@@ -118,7 +125,8 @@ public final class NodeProcess {
             data.toString(),
             inForce.stream().anyMatch(fault -> fault.kind() == Kind.ISOLATE),
             inForce.stream().map(Fault::delayMs).filter(Objects::nonNull).reduce(0, Integer::sum),
-            inForce.stream().map(Fault::how).filter(Objects::nonNull).toList());
+            inForce.stream().map(Fault::how).filter(Objects::nonNull).toList(),
+            clockAheadMs);
     try {
       input.write((Json.MAPPER.writeValueAsString(conduct) + "\n").getBytes(UTF_8));
       input.flush();

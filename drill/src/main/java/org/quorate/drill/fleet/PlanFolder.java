@@ -33,6 +33,9 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
 
   /** Writes a plan for a new run. It keeps the folder's key, if there is one. */
   public static Plan write(Path folder, Workload workload, List<Host> hosts) throws IOException {
+    if (workload.deadline() != null) {
+      throw new IllegalArgumentException("a workload with a deadline runs on one machine only");
+    }
     Files.createDirectories(folder.resolve("start"));
     if (!Files.exists(folder.resolve(KEY))) {
       var ownerOnly = PosixFilePermissions.fromString("rw-------");
@@ -44,6 +47,7 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             List.of(
                 readKey(folder).pin().bytes(),
                 workload.members(),
+                workload.amendShare(),
                 workload.layout().rules(),
                 hosts.stream().flatMap(host -> host.nodes().stream()).toList()));
     Plan plan =

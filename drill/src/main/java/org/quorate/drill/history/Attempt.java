@@ -27,6 +27,10 @@ public record Attempt(
     REPEAT,
     RACE,
     MALFORMED,
+    /** The registrar's, as the member casts. */
+    AMENDMENT,
+    /** A ballot with a spare credential, whose index is the attempt's member. */
+    NEW_CODE,
     ABANDON;
 
     @JsonValue
@@ -44,6 +48,8 @@ public record Attempt(
     CLOSED,
     INVALID,
     ABANDONED,
+    LOGGED,
+    REFUSED,
     NONE;
 
     @JsonValue

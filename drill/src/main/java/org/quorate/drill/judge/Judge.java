@@ -68,8 +68,7 @@ public record Judge(
         Background<Boolean> _ = new Background<>("officer", () -> close(stage, officer))) {
       stage.awaitVoters();
       faults = stage.awaitFaults();
-      Double closeAtS = workload.closeAtS();
-      clock.sleepUntil(closeAtS == null ? 0 : closeAtS);
+      clock.sleepUntil(workload.closesS());
       published = awaitCount(officer, Checker.dueToOpen(faults));
     }
     List<Usage> usage = new ArrayList<>(stage.usage());
@@ -111,6 +110,10 @@ public record Judge(
   }
 
   private boolean close(Stage stage, Officer officer) throws IOException, InterruptedException {
+    if (workload.deadline() != null) {
+      officer.awaitDeadlineAndTally(workload.closesS(), say);
+      return true;
+    }
     Double closeAtS = workload.closeAtS();
     if (closeAtS == null) {
       stage.awaitVoters();

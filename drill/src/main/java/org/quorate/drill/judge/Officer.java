@@ -41,6 +41,18 @@ final class Officer {
       Thread.sleep(RESULT_POLL_MS);
     }
     say.accept("closed");
+    awaitTally(say);
+  }
+
+  /** Orders nothing, and takes the deadline as the moment from which the election may close. */
+  void awaitDeadlineAndTally(double deadlineS, Consumer<String> say) throws InterruptedException {
+    orderedMs = (int) (deadlineS * 1000) - 1;
+    clock.sleepUntil(deadlineS);
+    say.accept("the deadline has come");
+    awaitTally(say);
+  }
+
+  private void awaitTally(Consumer<String> say) throws InterruptedException {
     Probe probe = new Probe(manifest, network);
     while (!talliedMs.isDone()) {
       for (var question : probe.askResults().values()) {

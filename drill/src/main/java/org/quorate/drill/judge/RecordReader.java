@@ -2,8 +2,11 @@ package org.quorate.drill.judge;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,7 +14,10 @@ import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.Problem;
 import org.quorate.drill.check.RecordFacts;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
+import org.quorate.protocol.Extension;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
 import org.quorate.reader.CertifiedLog;
@@ -28,6 +34,9 @@ final class RecordReader {
   private final Frontier tree = new Frontier();
   private final Map<Long, String> roots = new HashMap<>();
   private final Set<Integer> opened = new TreeSet<>();
+  private final List<Amendment> amendments = new ArrayList<>();
+  private Duration extendedBy = Duration.ZERO;
+  private boolean byOfficer;
   private long closePosition = -1;
   private long firstOpeningPosition = -1;
 
@@ -55,7 +64,9 @@ final class RecordReader {
           reader.roots,
           problem == null ? null : "entry " + problem.entry() + ": " + problem.cause(),
           audit.yes(),
-          Set.copyOf(audit.excludedAuthorities()));
+          Set.copyOf(audit.excludedAuthorities()),
+          new RecordFacts.Changes(
+              reader.amendments, reader.extendedBy.toMillis(), reader.byOfficer));
     }
   }
 
@@ -64,9 +75,17 @@ final class RecordReader {
       long position = entries.start() + i;
       byte[] entry = entries.entries().get(i);
       switch (Entry.kind(entry)) {
-        case MANIFEST, AMENDMENT, EXTENSION -> {}
+        case MANIFEST -> {}
+        case AMENDMENT -> amendments.add(Amendment.claimed(entry));
+        case EXTENSION ->
+            extendedBy =
+                Duration.between(
+                    manifest.definition().closes(), Extension.decode(manifest, entry).deadline());
         case BALLOT -> memberAt[(int) position] = Entry.member(entry);
-        case CLOSE -> closePosition = position;
+        case CLOSE -> {
+          closePosition = position;
+          byOfficer = Close.decode(manifest, entry).byOfficer();
+        }
         case OPENING -> {
           firstOpeningPosition = opened.isEmpty() ? position : firstOpeningPosition;
           opened.add(Opening.decode(manifest, entry).authority());

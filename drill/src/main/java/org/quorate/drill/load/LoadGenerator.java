@@ -26,6 +26,7 @@ import org.quorate.group.Group;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.reader.BoardQuery;
 import org.quorate.reader.Endpoints;
 import org.quorate.voter.Route;
 import org.quorate.voter.VotingClient;
@@ -123,10 +124,15 @@ public final class LoadGenerator implements AutoCloseable {
   private LoadSummary.WithHistory play(LoadClock clock, Consumer<String> say, Shortages shortages)
       throws InterruptedException {
     long scheduled =
-        arrivals.stream().mapToLong(a -> a.behaviour() == Behaviour.RACE ? 2 : 1).sum();
+        arrivals.stream()
+            .mapToLong(
+                a -> a.behaviour() == Behaviour.RACE || a.behaviour() == Behaviour.AMEND ? 2 : 1)
+            .sum();
     Recorder recorder = new Recorder(manifest.policy(), clock, scheduled);
     receipts = recorder::receiptCount;
-    Visitors visitors = new Visitors(workload, manifest, credentials, arrivals, recorder, clock);
+    var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
+    Visitors visitors =
+        new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
     List<VotingClient> boothClients = booths.stream().map(client::over).toList();
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
@@ -160,7 +166,7 @@ public final class LoadGenerator implements AutoCloseable {
             after.peakBytes());
     return new LoadSummary.WithHistory(
         new LoadSummary(
-            scheduled,
+            scheduled + visitors.newCodes(),
             recorder.heads(),
             recorder.receipts(),
             counters(),

@@ -5,16 +5,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.quorate.drill.LoadClock;
 import org.quorate.drill.history.Attempt.Kind;
 import org.quorate.drill.history.Attempt.Outcome;
 import org.quorate.drill.load.Recorder.Pending;
+import org.quorate.drill.workload.Amending;
 import org.quorate.drill.workload.Arrival;
 import org.quorate.drill.workload.Arrival.Behaviour;
 import org.quorate.drill.workload.Schedule;
 import org.quorate.drill.workload.Workload;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
 import org.quorate.voter.Observer;
@@ -38,6 +41,8 @@ final class Visitors {
   private final Workload workload;
   private final Manifest manifest;
   private final IntFunction<Credential> credentials;
+  private final AmendingRegistrar registrar;
+  private final LongAdder newCodes = new LongAdder();
   private final Recorder recorder;
   private final LoadClock clock;
 
@@ -50,12 +55,14 @@ final class Visitors {
       Workload workload,
       Manifest manifest,
       IntFunction<Credential> credentials,
+      AmendingRegistrar registrar,
       List<Arrival> arrivals,
       Recorder recorder,
       LoadClock clock) {
     this.workload = workload;
     this.manifest = manifest;
     this.credentials = credentials;
+    this.registrar = registrar;
     this.recorder = recorder;
     this.clock = clock;
     arrivals.stream()
@@ -70,10 +77,18 @@ final class Visitors {
       case VOTE -> firstVisit(arrival, visit.vote());
       case LOSE_REPLY -> firstVisit(arrival, visit.loseReply());
       case RACE -> firstVisit(arrival, visit.race());
+      case AMEND -> firstVisit(arrival, visit.amend());
       case ABANDON -> visit.abandon();
       case REPEAT -> visit.repeat();
       case BAD_PROOF, BAD_SHARE, BAD_SIGNATURE -> visit.postMalformed();
     };
+  }
+
+  /**
+   * The attempts with spare credentials so far. The schedule cannot know how many there will be.
+   */
+  long newCodes() {
+    return newCodes.sum();
   }
 
   private CompletableFuture<Void> firstVisit(Arrival arrival, CompletableFuture<Void> visit) {
@@ -144,6 +159,41 @@ final class Visitors {
       return CompletableFuture.allOf(
           first.endWith(both.thenCompose(ballots -> post(ballots.get(0), replica))),
           second.endWith(both.thenCompose(ballots -> post(ballots.get(1), otherReplica))));
+    }
+
+    /** The registrar posts as she does. A new code votes once it is logged, or at once if added. */
+    CompletableFuture<Void> amend() {
+      Amendment amendment = Amending.of(workload, member);
+      Pending change = begin(Kind.AMENDMENT, answers);
+      CompletableFuture<Prepared> ballot = readAndCast();
+      CompletableFuture<Boolean> logged = ballot.thenCompose(_ -> registrar.post(amendment));
+      CompletableFuture<Void> spare =
+          logged.thenCompose(
+              done -> {
+                // Begun first, so that the generator never finds that nobody is waiting.
+                CompletableFuture<Void> vote =
+                    done
+                            && amendment.revoke() != Amendment.NONE
+                            && amendment.activate() != Amendment.NONE
+                        ? voteWith(amendment.activate())
+                        : CompletableFuture.completedFuture(null);
+                change.end(done ? Outcome.LOGGED : Outcome.REFUSED, null);
+                return vote;
+              });
+      return CompletableFuture.allOf(
+          begin(Kind.FIRST, answers).endWith(ballot.thenCompose(b -> post(b, replica))),
+          amendment.revoke() == Amendment.NONE ? voteWith(amendment.activate()) : spare,
+          spare);
+    }
+
+    private CompletableFuture<Void> voteWith(int spare) {
+      newCodes.increment();
+      long now = clock.millis() * 1000L;
+      String other = Schedule.secondAnswers(workload, member);
+      return recorder
+          .begin(
+              new Arrival(now, now, Behaviour.VOTE, spare, arrival.booth()), Kind.NEW_CODE, other)
+          .endWith(client.vote(credentials.apply(spare), bits(other), replica));
     }
 
     CompletableFuture<Void> abandon() {

@@ -8,7 +8,13 @@ import org.quorate.drill.workload.Lie;
  *
  * @param election the set-up folder of the election to serve
  * @param data its data folder for that election
+ * @param clockAheadMs how far its clock is ahead of the machine's
  * @param delayMs how late all that it sends is
  */
 public record Conduct(
-    String election, String data, boolean isolated, int delayMs, List<Lie> lies) {}
+    String election,
+    String data,
+    boolean isolated,
+    int delayMs,
+    List<Lie> lies,
+    long clockAheadMs) {}

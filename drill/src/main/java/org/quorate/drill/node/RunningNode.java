@@ -5,6 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -59,7 +62,10 @@ public final class RunningNode {
           default -> new org.quorate.authority.Part.Server(spec.index());
         };
     return AuthorityNode.start(
-        AuthorityNode.Config.of(folder, keys, data).withPart(part).withShards(spec.shards()),
+        AuthorityNode.Config.of(folder, keys, data)
+            .withPart(part)
+            .withShards(spec.shards())
+            .withClock(clock()),
         network(keys.tls(), AuthorityLies.of(folder.manifest(), keys.secrets())));
   }
 
@@ -71,8 +77,7 @@ public final class RunningNode {
             : org.quorate.board.Part.worker(spec.index() + 1);
     Network network = network(keys.tls(), ReplicaLies.of(folder.manifest(), keys));
     ReplicaNode node =
-        ReplicaNode.start(
-            new ReplicaNode.Config(folder, keys, data, part, Clock.systemUTC(), null), network);
+        ReplicaNode.start(new ReplicaNode.Config(folder, keys, data, part, clock(), null), network);
     Definition.Replica own = folder.definition().replica(spec.owner().number());
     boolean sequences =
         spec.part() == NodeSpec.Part.SEQUENCER
@@ -84,6 +89,11 @@ public final class RunningNode {
       Files.createFile(startedOnce);
     }
     return node;
+  }
+
+  private Clock clock() {
+    InstantSource source = () -> Instant.now().plusMillis(conduct.get().clockAheadMs());
+    return source.withZone(ZoneOffset.UTC);
   }
 
   private Network network(TlsIdentity identity, Map<Lie, Meddler> lies) {

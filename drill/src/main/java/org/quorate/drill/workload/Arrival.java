@@ -9,6 +9,7 @@ public record Arrival(long atMicros, long castMicros, Behaviour behaviour, int m
     VOTE,
     LOSE_REPLY,
     RACE,
+    AMEND,
     ABANDON,
     REPEAT,
     BAD_PROOF,

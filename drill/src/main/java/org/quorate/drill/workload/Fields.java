@@ -101,6 +101,10 @@ final class Fields {
     return List.copyOf(items);
   }
 
+  <T> T object(String name, Function<Fields, T> reader) {
+    return read(required(name), reader);
+  }
+
   boolean has(String name) {
     known.add(name);
     return object.hasNonNull(name);

@@ -58,6 +58,9 @@ public final class Schedule {
       roll[i] = member;
       int booth = boothSkew.draw(random, booths);
       Behaviour behaviour = behaviour(workload, random.nextDouble());
+      if (behaviour == Behaviour.VOTE && member < Amending.spares(workload)) {
+        behaviour = Behaviour.AMEND;
+      }
       drawn.add(new Arrival(at, at + readingMicros(workload, member), behaviour, member, booth));
       if (behaviour != Behaviour.ABANDON) {
         casters[casterCount++] = i;

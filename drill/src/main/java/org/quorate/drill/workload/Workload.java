@@ -30,7 +30,9 @@ public record Workload(
     double malformedShare,
     double abandonShare,
     double lostReplyShare,
+    double amendShare,
     @Nullable Double closeAtS,
+    @Nullable PlannedDeadline deadline,
     List<Fault> faults) {
 
   /** Every drill has this many authorities. */
@@ -87,11 +89,16 @@ public record Workload(
 
   /** When the last thing that is planned happens: an arrival, the close, or a fault's turn. */
   public double lastEventS() {
-    double last = Math.max(seconds(), closeAtS == null ? 0 : closeAtS);
+    double last = Math.max(seconds(), closesS());
     for (Fault fault : faults) {
       last = Math.max(last, fault.forS() == null ? fault.atS() : fault.endS());
     }
     return last;
+  }
+
+  /** When the close is planned, by order or by the clock; 0 if it follows the last voter. */
+  public double closesS() {
+    return deadline != null ? deadline.lastS() : closeAtS == null ? 0 : closeAtS;
   }
 
   public double expectedVoters() {

@@ -64,6 +64,9 @@ public final class WorkloadFile {
       throw new IllegalArgumentException(
           "race_share, abandon_share and lost_reply_share add up to more than 1");
     }
+    if (workload.deadline() != null && workload.closeAtS() != null) {
+      throw new IllegalArgumentException("give deadline or close_at_s, not both");
+    }
     var _ = workload.layout();
     if (workload.seconds() > MAX_SECONDS) {
       throw new IllegalArgumentException("the phases last more than a day");
@@ -135,8 +138,17 @@ public final class WorkloadFile {
         f.numberOrZero("malformed_share", MAX_EXTRA_SHARE),
         f.numberOrZero("abandon_share", 1),
         f.numberOrZero("lost_reply_share", 1),
+        f.numberOrZero("amend_share", 1),
         f.optionalNumber("close_at_s", MAX_SECONDS),
+        f.has("deadline") ? f.object("deadline", WorkloadFile::deadline) : null,
         faults(f, replicas));
+  }
+
+  private static PlannedDeadline deadline(Fields f) {
+    return new PlannedDeadline(
+        f.number("at_s", 0, MAX_SECONDS),
+        f.optionalNumber("extend_at_s", MAX_SECONDS),
+        f.optionalNumber("extend_to_s", MAX_SECONDS));
   }
 
   private static Phase phase(Fields f) {

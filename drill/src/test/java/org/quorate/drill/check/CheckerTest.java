@@ -17,6 +17,7 @@ import org.quorate.drill.history.SeenHead;
 import org.quorate.drill.workload.Fault;
 import org.quorate.drill.workload.Lie;
 import org.quorate.drill.workload.Target;
+import org.quorate.protocol.Amendment;
 
 /** Starts from a sound election, plants one failure, and expects exactly the right verdicts. */
 class CheckerTest {
@@ -41,6 +42,7 @@ class CheckerTest {
   private Set<Integer> accused = Set.of();
   private Set<Integer> openedEarly = Set.of();
   private int missingLines;
+  private RecordFacts.Changes changes = RecordFacts.Changes.NONE;
 
   @Test
   void aSoundElectionPasses() {
@@ -155,6 +157,41 @@ class CheckerTest {
     assertBroken("tally-published");
   }
 
+  private void logAmendments(Amendment... logged) {
+    changes = new RecordFacts.Changes(List.of(logged), 0, true);
+  }
+
+  @Test
+  void anAmendmentMustBeInTheLogExactlyIfTheRegistrarWasToldSo() {
+    history.add(attempt(2, Kind.FIRST, "11", Outcome.REVOKED, null));
+    assertBroken("amendments-true");
+    logAmendments(new Amendment(2, Amendment.NONE));
+    assertBroken("amendments-true");
+    history.add(attempt(2, Kind.AMENDMENT, "11", Outcome.LOGGED, null));
+    assertBroken();
+    history.add(new Attempt(6, Kind.AMENDMENT, "11", 100, 100, 200, Outcome.REFUSED, null));
+    assertBroken("amendments-true");
+  }
+
+  @Test
+  void aRevokedCredentialWithABallot() {
+    memberAt = new int[] {-1, 7, 2, -1, -1};
+    history.removeIf(attempt -> attempt.member() == 3);
+    history.add(attempt(2, Kind.FIRST, "11", Outcome.RECEIPT, 2L));
+    assertBroken();
+    history.add(attempt(2, Kind.AMENDMENT, "11", Outcome.LOGGED, null));
+    logAmendments(new Amendment(2, Amendment.NONE));
+    assertBroken("amendments-true");
+  }
+
+  @Test
+  void anExtensionOrACloseThatWasNotPlanned() {
+    changes = new RecordFacts.Changes(List.of(), 1000, true);
+    assertBroken("deadline-kept");
+    changes = new RecordFacts.Changes(List.of(), 0, false);
+    assertBroken("deadline-kept");
+  }
+
   private void assertBroken(String... names) {
     var seen =
         new Observations(
@@ -176,7 +213,8 @@ class CheckerTest {
             Map.of(3L, "root3"),
             null,
             yes,
-            excluded);
+            excluded,
+            changes);
     assertEquals(
         Set.of(names),
         Checker.check(Workloads.steady(1, 10, ""), seen, record).stream()
