@@ -1,0 +1,46 @@
+# The page on a slow phone
+
+The aim: with a quarter of the CPU and a 150 ms round trip, the questions within 1.5 s of the link, and the
+receipt within 1.2 s of Cast, with no arithmetic on the thread that draws.
+
+## What runs in the worker
+
+| option | verdict |
+|---|---|
+| Only the session's arithmetic | Receipts, heads and tiles would still be checked on the page's thread, and every protocol error would have to cross threads. |
+| The whole client, with its own `fetch` | A worker takes its content security policy from response headers, which a static host does not send. The list of allowed nodes would stop applying. |
+| The whole client, sending its requests through the page | Chosen. The policy holds, and the client stays a plain class that tests also run in Node. |
+
+Storage stays on the page's thread, so the questions never wait for the worker to load. One trap: the worker's
+own arithmetic can run past a time-out while the reply sits in its queue, and she would hedge against a healthy
+sealer. A timer that fires late now lets the queue drain first, and exchanges are timed on the page's thread.
+
+## Two ways to flatter the figures
+
+- **DevTools' CPU throttling does not slow workers.** A fixed loop in the worker took 1.0 times as long under
+  "4x". Moving the arithmetic there would have met the aim by escaping the throttle. The benchmark therefore also
+  stops and continues the renderer processes, and prints the slowdown that the worker really had.
+- **DevTools' latency is added to requests, not to handshakes.** The benchmark uses a proxy that delays every byte
+  and the TCP handshake, at 1.6 Mbit/s. It has no DNS look-up, slow start or loss.
+
+## What made it quicker
+
+Medians of 3 runs with the worker slowed too, on a machine that other work kept at a load of 25 to 65, so
+only large differences mean anything. docs/performance.md has the current figures.
+
+| | link to questions, ms | Cast to receipt, ms | the same after the server closed her connection |
+|---|---|---|---|
+| Worker and relay, commit at the review | 1,603 | 620 | 964 |
+| No curve in the page's own script; sums share their doublings | 1,293 | 618 | 906 |
+
+The first load was the miss. The page's thread checked the manifest's seven signatures and derived her key before it
+drew anything. The id already pins the manifest's bytes, so both moved to the worker, which takes the page down if a
+signature is wrong. The manifest and the texts are preloaded beside the script.
+
+We expected shared doublings to cut the wait after Cast, and the difference was within the noise. Two round trips
+are 300 ms of it, and a new connection another 300.
+
+With three authorities and three replicas silent she cannot commit early, and four round trips follow Cast: 1,395 ms.
+Her standby pads, 30 multiplications, were then moved to while she reads.
+
+Fixed-base tables and WebAssembly were not built. No real phone was measured.
