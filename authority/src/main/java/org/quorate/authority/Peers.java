@@ -40,10 +40,13 @@ final class Peers {
 
   private static final int LATENESS_FACTOR = 4;
 
-  /** The longest that a voter's reply is held for one authority. She then asks it herself. */
+  /**
+   * How long a voter's reply is held for an authority that is later than the others. She then asks
+   * it herself. When all are slow that would only add her handshakes to their load.
+   */
   static final long LONGEST_WAIT = Duration.ofMillis(500).toNanos();
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final long PROBE_EVERY = Duration.ofMillis(200).toNanos();
 
   /** With many servers to watch, probes are no closer together than this on average. */
@@ -162,7 +165,8 @@ final class Peers {
         Call copy = call.server.isWell() ? null : copyElsewhere(call);
         if (copy != null) {
           toSend.add(copy);
-        } else if (silent.contains(call.authority) || now - call.sent > LONGEST_WAIT) {
+        } else if (silent.contains(call.authority)
+            || (!call.server.isWell() && now - call.sent > LONGEST_WAIT)) {
           givenUp.add(call);
         }
       }

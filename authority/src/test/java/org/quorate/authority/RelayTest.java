@@ -143,6 +143,16 @@ class RelayTest {
   }
 
   @Test
+  void whenAllAreSlowNoneIsSilentAndSheIsNotSentToThemDirectly() {
+    List.copyOf(network.handlers.keySet()).forEach(this::stall);
+    var held =
+        sealersPeers.ask(2, List.of(new MaskJob(3, 1, key.wrapKey().group(), key.wrapKey())));
+    watchUntil(_ -> uptime.get() > 4 * Peers.LONGEST_WAIT);
+    assertFalse(held.isDone());
+    assertEquals(List.of(), sealersPeers.silent());
+  }
+
+  @Test
   void anAuthorityWithOneServerLeftIsNotSilent() {
     stall(address(7, 0));
     for (int member = 0; member < 8; member++) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -12,6 +13,7 @@ import org.quorate.election.SmallFile;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Wording;
+import org.quorate.voter.Route;
 import org.quorate.voter.Verdict;
 import org.quorate.voter.VotingClient;
 import org.quorate.voter.terminal.BoardNotice;
@@ -41,6 +43,9 @@ import picocli.CommandLine.Spec;
       "      --answers yes,no,yes --receipt my.tlog-proof"
     })
 final class VoteCommand implements Callable<Integer> {
+  /** Allows for a first connection from a JVM that has only just started. */
+  private static final Duration ROUND_TRIP = Duration.ofMillis(250);
+
   private static final int ALREADY_VOTED = 3;
   private static final int CLOSED = 4;
   private static final int REVOKED = 5;
@@ -95,7 +100,8 @@ final class VoteCommand implements Callable<Integer> {
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
       spec.commandLine().getErr().println(BoardNotice.deadline(manifest, network));
-      return report(new TerminalVote(manifest, client, dialogue, wording).run(code, given, data));
+      VotingClient hers = client.atHome(network, Route.RELAY, ROUND_TRIP);
+      return report(new TerminalVote(manifest, hers, dialogue, wording).run(code, given, data));
     }
   }
 
