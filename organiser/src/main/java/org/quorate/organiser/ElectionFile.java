@@ -170,7 +170,8 @@ public final class ElectionFile {
             paper.own().title(),
             questions,
             top.number("threshold", authorities.size() / 2 + 1),
-            Definition.widestPacking(members, questions.size()),
+            // This fits any roll. The paper widens it once the spares are known.
+            Definition.widestPacking(Integer.MAX_VALUE, questions.size()),
             members,
             LocalTimes.time(top, "opens", zone),
             LocalTimes.time(top, "closes", zone),

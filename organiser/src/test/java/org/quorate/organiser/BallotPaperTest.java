@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -146,6 +147,20 @@ class BallotPaperTest {
         assertThrows(IllegalArgumentException.class, () -> read(FILE + question.repeat(9)))
             .getMessage();
     assertTrue(message.contains("shorten the questions"), message);
+  }
+
+  @Test
+  void spareCodesThatWidenTheCountsNarrowTheLanes() throws IOException {
+    String more = "[[question]]\ntext = { en = \"q\", fr = \"q\" }\n".repeat(16);
+    // The members alone fit in 22 bits, which would give 11 answers a lane.
+    assertEquals(10, read(FILE.replace("4011", "4150000") + more).answersPerLane());
+  }
+
+  @Test
+  void aLinkCarriesHerLanguageIfTheElectionHasIt() throws IOException {
+    Links links = new Links(URI.create("https://vote.example/"), read(FILE).wordings());
+    assertEquals("https://vote.example/?lang=fr#CODE", links.to("CODE", "Français"));
+    assertEquals("https://vote.example/#CODE", links.to("CODE", "Welsh"));
   }
 
   private static Definition read(String text) throws IOException {
