@@ -149,6 +149,7 @@ public final class BoardBenchmark {
                 Fatal::stop);
         var _ = ReplicaNode.start(config, network);
       }
+      new LateStart(election.folder().manifest(), replica, networks.getLast().getFirst()).grant();
     }
   }
 
