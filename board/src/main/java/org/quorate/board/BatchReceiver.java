@@ -1,5 +1,8 @@
 package org.quorate.board;
 
+import org.quorate.consensus.Membership;
+import org.quorate.sequencer.Certificate;
+import org.quorate.sequencer.Tips;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -31,10 +34,12 @@ final class BatchReceiver implements BatchAcker<Batch> {
   private final VerifyQueue queue;
   private final Vault writer;
   private final Quota quota;
+  private final Ordering ordering;
   private final AtomicIntegerArray bytesInProgress;
   private final AtomicLongArray ignoredUntil;
 
-  BatchReceiver(Peers peers, Admission admission, VerifyQueue queue, Vault writer, Quota quota) {
+  BatchReceiver(Peers peers, Admission admission, VerifyQueue queue, Vault writer, Quota quota, Ordering ordering) {
+    this.ordering = ordering;
     this.peers = peers;
     this.admission = admission;
     this.queue = queue;
@@ -61,7 +66,8 @@ final class BatchReceiver implements BatchAcker<Batch> {
     if (!writer.has(batch) && !quota.spend(origin, bytes)) {
       return Response.busy(RETRY, "too few of this replica's batches reach the log").now();
     }
-    CompletableFuture<Answer> answer = answer(batch, verify);
+    boolean picked = Tips.mustVerify(new Membership(peers.count()), batch.digest(), peers.self());
+    CompletableFuture<Answer> answer = answer(batch, verify, picked, () -> ordering.submit(new Certificate(batch.header(), List.of())));
     bytesInProgress.addAndGet(origin, bytes);
     return answer
         .whenComplete((_, _) -> bytesInProgress.addAndGet(origin, -bytes))

@@ -62,6 +62,10 @@ final class Ledger {
     tree = after.copy();
   }
 
+  boolean rulesOut(Item item) {
+    return rule.fit(item.event()).never();
+  }
+
   private boolean admits(Item item) {
     return rule.fit(item.event()).now();
   }
