@@ -1,8 +1,5 @@
 package org.quorate.board;
 
-import org.quorate.consensus.Membership;
-import org.quorate.sequencer.Certificate;
-import org.quorate.sequencer.Tips;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,12 +31,10 @@ final class BatchReceiver implements BatchAcker<Batch> {
   private final VerifyQueue queue;
   private final Vault writer;
   private final Quota quota;
-  private final Ordering ordering;
   private final AtomicIntegerArray bytesInProgress;
   private final AtomicLongArray ignoredUntil;
 
-  BatchReceiver(Peers peers, Admission admission, VerifyQueue queue, Vault writer, Quota quota, Ordering ordering) {
-    this.ordering = ordering;
+  BatchReceiver(Peers peers, Admission admission, VerifyQueue queue, Vault writer, Quota quota) {
     this.peers = peers;
     this.admission = admission;
     this.queue = queue;
@@ -66,8 +61,7 @@ final class BatchReceiver implements BatchAcker<Batch> {
     if (!writer.has(batch) && !quota.spend(origin, bytes)) {
       return Response.busy(RETRY, "too few of this replica's batches reach the log").now();
     }
-    boolean picked = Tips.mustVerify(new Membership(peers.count()), batch.digest(), peers.self());
-    CompletableFuture<Answer> answer = answer(batch, verify, picked, () -> ordering.submit(new Certificate(batch.header(), List.of())));
+    CompletableFuture<Answer> answer = answer(batch, verify);
     bytesInProgress.addAndGet(origin, bytes);
     return answer
         .whenComplete((_, _) -> bytesInProgress.addAndGet(origin, -bytes))

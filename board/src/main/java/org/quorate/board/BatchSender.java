@@ -1,6 +1,5 @@
 package org.quorate.board;
 
-import org.quorate.sequencer.Certificate;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,10 +207,7 @@ final class BatchSender implements AutoCloseable {
     Batch batch = ask.batch();
     CompletableFuture<byte @Nullable []> ack =
         ask.replica() == peers.self()
-            ? writer.storeAndSign(batch, true).thenApply(signature -> {
- ordering.submit(new Certificate(batch.header(), List.of()));
- return signature;
- })
+            ? writer.storeAndSign(batch, true)
             : peers
                 .send(
                     peers.worker(ask.replica(), ask.worker(), 0),

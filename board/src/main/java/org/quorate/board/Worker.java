@@ -69,7 +69,7 @@ final class Worker implements Closeable {
     sender = new BatchSender(replica, index, log, vault, ordering);
     verified = new VerifiedEntries(replica, log, admission::verified);
     queue = new VerifyQueue(replica.threads(), admission, beat, sender);
-    receiver = new BatchReceiver(peers, admission, queue, vault, quota, ordering);
+    receiver = new BatchReceiver(peers, admission, queue, vault, quota);
 
     waiters = new Waiters(log, replica.metrics());
     intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, store);

@@ -17,11 +17,6 @@ public interface Application {
   /** Tells whether to vote for a block. For progress, a quorum must give the same answer. */
   boolean accepts(Block block);
 
-  /** Tells whether all that {@link #accepts} needs has come. Until then the block waits. */
-  default boolean canJudge(Block block) {
-    return true;
-  }
-
   /** Takes the next committed blocks, with the finalization of the last. */
   void commit(History history);
 

@@ -327,9 +327,6 @@ public final class Simplex {
     if (tree.footing(block).block() == null || tree.chainTo(block.parent()).absent() != null) {
       return;
     }
-    if (!application.canJudge(block)) {
-      return;
-    }
     if (application.accepts(block)) {
       effects.record(block);
       cast(Kind.NOTARIZE, block.id(), now);

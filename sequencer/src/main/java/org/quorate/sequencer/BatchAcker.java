@@ -29,18 +29,6 @@ public interface BatchAcker<B> {
   /** Completes with the signature of that kind, once the batch is on stable storage. */
   CompletableFuture<byte[]> storeAndSign(B batch, boolean verified);
 
-  /** As below, and says when this replica may vote for the bare batch. */
-  default CompletableFuture<Answer> answer(B batch, boolean asked, boolean picked, Runnable held) {
-    CompletableFuture<Optional<Refusal>> verdict = picked && !asked ? verify(batch) : CompletableFuture.completedFuture(Optional.empty());
-    CompletableFuture<Answer> answer = answer(batch, asked);
-    var _ = answer.thenAcceptBoth(verdict, (given, found) -> {
-      if (given.refusal().isEmpty() && found.isEmpty()) {
-        held.run();
-      }
-    });
-    return answer;
-  }
-
   /** The disk and the verifier work at once, so a signature is held until both are done. */
   default CompletableFuture<Answer> answer(B batch, boolean verify) {
     Optional<Refusal> refusal = screen(batch);

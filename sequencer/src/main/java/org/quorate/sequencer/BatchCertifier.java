@@ -245,7 +245,7 @@ public final class BatchCertifier<B> {
         others.add(replica);
       }
     }
-    others.sort(Comparator.<Integer>comparingInt(replica -> rank(flight, replica)).thenComparing(replica -> !Tips.mustVerify(members, flight.header.digest(), replica)));
+    others.sort(Comparator.comparingInt(replica -> rank(flight, replica)));
     for (int replica : others) {
       boolean verify = verifiers <= members.faults() || replica == self || !flight.ballots;
       int worker = freeWorker(flight, replica, verify);

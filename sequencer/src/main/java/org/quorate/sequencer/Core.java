@@ -1,6 +1,5 @@
 package org.quorate.sequencer;
 
-import org.quorate.consensus.Membership;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -64,8 +63,6 @@ final class Core implements AutoCloseable {
   private final Journal journal;
   private final HighWaterMark mark;
   private final Pool pool;
-  private final Tips tips = new Tips();
-  private final Membership members;
   private final Gossip gossip;
   private final HeadCertifier heads;
   private final Simplex simplex;
@@ -78,7 +75,6 @@ final class Core implements AutoCloseable {
   Core(Setup setup, Disk disk) {
     Simplex.Config config = setup.consensus();
     self = config.self();
-    members = config.members();
     String owner = owner(setup.manifestLeaf(), self);
     ledger = new Ledger(setup.manifestLeaf(), setup.limits());
     permit = setup.permit();
@@ -106,13 +102,8 @@ final class Core implements AutoCloseable {
     joining.update(simplex.hasCommitted() || onceCommitted > 0, false);
   }
 
-  /** With no acks, it says that a worker has stored the batch, and verified it if it had to. */
   void submit(Certificate certificate, long time) {
-    if (!certificate.acks().isEmpty()) {
-      gossip.receive(self, certificate, time);
-    } else if (ledger.wants(certificate.header())) {
-      tips.add(certificate.header(), time);
-    }
+    gossip.receive(self, certificate, time);
   }
 
   void receive(int from, Envelope envelope, long time) {
@@ -243,7 +234,6 @@ final class Core implements AutoCloseable {
   private void dropCommitted() {
     if (poolIsStale) {
       pool.retain(ledger::wants);
-      tips.retain(ledger::wants);
       poolIsStale = false;
     }
   }
@@ -253,8 +243,7 @@ final class Core implements AutoCloseable {
     @Override
     public boolean hasWork() {
       dropCommitted();
-      return (members.leader(simplex.round()) == self && !tips.proposable(pool::holds, now).isEmpty())
- || !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue());
+      return !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue());
     }
 
     @Override
@@ -269,19 +258,7 @@ final class Core implements AutoCloseable {
       for (Block block : uncommitted) {
         Payload.decode(block.payload()).forEach(certificate -> ordered.add(certificate.digest()));
       }
-      List<Certificate> batches = new ArrayList<>(pool.select(ordered));
-      tips.proposable(pool::holds, now).stream().filter(tip -> !ordered.contains(tip.digest())).forEach(batches::add);
-      return Payload.encode(batches);
-    }
-
-    @Override
-    public boolean canJudge(Block block) {
-      try {
-        return Payload.decode(block.payload()).stream()
-            .allMatch(one -> !one.acks().isEmpty() || tips.holds(one.digest()) || pool.holds(one.digest()) || !ledger.wants(one.header()));
-      } catch (IllegalArgumentException e) {
-        return true;
-      }
+      return Payload.encode(pool.select(ordered));
     }
 
     @Override
@@ -295,8 +272,7 @@ final class Core implements AutoCloseable {
       } catch (IllegalArgumentException e) {
         return false;
       }
-      return certificates.stream().allMatch(one -> !one.acks().isEmpty() || one.header().items().stream().allMatch(item -> item.kind() == Item.Kind.BALLOT && (tips.holds(one.digest()) || pool.holds(one.digest()) || ledger.rulesOut(item))))
-          && gossip.checkProposed(certificates.stream().filter(one -> !one.acks().isEmpty()).toList(), now);
+      return gossip.checkProposed(certificates, now);
     }
 
     @Override

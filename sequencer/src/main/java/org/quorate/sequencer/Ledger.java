@@ -62,10 +62,6 @@ final class Ledger {
     tree = after.copy();
   }
 
-  boolean rulesOut(Item item) {
-    return rule.fit(item.event()).never();
-  }
-
   private boolean admits(Item item) {
     return rule.fit(item.event()).now();
   }

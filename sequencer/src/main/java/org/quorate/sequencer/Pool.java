@@ -55,10 +55,6 @@ final class Pool {
         && queue.bytes + certificate.encodedBytes() <= MAX_BYTES_PER_ORIGIN;
   }
 
-  boolean holds(Digest batch) {
-    return queues.stream().anyMatch(queue -> queue.pending.containsKey(batch));
-  }
-
   /** Tells whether this very certificate, acks included, is here and so has been checked. */
   boolean holds(Certificate certificate) {
     Pending pending = queue(certificate).pending.get(certificate.digest());
@@ -92,7 +88,7 @@ final class Pool {
 
   /** Returns certificates for a block, leaving out those that its ancestors hold. */
   List<Certificate> select(Set<Digest> ordered) {
-    return take(Payload.ROOM * 3 / 4, pending -> !ordered.contains(pending.certificate.digest()));
+    return take(Payload.ROOM, pending -> !ordered.contains(pending.certificate.digest()));
   }
 
   /** Returns certificates that nobody has been seen to spread since the given time. */

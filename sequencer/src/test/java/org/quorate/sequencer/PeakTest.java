@@ -68,11 +68,11 @@ class PeakTest {
   }
 
   @Test
-  void aBatchIsVerifiedByItsOriginAndTheSevenPicked() {
+  void aBatchIsVerifiedByItsOriginAndThreeOthers() {
     start(Map.of());
     int before = world.nodes.stream().mapToInt(node -> node.workers.verified).sum();
     p99(100 * BEAT_MS);
-    assertEquals(before + 630, world.nodes.stream().mapToInt(node -> node.workers.verified).sum(), 60);
+    assertEquals(before + 300, world.nodes.stream().mapToInt(node -> node.workers.verified).sum());
   }
 
   @Test

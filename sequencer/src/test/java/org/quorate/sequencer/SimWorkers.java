@@ -52,7 +52,6 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
   void send(List<Item> items) {
     if (node.isUp()) {
       BatchHeader header = new BatchHeader(node.replica, lane++ % 60, items);
-      world.checker.certified(new Certificate(header, List.of()));
       step(certifier, () -> certifier.start(header, header, world.now));
     }
   }
@@ -134,10 +133,7 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     world.after(ACK_TIMEOUT_MS, () -> once(reply, null, end));
     if (replica == node.replica) {
-      whenDone(storeAndSign(batch, true), signature -> {
- node.submit(new Certificate(batch, List.of()));
- once(reply, signature, end);
- });
+      whenDone(storeAndSign(batch, true), signature -> once(reply, signature, end));
       return;
     }
     SimNode to = world.replica(replica);
@@ -168,7 +164,7 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
       back.accept(FakeKeys.ack(node.replica, batch.digest(), verify).signature());
     } else {
       whenDone(
-          answer(batch, verify, Tips.mustVerify(world.members, batch.digest(), node.replica), () -> node.submit(new Certificate(batch, List.of()))),
+          answer(batch, verify),
           answer -> back.accept(answer.refusal().isEmpty() ? answer.signature() : null));
     }
   }
