@@ -29,12 +29,13 @@ final class BatchReceiver implements BatchAcker<Batch> {
   private final Peers peers;
   private final Admission admission;
   private final VerifyQueue queue;
-  private final Vault writer;
+  private final BatchWriter writer;
   private final Quota quota;
   private final AtomicIntegerArray bytesInProgress;
   private final AtomicLongArray ignoredUntil;
 
-  BatchReceiver(Peers peers, Admission admission, VerifyQueue queue, Vault writer, Quota quota) {
+  BatchReceiver(
+      Peers peers, Admission admission, VerifyQueue queue, BatchWriter writer, Quota quota) {
     this.peers = peers;
     this.admission = admission;
     this.queue = queue;

@@ -5,14 +5,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.board.Admission.Candidate;
 import org.quorate.consensus.Timing;
+import org.quorate.protocol.Definition;
 import org.quorate.sequencer.BatchCertifier;
 import org.quorate.sequencer.BatchCertifier.Actions;
 import org.quorate.sequencer.BatchCertifier.Ask;
@@ -60,7 +63,7 @@ final class BatchSender implements AutoCloseable {
   private final int worker;
   private final int perBatch;
   private final LogIndex log;
-  private final Vault writer;
+  private final BatchWriter writer;
   private final Ordering ordering;
   private final BatchCertifier<Batch> certifier;
   private final Map<Key, Boolean> undecided = new ConcurrentHashMap<>();
@@ -75,14 +78,21 @@ final class BatchSender implements AutoCloseable {
   private volatile boolean closed;
 
   /** {@code worker} counts from 0. */
-  BatchSender(Replica replica, int worker, LogIndex log, Vault writer, Ordering ordering) {
+  BatchSender(Replica replica, int worker, LogIndex log, BatchWriter writer, Ordering ordering) {
     this.peers = replica.peers();
     this.worker = worker;
     this.log = log;
     this.writer = writer;
     this.ordering = ordering;
     perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
-    certifier = new BatchCertifier<>(peers.self(), workerCounts(), replica.committee()::checkAcks);
+    Definition definition = replica.election().definition();
+    Set<Integer> ofAuthorities =
+        IntStream.rangeClosed(1, definition.authorities().size())
+            .mapToObj(definition::ownReplica)
+            .collect(Collectors.toSet());
+    certifier =
+        new BatchCertifier<>(
+            peers.self(), workerCounts(), ofAuthorities, replica.committee()::checkAcks);
     usualCertifyMs = certifier.usualMs();
     certified =
         replica

@@ -17,7 +17,7 @@ final class Beat {
   /** From this many on, the period is {@link #BUSY_MS}, and below it half of that. */
   private static final double BUSY_RATE = 400;
 
-  private static final int BUSY_MS = Integer.getInteger("quorate.x.beat", 16);
+  private static final int BUSY_MS = 16;
   private static final int LONGEST_MS = 64;
 
   /** Each update moves the rate this far, so that it settles in about half a second. */

@@ -20,13 +20,13 @@ import org.quorate.wire.Overloaded;
  */
 final class VerifyQueue implements AutoCloseable {
   /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
-  private static final int FULL = Integer.getInteger("quorate.x.full", 16);
+  private static final int FULL = 24;
 
   /** A run stops growing here, and leaves the rest to another thread. */
-  private static final int MOST = 48;
+  private static final int MOST = 64;
 
   /** The batches of one beat arrive within about this time. */
-  private static final long LINGER_NANOS = Long.getLong("quorate.x.linger", 1000) * 1000;
+  private static final long LINGER_NANOS = 1_000_000;
 
   private record Job(List<Candidate> candidates, CompletableFuture<Verdict> verdict) {}
 

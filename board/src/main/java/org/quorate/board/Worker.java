@@ -34,7 +34,7 @@ final class Worker implements Closeable {
   private final Ordering ordering;
   private final LogIndex log;
   private final WorkerStore store;
-  private final Vault vault;
+  private final BatchWriter writer;
   private final Quota quota;
   private final Deadline deadline;
   private final DeadlineEntries deadlineEntries;
@@ -61,15 +61,15 @@ final class Worker implements Closeable {
 
     log = new LogIndex(replica.manifest(), folder);
     store = new WorkerStore(replica, index, folder, log, this::ownsLane);
-    vault = new Vault(replica, store.batches());
+    writer = new BatchWriter(replica, store.batches());
     deadline = new Deadline(replica, log);
     deadlineEntries = new DeadlineEntries(replica.manifest(), log, deadline);
     Admission admission = new Admission(replica, log, deadline);
     quota = new Quota(peers.count(), System::nanoTime);
-    sender = new BatchSender(replica, index, log, vault, ordering);
+    sender = new BatchSender(replica, index, log, writer, ordering);
     verified = new VerifiedEntries(replica, log, admission::verified);
     queue = new VerifyQueue(replica.threads(), admission, beat, sender);
-    receiver = new BatchReceiver(peers, admission, queue, vault, quota);
+    receiver = new BatchReceiver(peers, admission, queue, writer, quota);
 
     waiters = new Waiters(log, replica.metrics());
     intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, store);
@@ -258,7 +258,7 @@ final class Worker implements Closeable {
     queue.close();
     sender.close();
 
-    vault.close();
+    writer.close();
     store.close();
     threads.forEach(Thread::interrupt);
     try {

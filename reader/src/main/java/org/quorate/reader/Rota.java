@@ -11,10 +11,10 @@ import java.util.function.LongSupplier;
  */
 final class Rota {
   /** A turn is several beats long, since a change of turn splits a beat's batch in two. */
-  private static final long TURN_MS = Long.getLong("quorate.x.turn", 64);
+  private static final long TURN_MS = 64;
 
   /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
-  private static final int RATE_PER_WORKER = Integer.getInteger("quorate.x.rate", 1500);
+  private static final int RATE_PER_WORKER = 2000;
 
   /** Below this rate few ballots would share a batch anyway. */
   private static final int LEAST_RATE = 200;

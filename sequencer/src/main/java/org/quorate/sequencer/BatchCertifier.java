@@ -1,6 +1,7 @@
 package org.quorate.sequencer;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,7 +87,9 @@ public final class BatchCertifier<B> {
     final B batch;
     final BatchHeader header;
     final long startedAt;
-    final int turn;
+
+    /** All of them, in the order in which to choose this batch's verifiers. */
+    final List<Integer> replicas;
 
     /** Anything but ballots may rightly be refused for a while, and is judged by everyone. */
     final boolean ballots;
@@ -98,34 +101,44 @@ public final class BatchCertifier<B> {
     @Nullable Certificate certificate;
     long wakeAt;
 
-    Flight(B batch, BatchHeader header, int replicas, int turn, long now) {
+    Flight(B batch, BatchHeader header, List<Integer> replicas, long now) {
       this.batch = batch;
       this.header = header;
-      this.turn = turn;
+      this.replicas = replicas;
       startedAt = now;
       ballots = header.items().stream().allMatch(item -> item.kind() == Item.Kind.BALLOT);
-      acks = new Ack[replicas + 1];
+      acks = new Ack[replicas.size() + 1];
     }
   }
 
   private final int self;
   private final Membership members;
   private final AckChecker checker;
+  private final List<Integer> firstChoices = new ArrayList<>();
+  private final List<Integer> secondChoices = new ArrayList<>();
   private final List<List<WorkerRecord>> records = new ArrayList<>();
   private final Set<Flight<B>> flights = new LinkedHashSet<>();
   private List<Ask<B>> asks = new ArrayList<>();
   private List<Certificate> certificates = new ArrayList<>();
   private OptionalLong certifiedInMs = OptionalLong.empty();
-  private int turns;
 
   /** A running median of the wait for a certificate. */
   private double usualMs = 50;
 
-  /** Takes how many workers each replica has, replica 1 first. */
-  public BatchCertifier(int self, List<Integer> workerCounts, AckChecker checker) {
+  /**
+   * Takes how many workers each replica has, replica 1 first.
+   *
+   * @param preferred the replicas to choose as verifiers while they are quick: those whose work
+   *     saves an authority's counter from doing the same
+   */
+  public BatchCertifier(
+      int self, List<Integer> workerCounts, Set<Integer> preferred, AckChecker checker) {
     this.self = self;
     this.checker = checker;
     members = new Membership(workerCounts.size());
+    for (int replica : members.others(self)) {
+      (preferred.contains(replica) ? firstChoices : secondChoices).add(replica);
+    }
     workerCounts.forEach(_ -> records.add(new ArrayList<>()));
     resize(workerCounts);
   }
@@ -146,8 +159,12 @@ public final class BatchCertifier<B> {
 
   /** Starts on a batch whose entries this worker has verified. */
   public Actions<B> start(B batch, BatchHeader header, long now) {
-    turns = (turns + 1) % members.size();
-    Flight<B> flight = new Flight<>(batch, header, members.size(), turns, now);
+    Collections.rotate(firstChoices, 1);
+    Collections.rotate(secondChoices, 1);
+    List<Integer> replicas = new ArrayList<>(List.of(self));
+    replicas.addAll(firstChoices);
+    replicas.addAll(secondChoices);
+    Flight<B> flight = new Flight<>(batch, header, replicas, now);
     flights.add(flight);
     ask(flight, now);
     for (int replica : members.others(self)) {
@@ -237,8 +254,7 @@ public final class BatchCertifier<B> {
     }
     int verifiers = 0;
     List<Integer> others = new ArrayList<>();
-    for (int i = 0; i < members.size(); i++) {
-      int replica = (flight.turn + i) % members.size() + 1;
+    for (int replica : flight.replicas) {
       if (counts(flight, replica, true)) {
         verifiers++;
       } else {

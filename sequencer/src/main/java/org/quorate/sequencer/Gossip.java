@@ -29,7 +29,7 @@ final class Gossip {
   private static final long DISTRUST_MS = 10_000;
 
   /** A burst has ended when nothing has come for this long. */
-  private static final long QUIET_MS = Long.getLong("quorate.x.quiet", 2);
+  private static final long QUIET_MS = 3;
 
   /** A certificate that comes this long after the last check is alone, and does not wait. */
   private static final long LONE_MS = 50;
@@ -100,7 +100,7 @@ final class Gossip {
     if (firstArrival == Timing.NEVER || firstArrival - checkedAt >= LONE_MS) {
       return firstArrival;
     }
-    return Math.min(lastArrival + QUIET_MS + 1, firstArrival + timing.paceMs());
+    return Math.min(lastArrival + QUIET_MS, firstArrival + timing.paceMs());
   }
 
   /** Tells whether all of a leader's certificates are valid. Checks those not seen before. */

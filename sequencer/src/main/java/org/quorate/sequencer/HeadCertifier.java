@@ -26,7 +26,7 @@ final class HeadCertifier {
   private static final int MAX_SIZES = 256;
 
   /** A signature waits this long at most for other mail, and only if the last was as recent. */
-  private static final long POSTPONED_MS = Long.getLong("quorate.x.postpone", 22);
+  private static final long POSTPONED_MS = 22;
 
   private record Own(TreeHead head, byte[] signature) {}
 

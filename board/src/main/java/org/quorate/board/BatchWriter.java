@@ -12,15 +12,14 @@ import org.quorate.consensus.Digest;
 import org.quorate.wire.Batcher;
 
 /** Syncs admitted batches, many to a sync, and only then signs for them. */
-final class Vault implements AutoCloseable {
+final class BatchWriter implements AutoCloseable {
   private static final int MAX_PER_SYNC = 128;
 
   /** Above what the bounds on own and on peers' batches let through at once. */
   private static final int CAPACITY = 1 << 14;
 
   /** Under load, the least time between two syncs. A beat's batches then need two or three. */
-  private static final Duration BETWEEN_SYNCS =
-      Duration.ofNanos(1000 * Long.getLong("quorate.x.sync", 1500));
+  private static final Duration BETWEEN_SYNCS = Duration.ofNanos(1_500_000);
 
   private record Job(Batch batch, boolean verified) {}
 
@@ -29,7 +28,7 @@ final class Vault implements AutoCloseable {
   private final Batcher<Job, byte[]> writer;
   private volatile boolean closed;
 
-  Vault(Replica replica, BatchStore store) {
+  BatchWriter(Replica replica, BatchStore store) {
     this.replica = replica;
     this.store = store;
     this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, BETWEEN_SYNCS, this::keepAll);
