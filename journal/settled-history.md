@@ -46,9 +46,13 @@ each entry's batch, went to a scratch file.
 
 ## Figures
 
-`scripts/measure-storage`, on a 32-core machine that other work kept at a load of 40 to 70. Ballots came one to a batch. One run each.
+`scripts/measure-storage`, on a 32-core machine that other work kept at a load of 10 to 70. Ballots came one to a batch. One run each.
 
 | what | result |
 |---|---|
 | `rebuild 1000 16407`: 4.2M ballots of 2,200 random bytes, through a proxy of 1 Gbit/s and 60 ms | 84 s, 88% of the link; 2,280 B of disk a ballot |
-| `restart 164063` with `-Xmx1g`: 42M entries of 8 bytes | 584 MB of heap in use, by arithmetic 360 MB of it for the roll and tables; ready after 47 s before stretches carried the edge |
+| `restart 164063` with `-Xmx1g`: 42M entries of 8 bytes | 584 MB of heap in use, by arithmetic 360 MB of it for the roll and tables; ready after 39 s, against 47 s before stretches carried the edge |
+| `restart 16407`: 4.2M entries | 91 MB of heap; ready after 4.4 s in a cold JVM and 3.0 s in a warm one, against 6.7 and 5.2 s |
+
+A restart is still linear in the log, and most of what is left is the worker hashing its tree. Keeping that file between runs would make it one more thing to
+scrub and repair, to save about 2 s at 4.2M.

@@ -20,6 +20,10 @@ We let 250 ms of silence start a second request, as for heads. Cancelling the lo
 and the next answer on that connection waits behind those bytes, in silence. So one false alarm caused the next: `mirror` ran at 57% of the link,
 which carried the log 1.7 times. Silence is now measured in bundles, as twice the median.
 
+The first benchmark had only settled history, and hid a second fault. With recent blocks at the peers, consensus asked a new peer for a megabyte every
+200 ms, and a wiped replica ran at 37%. Chunks are now 256 KiB, a replica that is far behind waits twice as long as the last chunk took, and peers keep
+1 MiB of old blocks instead of 4, since stretches say the same in a fourteenth of the bytes.
+
 ## Figures
 
 `scripts/measure-storage link 5 32`: 8,191 real ballots, ten replicas, and a proxy on loopback of 5 Mbit/s and 60 ms. The machine was shared and busy. The share
@@ -27,8 +31,10 @@ counts only the log's bytes, and for the mirror the roll and tables, from the st
 
 | reader | share of the link | bytes carried for each useful one |
 |---|---|---|
-| wiped counter | 95% | 1.00 |
-| wiped replica | 90% | 1.06 |
+| `mirror` | 96% | 1.01 |
+| wiped counter | 94% | 1.00 |
+| wiped replica | 89% | 1.06 |
+| wiped replica, just after 3,584 ballots were cast nearly one to a block (`recent 5 14`) | 83% | 1.10 |
 
 ## The quiet hours
 

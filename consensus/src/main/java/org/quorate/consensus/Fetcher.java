@@ -8,6 +8,12 @@ final class Fetcher {
   /** An absent block is most often on its way from the leader, so wait this long before asking. */
   private static final long FIRST_WAIT_MS = 20;
 
+  /** A replica this many rounds behind is sent whole chunks, which take long on a slow link. */
+  private static final int FAR_ROUNDS = 64;
+
+  /** Time for a chunk on a link of 1 Mbit/s. */
+  private static final long MOST_PATIENCE_MS = 2000;
+
   private final int[] others;
   private final BlockTree tree;
   private final Peers peers;
@@ -18,6 +24,9 @@ final class Fetcher {
   private long unanswered;
   private int source;
   private boolean keepSource;
+
+  /** How long a chunk may take before another peer is asked, which would share the link. */
+  private long patience;
 
   Fetcher(int[] others, BlockTree tree, Peers peers, Pacemaker pacemaker) {
     this.others = others;
@@ -44,7 +53,12 @@ final class Fetcher {
       keepSource = false;
       unanswered |= 1L << others[source];
       askedAt = now;
-      askAt = now + pacemaker.timeout() / 2;
+      long wait = pacemaker.timeout() / 2;
+      if (tree.highestFinalized() - tree.committed().round() > FAR_ROUNDS) {
+        wait = Math.max(wait, patience);
+        patience = Math.min(2 * wait, MOST_PATIENCE_MS);
+      }
+      askAt = now + wait;
       effects.due(askAt, now);
       effects.send(others[source], new Fetch(tree.committed().round(), absent));
     }
@@ -86,6 +100,9 @@ final class Fetcher {
     if (peer == others[source]) {
       // Only a peer that sends whole chunks promptly is asked again, so none can drip-feed.
       boolean joins = bytes > 0 && blocks.get(first).parent().equals(tree.committed());
+      if (bytes > 0) {
+        patience = Math.min(2 * (now - askedAt), MOST_PATIENCE_MS);
+      }
       boolean prompt = now - askedAt < pacemaker.timeout() / 4;
       keepSource = joins && prompt && bytes >= HistoryServer.CHUNK_BYTES;
       askAt = Math.min(askAt, bytes > 0 ? now : now + FIRST_WAIT_MS);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers peers' requests for blocks, in bounded chunks and at a bounded rate. */
 final class HistoryServer {
   /** An answer ends at the first finalization after this many bytes. */
-  static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = 256 << 10;
 
   /** An answer holds at most this many bytes of blocks; if need be it drops the oldest. */
   static final int MAX_ANSWER_BYTES = 3 << 20;

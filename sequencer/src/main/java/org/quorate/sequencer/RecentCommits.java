@@ -14,8 +14,8 @@ import org.quorate.consensus.Signatures;
  * so no vote waits for a disk read. Those that lag more fetch {@link Stretch}es.
  */
 final class RecentCommits {
-  /** Older commits go once this many bytes follow them: some seconds of the highest load. */
-  private static final long BYTES = 4 << 20;
+  /** Older commits go once this many bytes follow them: a second or two of the peak. */
+  private static final long BYTES = 1 << 20;
 
   private final ArrayDeque<History> commits = new ArrayDeque<>();
   private long bytes;

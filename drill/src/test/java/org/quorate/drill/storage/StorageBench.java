@@ -14,6 +14,7 @@ import org.quorate.wire.Network;
  *
  * <ul>
  *   <li>{@code link MBIT BUNDLES}: a mirror, a wiped counter and a wiped replica, with real ballots
+ *   <li>{@code recent MBIT BUNDLES}: a wiped replica, just after up to 16 bundles were cast
  *   <li>{@code rebuild MBIT BUNDLES}: a wiped replica, with ballots of random bytes
  *   <li>{@code restart BUNDLES}: the start and the heap of a lone replica, with tiny ballots
  * </ul>
@@ -34,9 +35,10 @@ public final class StorageBench {
     int bundles = Integer.parseInt(args[args.length - 1]);
     switch (args[1]) {
       case "link" -> link(folder, Double.parseDouble(args[2]), bundles);
+      case "recent" -> recent(folder, Double.parseDouble(args[2]), bundles);
       case "rebuild" -> rebuild(folder, Double.parseDouble(args[2]), bundles);
       case "restart" -> restart(folder, bundles);
-      default -> throw new IllegalArgumentException("name link, rebuild or restart");
+      default -> throw new IllegalArgumentException("name link, recent, rebuild or restart");
     }
   }
 
@@ -47,6 +49,19 @@ public final class StorageBench {
       time("mirror", HttpNetwork.client(2), megabits, board.logBytes + columns, board::mirror);
       Network authority = HttpNetwork.node(board.election.authorityKeys(1).tls(), 2);
       time("wiped counter", authority, megabits, board.logBytes, board::count);
+      time(
+          "wiped replica",
+          board.network(10),
+          megabits,
+          board.logBytes,
+          link -> board.rebuild(10, link));
+      board.assertStoresAll(10);
+    }
+  }
+
+  private static void recent(Path folder, double megabits, int bundles) throws Exception {
+    try (StoredBoard board = new StoredBoard(folder, 10, 9, 1, 0)) {
+      board.start(IntStream.rangeClosed(1, 9).toArray()).cast(bundles, 1, 2, 3, 4);
       time(
           "wiped replica",
           board.network(10),

@@ -13,8 +13,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.audit.Mirror;
@@ -58,11 +62,13 @@ final class StoredBoard implements AutoCloseable {
   /** The size of a ballot of 18 questions and 7 authorities. */
   static final int BALLOT_BYTES = 2200;
 
+  private static final int SPARE_MEMBERS = 16 * Tile.WIDTH;
+
   private record Running(ReplicaNode node, Network network) {}
 
   final LocalElection election;
   final Manifest manifest;
-  final long size;
+  long size;
   final Network client = HttpNetwork.client(2);
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
   long logBytes;
@@ -88,7 +94,9 @@ final class StoredBoard implements AutoCloseable {
             .limit(replicas)
             .toList();
     Path setUp = folder.resolve("set-up");
-    LocalElection.builder(authorities, addresses).members(real ? (int) size : 100).create(setUp);
+    LocalElection.builder(authorities, addresses)
+        .members(real ? (int) size + SPARE_MEMBERS : 100)
+        .create(setUp);
     if (!real) {
       enlarge(LocalElection.open(setUp), (int) size);
     }
@@ -243,6 +251,35 @@ final class StoredBoard implements AutoCloseable {
       await(replica, "/health");
     }
     return this;
+  }
+
+  /**
+   * Casts real ballots, one at a time at each of these replicas, so that they leave many blocks.
+   */
+  void cast(int bundles, int... replicas) throws InterruptedException {
+    List<byte[]> ballots = realBallots().of((int) size, (int) size + bundles * Tile.WIDTH);
+    Queue<byte[]> left = new ConcurrentLinkedQueue<>(ballots);
+    try (ExecutorService voters = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int replica : replicas) {
+        voters.execute(() -> castAll(left, Endpoints.worker(manifest.definition(), replica, 0)));
+      }
+    }
+    size += ballots.size();
+    logBytes += EntryBundle.encodedBytes(ballots);
+    do {
+      head = manifest.policy().verify(await(1, "/checkpoint")).head();
+    } while (head.size() < size);
+  }
+
+  private void castAll(Queue<byte[]> left, Endpoint worker) {
+    for (byte[] ballot = left.poll(); ballot != null; ballot = left.poll()) {
+      Request post = Request.post("/ballots", ballot);
+      int status;
+      do {
+        status = client.send(worker, post, Duration.ofSeconds(30)).join().status();
+      } while (status == 503);
+      require(status == 200, "a ballot was refused");
+    }
   }
 
   void stop(int replica) {
