@@ -12,8 +12,8 @@ import type { Visit } from "./visit.ts";
 /** The last reply that the sealer has given. */
 export const Stage = { started: 0, connected: 1, opened: 2, committed: 3, sealed: 4 } as const;
 
-/** Times that a member who is still reading waits in one server's queue before trying another. */
-const TURNS_IN_QUEUE = 3;
+/** Times that a member waits in one server's queue before trying another. */
+const TURNS_IN_QUEUE = 4;
 
 /** One server of a sealer, and how long her first exchange with it took. */
 export interface Sealer {
@@ -125,18 +125,18 @@ export class Attempt {
 
   /** Sends a request that a busy server may refuse. Waiting here spares it another handshake. */
   private async queue(path: string, body: Bytes | undefined, overdue: Timing.Overdue) {
-    const { intent, observer, refusals } = this.visit;
+    const { observer, refusals } = this.visit;
     for (let turn = 0; ; turn++) {
       try {
         const asked = this.line.ask(path, body, overdue);
         return await this.live(asked.finally(() => (this.hello ??= this.line.took)));
       } catch (error) {
         if (!(error instanceof NoReply && error.reply.queued)) throw error;
-        // She tries one other sealer first, since this one may be alone in being busy.
-        if (++refusals.queued === 1) throw error;
+        refusals.queued = true;
         observer.delayed("busy");
-        if (intent.isCast || turn === TURNS_IN_QUEUE) throw error;
-        await this.live(Promise.race([sleep(turnIn(error.reply)), intent.pressed()]));
+        if (turn === TURNS_IN_QUEUE) throw error;
+        this.progress.reached(Stage.connected);
+        await this.live(sleep(turnIn(error.reply)));
       }
     }
   }

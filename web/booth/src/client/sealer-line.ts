@@ -42,7 +42,8 @@ export class SealerLine {
     const { intent, suspicions } = this.visit;
     const start = performance.now();
     let answered = false;
-    const until = (wait: number) => silence(start + wait * suspicions.patience);
+    const patience = Math.max(suspicions.patience, this.visit.refusals.patience);
+    const until = (wait: number) => silence(start + wait * patience);
     // Pressing Cast shortens a wait that is running.
     const overdue = Promise.race([until(reading), intent.pressed().then(() => until(casting))]);
     overdue.then(() => answered || this.onOverdue());

@@ -87,6 +87,11 @@ final class Admission {
     return isShedding(uptime.getAsLong()) && unfinishedOpens >= window;
   }
 
+  /** Whether an open has been refused lately. */
+  synchronized boolean isShedding() {
+    return isShedding(uptime.getAsLong());
+  }
+
   /** How long the latest batch waited; zero when idle. */
   synchronized Duration delay() {
     return Duration.ofNanos(delay);

@@ -44,7 +44,7 @@ final class CastingServer implements AutoCloseable {
   /** The same for voters who are not waiting, whose work can be done in full batches. */
   private static final Duration GATHER_AHEAD = Duration.ofMillis(25);
 
-  private static final Duration CROWDED = Admission.TARGET.multipliedBy(2);
+  private static final Duration CROWDED = Admission.TARGET.multipliedBy(10);
 
   /** Bad signatures that a connection may send before it moves to the slow lane. */
   private static final int FORGERIES_PER_SECOND = 20;
@@ -57,8 +57,11 @@ final class CastingServer implements AutoCloseable {
 
   private static final Response CLOSED = Response.text(410, "the election is closed");
 
+  private static final Response TRY_ANOTHER = Response.busy(Duration.ofMillis(500));
+
   private final Authority self;
   private final Hours hours;
+  private final Peers peers;
   private final LongSupplier uptime;
   private final Metrics metrics;
   private final SessionTable sessions;
@@ -83,6 +86,7 @@ final class CastingServer implements AutoCloseable {
       Metrics metrics) {
     this.self = self;
     this.hours = hours;
+    this.peers = peers;
     this.uptime = uptime;
     this.metrics = metrics;
     sessions = new SessionTable(sessionCapacity, uptime);
@@ -113,7 +117,7 @@ final class CastingServer implements AutoCloseable {
 
   void addTo(Routes routes, BoardRelay board) {
     routes.get("/ready", _ -> ready().now());
-    routes.post(Peers.PATH, counted("relay", this::relay));
+    routes.post(Peers.PATH, counted("relay", request -> relay(request).thenApply(this::withLoad)));
     for (Step step : Step.values()) {
       String name = step.name().toLowerCase(Locale.ROOT);
       routes.post("/" + name, counted(name, request -> handle(step, false, request)));
@@ -176,7 +180,7 @@ final class CastingServer implements AutoCloseable {
       return refusal;
     }
     if (prompt.admission().isFull() || ahead.admission().isFull()) {
-      return line.refuse();
+      return turnAway();
     }
     byte[] closes = ByteBuffer.allocate(Long.BYTES).putLong(hours.closes().toEpochMilli()).array();
     return Response.ok(closes).withHeader("cache-control", "no-store");
@@ -251,10 +255,23 @@ final class CastingServer implements AutoCloseable {
     // Most of an open's cost is the other authorities' masks, and theirs fill this prompt lane.
     if (!prompt.admission().admitsOpen()
         || (lane.equals(ahead) && !ahead.admission().admitsOpen())) {
-      return line.refuse();
+      return turnAway();
     }
     line.admitted();
     return null;
+  }
+
+  /**
+   * She queues here only if she would anywhere, since each sealer that she tries costs a handshake.
+   */
+  private Response turnAway() {
+    return peers.areMostlyShedding() ? line.refuse() : TRY_ANOTHER;
+  }
+
+  private Response withLoad(Response reply) {
+    return prompt.admission().isShedding() || ahead.admission().isShedding()
+        ? reply.withHeader(Peers.SHEDDING, "1")
+        : reply;
   }
 
   private CompletableFuture<Response> relay(Request http) {

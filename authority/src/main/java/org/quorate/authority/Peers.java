@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -31,6 +32,12 @@ import org.quorate.wire.Response;
  */
 final class Peers {
   static final String PATH = "/relay";
+
+  /** A header on the reply to a frame, from a server that is turning members away. */
+  static final String SHEDDING = "shedding";
+
+  /** How long that stands. Frames or probes follow each other much sooner. */
+  private static final long SHEDDING_STANDS = Duration.ofMillis(1500).toNanos();
 
   /** How often to call {@link #watch}. */
   static final Duration WATCH_EVERY = Duration.ofMillis(50);
@@ -95,6 +102,7 @@ final class Peers {
   private final LongAdder masksIssued = new LongAdder();
   private long countedAt;
   private boolean underLoad;
+  private final Map<Integer, Long> sheddingAt = new ConcurrentHashMap<>();
   private volatile List<Integer> silent = List.of();
 
   Peers(Authority self, Network network, LongSupplier uptime) {
@@ -129,6 +137,13 @@ final class Peers {
   /** Tells it how busy this server is, and so the others. */
   void issued(int masks) {
     masksIssued.add(masks);
+  }
+
+  /** Whether half of the other authorities, or more, are turning members away. */
+  boolean areMostlyShedding() {
+    long now = uptime.getAsLong();
+    return 2 * sheddingAt.values().stream().filter(at -> now - at < SHEDDING_STANDS).count()
+        >= servers.size();
   }
 
   /** An authority's wrapped notes for these jobs, or none at all. The future never fails. */
@@ -261,6 +276,9 @@ final class Peers {
   }
 
   private @Nullable List<byte[]> read(Call call, @Nullable Response reply) {
+    if (reply != null && reply.headers().containsKey(SHEDDING)) {
+      sheddingAt.put(call.authority, uptime.getAsLong());
+    }
     try {
       return reply == null || reply.status() != 200
           ? null

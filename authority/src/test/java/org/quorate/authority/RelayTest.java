@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ import org.quorate.protocol.RelayFrame;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.wire.Caller;
+import org.quorate.wire.Handler;
 import org.quorate.wire.Metrics;
 import org.quorate.wire.Pin;
 import org.quorate.wire.Request;
@@ -219,7 +221,27 @@ class RelayTest {
       byte[] open = attempt(member, 2).openRequest(new OpenRequest(1, MaskNote.NO_PASS, order));
       CompletableFuture<Response> reply = own.handle(Request.post("/ahead/open", open));
       if (reply.isDone()) {
-        assertTrue(reply.join().isQueued());
+        // It is alone in being busy, so she is better off at another sealer.
+        assertEquals(503, reply.join().status());
+        assertFalse(reply.join().isQueued());
+        assertTrue(own.handle(probe).join().headers().containsKey(Peers.SHEDDING));
+        for (int j : List.of(1, 4, 5)) {
+          for (String at : fixture.authority(j).listing().servers()) {
+            Handler calm = network.handlers.get(at);
+            network.handlers.put(
+                at, r -> calm.handle(r).thenApply(ok -> ok.withHeader(Peers.SHEDDING, "1")));
+          }
+        }
+        while (!peers.areMostlyShedding()) {
+          uptime.addAndGet(Duration.ofMillis(10).toNanos());
+          peers.watch();
+          LockSupport.parkNanos(1_000_000);
+        }
+        for (int next = member; !reply.isDone() || !reply.join().isQueued(); next++) {
+          own.handle(probe).join();
+          open = attempt(next, 2).openRequest(new OpenRequest(1, MaskNote.NO_PASS, order));
+          reply = own.handle(Request.post("/ahead/open", open));
+        }
         return;
       }
       own.handle(probe).join();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Delivery;
@@ -32,8 +33,8 @@ final class Attempt {
   /** She has not reached this server yet. */
   static final long NO_HELLO = -1;
 
-  /** Times that a member who is still reading waits in one server's queue before trying another. */
-  private static final int TURNS_IN_QUEUE = 3;
+  /** Times that a member waits in one server's queue before trying another. */
+  private static final int TURNS_IN_QUEUE = 4;
 
   private static final byte[] NONE = {};
 
@@ -172,15 +173,14 @@ final class Attempt {
         if (e.refusal == null || !e.refusal.isQueued()) {
           throw e;
         }
-        // She tries one other sealer first, since this one may be alone in being busy.
-        boolean first = member.queue.queued() == 1;
-        if (first || member.intent.isCast() || turn == TURNS_IN_QUEUE) {
+        member.queue.queued();
+        // A booth's window holds its voters back, and its connections are paid for.
+        if (turn == TURNS_IN_QUEUE || (!parts.setting().home() && member.intent.isCast())) {
           throw e;
         }
+        progress.reached(Stage.CONNECTED);
         parts.counters().count(Event.BUSY_SEALERS);
-        Mailbox<Boolean> cast = new Mailbox<>();
-        cast.expect(0, member.intent.pressed());
-        cast.await(1, System.nanoTime() + Refusals.turn(e.refusal));
+        TimeUnit.NANOSECONDS.sleep(Refusals.turn(e.refusal));
       } finally {
         if (hello == NO_HELLO && parts.setting().home()) {
           hello = line.took();

@@ -12,8 +12,10 @@ import org.quorate.wire.Response;
  * as fast as it can serve them. Thread-safe.
  */
 final class Refusals {
-  private static final Duration LONGEST_TURN = Duration.ofSeconds(31);
+  private static final Duration LONGEST_TURN = Duration.ofMillis(5200);
   private static final Duration SHORTEST_TURN = Duration.ofMillis(200);
+
+  private static final int QUEUED_PATIENCE = 4;
 
   private final int threshold;
   private final Observer observer;
@@ -21,7 +23,7 @@ final class Refusals {
   /** The turns given by the last t sealers that she left. */
   private final Deque<Long> turns = new ArrayDeque<>();
 
-  private int queued;
+  private volatile boolean queued;
   private int left;
 
   Refusals(int threshold, Observer observer) {
@@ -35,16 +37,15 @@ final class Refusals {
         refusal.retryAfter().toNanos(), SHORTEST_TURN.toNanos(), LONGEST_TURN.toNanos());
   }
 
-  /** Notes that a server has queued her, and says how often that has happened. */
-  int queued() {
-    int times;
-    synchronized (this) {
-      times = ++queued;
-    }
-    if (times == 2) {
-      observer.delayed(Observer.Delay.AUTHORITIES_BUSY);
-    }
-    return times;
+  /** Notes that a server has queued her, and tells her so. */
+  void queued() {
+    queued = true;
+    observer.delayed(Observer.Delay.AUTHORITIES_BUSY);
+  }
+
+  /** Once she has been queued, every sealer is slow, and a hedge would only add to their load. */
+  int patience() {
+    return queued ? QUEUED_PATIENCE : 1;
   }
 
   /** The pause after she leaves a busy sealer. The first t - 1 may be lying, so it starts short. */

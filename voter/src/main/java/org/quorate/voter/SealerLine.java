@@ -66,7 +66,7 @@ final class SealerLine {
   private byte[] await(CompletableFuture<Response> sent, Overdue usual)
       throws InterruptedException, NoReply {
     long start = System.nanoTime();
-    Overdue overdue = usual.times(member.suspicions.patience());
+    Overdue overdue = usual.times(Math.max(member.suspicions.patience(), member.queue.patience()));
     if (!parts.setting().home()) {
       overdue = overdue.atLeast(parts.servers().pace().silence());
     }

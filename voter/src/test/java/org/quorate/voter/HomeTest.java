@@ -134,7 +134,7 @@ class HomeTest extends HomeFixture {
   }
 
   @Test
-  void aQueuedReaderTriesOneOtherSealerAndThenWaitsHerTurnThere() {
+  void aQueuedMemberWaitsHerTurnOnHerOneConnection() {
     CompletableFuture<Observer.Delay> told = new CompletableFuture<>();
     cluster.conduct =
         (call, honest) ->
@@ -145,8 +145,23 @@ class HomeTest extends HomeFixture {
     Visit visit = home.arrive(election.credentials.get(0), told::complete);
     await("/members/");
     assertEquals(Observer.Delay.AUTHORITIES_BUSY, told.getNow(null));
-    assertEquals(2, hers().map(Call::node).distinct().count());
+    assertEquals(1, hers().map(Call::node).distinct().count());
     receipt(visit);
+  }
+
+  @Test
+  void aSealerThatQueuesHerForEverHoldsHerForFourTurns() {
+    cluster.conduct =
+        (call, honest) ->
+            (call.is("/ready") && call.node() == hers().findFirst().orElse(call).node()
+                    ? Response.queued(Duration.ZERO)
+                    : honest.get())
+                .now();
+    receipt(home.arrive(election.credentials.get(0), Observer.NONE));
+    int first = hers().findFirst().orElseThrow().node();
+    assertEquals(5, hers().filter(call -> call.is("/ready") && call.node() == first).count());
+    assertEquals(
+        Duration.ofMillis(5200).toNanos(), Refusals.turn(Response.queued(Duration.ofDays(1))));
   }
 
   @Test

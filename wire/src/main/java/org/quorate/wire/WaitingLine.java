@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
 public final class WaitingLine {
   static final Duration SHORTEST = Duration.ofMillis(200);
 
-  /** Past this, waits are spread over its second half. */
-  static final Duration LONGEST = Duration.ofSeconds(30);
+  /** Clients trust a server for no longer. Past it, waits are spread over its second half. */
+  static final Duration LONGEST = Duration.ofSeconds(5);
 
   /** They return a little faster than they got in, or a rate that was too low would stay so. */
   private static final double EAGERNESS = 1.25;

@@ -35,7 +35,8 @@ class WaitingLineTest {
     }
     assertEquals(0, waiting);
     // 30,000 must wait, and a server that is never idle would be done at 30 s.
-    assertTrue(refusals < 2.2 * 30_000, refusals + " refusals");
+    // With half a second for all, they would be refused 750,000 times.
+    assertTrue(refusals < 4 * 30_000, refusals + " refusals");
     assertTrue(drainedAt < 33_000, "drained at " + drainedAt);
   }
 
