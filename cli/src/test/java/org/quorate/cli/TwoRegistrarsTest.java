@@ -71,6 +71,17 @@ class TwoRegistrarsTest {
 
   @Test
   void aMemberNeedsBothCodesAndAnAmendmentBothRegistrars() throws Exception {
+    assertHolds(
+        "set up by files",
+        Cli.run(
+            1,
+            "election",
+            "coordinate",
+            dir.resolve("election.toml"),
+            "--election",
+            dir.resolve("other"),
+            "--address",
+            "127.0.0.1:11400"));
     assertHolds("--registrar 1", roll(1, 1, "publish", small.members));
     assertHolds("commitment-2", publish(0, 1));
     assertFalse(Files.exists(small.election.resolve("registrars/half-1")));

@@ -141,6 +141,7 @@ class WhileVotingTest {
                       }));
     }
     assertTrue(secretHolds(undelivered[0]));
+    assertHolds("never handed out", roll(0, "lookup", "09"));
 
     // As if the power had failed while it recorded the board's answer.
     String whole = Files.readString(secret);

@@ -71,6 +71,9 @@ public record HelpDesk(
       if (states.voted().get(holder.index())) {
         return who + " has voted.";
       }
+      if (register.unsent(holder.index()).isPresent()) {
+        return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
+      }
       boolean spare = holder.index() >= board.manifest().definition().members();
       return who
           + (states.closed() ? " did not vote." : " has not voted.")

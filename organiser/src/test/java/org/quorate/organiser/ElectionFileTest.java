@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.protocol.Definition;
@@ -61,6 +62,43 @@ class ElectionFileTest {
 
   private static Definition read(String text) throws IOException {
     return ElectionFile.read(Files.writeString(dir.resolve("election.toml"), text));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,1,10,18",
+    "19,10,10,18",
+    "5000,500,100,18",
+    "16200,1620,324,16",
+    "4200000,420000,84000,10"
+  })
+  void theDefaultsFollowTheMembersAndLanesAllowForTheSpares(
+      int members, int turnout, int spares, int perLane) throws IOException {
+    Definition definition =
+        read(
+            FILE.replace("5000", String.valueOf(members))
+                .replace("\"Merge?\",", "\"Merge?\",".repeat(17)));
+    assertEquals(
+        List.of(turnout, spares, perLane, members + spares + 1),
+        List.of(
+            definition.minimumTurnout(),
+            definition.spares(),
+            definition.answersPerLane(),
+            definition.rollSize()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "minimum_turnout = 5001",
+        "minimum_turnout = -1",
+        "spare_codes = 5001",
+        "registrars = 3"
+      })
+  void aTermOfTheRollOutOfRangeIsRefusedByName(String line) {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> read(line + "\n" + FILE)).getMessage();
+    assertTrue(message.contains(line.substring(0, line.indexOf(' '))), message);
   }
 
   @Test

@@ -2,8 +2,6 @@ package org.quorate.reader;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +27,9 @@ public final class BoardClocks {
   /** How far back a replica remembers its clock, and so the longest that a poll may take. */
   public static final Duration MEMORY = Duration.ofSeconds(3);
 
+  /** Polls overlap, so that a replica that hangs does not hold up the next one. */
+  private static final Duration GAP = Duration.ofMillis(150);
+
   /** As {@link Network#send}. */
   public interface Sender {
     CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout);
@@ -36,7 +37,7 @@ public final class BoardClocks {
 
   private final Definition definition;
   private final Sender network;
-  private boolean polling;
+  private long nextPollAt = System.nanoTime();
   private volatile Instant passed = Instant.MIN;
 
   public BoardClocks(Definition definition, Sender network) {
@@ -49,49 +50,40 @@ public final class BoardClocks {
     return !passed.isBefore(time);
   }
 
-  /** Begins a poll, unless one is running or the answer is known. It does not wait. */
+  /** Begins a poll, unless one began just now or the answer is known. It does not wait. */
   public synchronized void poll(Instant time) {
-    if (polling || hasPassed(time)) {
+    if (hasPassed(time) || System.nanoTime() - nextPollAt < 0) {
       return;
     }
-    polling = true;
-    CompletableFuture<Boolean> quorum = ask(time);
-    Futures.then(quorum, (past, _) -> ended(time, Boolean.TRUE.equals(past)));
-  }
-
-  private synchronized void ended(Instant time, boolean past) {
-    polling = false;
-    if (past) {
-      passed = time;
-    }
-  }
-
-  private CompletableFuture<Boolean> ask(Instant time) {
+    nextPollAt = System.nanoTime() + GAP.toNanos();
     long began = System.nanoTime();
     Set<Integer> past = ConcurrentHashMap.newKeySet();
-    CompletableFuture<Boolean> quorum = new CompletableFuture<>();
-    List<CompletableFuture<Void>> answers = new ArrayList<>();
     for (int r = 1; r <= definition.replicas().size(); r++) {
       int replica = r;
       for (Endpoint worker : Endpoints.workers(definition, r)) {
-        answers.add(
-            network
-                .send(worker, Request.get(PATH + time.toEpochMilli()), MEMORY)
-                .thenAccept(
-                    reply -> {
-                      long took = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
-                      if (reply.status() == 200
-                          && Long.parseLong(reply.text().strip()) > took
-                          && past.add(replica)
-                          && past.size() >= definition.quorum()) {
-                        quorum.complete(true);
-                      }
-                    }));
+        Futures.then(
+            network.send(worker, Request.get(PATH + time.toEpochMilli()), MEMORY),
+            (reply, _) -> {
+              if (reply != null
+                  && reachesBack(reply, began)
+                  && past.add(replica)
+                  && past.size() >= definition.quorum()) {
+                note(time);
+              }
+            });
       }
     }
-    Futures.then(
-        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
-        (_, _) -> quorum.complete(false));
-    return quorum;
+  }
+
+  private static boolean reachesBack(Response reply, long began) {
+    String millis = reply.status() == 200 ? reply.text().strip() : "";
+    return millis.matches("[0-9]{1,18}")
+        && Long.parseLong(millis) > TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+  }
+
+  private synchronized void note(Instant time) {
+    if (time.isAfter(passed)) {
+      passed = time;
+    }
   }
 }

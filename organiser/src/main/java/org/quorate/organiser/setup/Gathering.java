@@ -54,6 +54,10 @@ final class Gathering {
     this.say = say;
     text = ElectionFile.text(file);
     Definition sketch = ElectionFile.read(file, text, this::standIn, new byte[SALT_BYTES]);
+    if (sketch.registrars() == 2) {
+      throw new IllegalArgumentException(
+          "an election with two registrars is set up by files. Begin with `quorate election define`.");
+    }
     List<Seat> wanted = new ArrayList<>();
     for (int j = 1; j <= sketch.authorities().size(); j++) {
       Definition.Authority a = sketch.authority(j);
