@@ -33,6 +33,7 @@ import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Notice;
 import org.quorate.protocol.OpenReply;
 import org.quorate.protocol.Parameters;
 import org.quorate.protocol.PrivateSums;
@@ -71,7 +72,13 @@ public final class MakeVectors {
     parties = new TestElection(plan(version).create(scratch));
     Definition plain = parties.manifest.definition();
     Definition definition =
-        first ? plain : plain.with(Term.QUORUM, 3).with(Term.REGISTRARS, 1).with(Term.SPARES, 2);
+        first
+            ? plain
+            : plain
+                .with(Term.QUORUM, 3)
+                .with(Term.REGISTRARS, 1)
+                .with(Term.SPARES, 2)
+                .with(Term.OWN_REPLICAS, List.of(1, 2, 0, 4, 0));
     List<AuthoritySecrets> secrets =
         IntStream.rangeClosed(1, 5).mapToObj(parties::secrets).toList();
     election = Rehearsal.of(definition, secrets).withTable(5, new byte[32 * definition.rollSize()]);
@@ -163,6 +170,12 @@ public final class MakeVectors {
     for (int j = 1; j <= 5; j++) {
       put("secrets_" + j, election.secrets(j).encode());
     }
+    String server = manifest.definition().authority(2).servers().getFirst();
+    List<Notice.Change> changes =
+        List.of(
+            new Notice.Move(server, "moved.example:443"),
+            new Notice.AddServer("added.example:443"));
+    put("notice", Notice.sign(manifest, 2, changes, election.secrets(2)).encode());
     put("erased_secrets", election.secrets(1).erased().encode());
   }
 

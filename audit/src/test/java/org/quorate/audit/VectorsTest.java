@@ -32,6 +32,7 @@ import org.quorate.protocol.Extension;
 import org.quorate.protocol.ExtensionSignature;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.Notice;
 import org.quorate.protocol.OpenReply;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.Parameters;
@@ -143,6 +144,8 @@ class VectorsTest {
     same(
         "mask_delivery",
         Delivery.decode(p, BoothRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
+    Notice notice = Notice.decode(manifest, vectors.bytes("notice"));
+    sameButSignature("notice", Notice.sign(manifest, 2, notice.changes(), secrets(2)).encode());
     RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
     same("relay_frame", frame.encode());
     same("relay_reply", RelayFrame.encodeReply(frame.decodeReply(p, vectors.bytes("relay_reply"))));
