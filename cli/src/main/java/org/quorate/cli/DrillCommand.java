@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.drill.DrillJson;
@@ -16,6 +17,7 @@ import org.quorate.drill.fleet.LoadHost;
 import org.quorate.drill.fleet.NodeHost;
 import org.quorate.drill.fleet.Plan;
 import org.quorate.drill.fleet.PlanFolder;
+import org.quorate.drill.independent.IndependentCheck;
 import org.quorate.drill.report.Report;
 import org.quorate.drill.report.Summary;
 import org.quorate.drill.workload.RandomFaults;
@@ -96,6 +98,28 @@ final class DrillCommand implements Callable<Integer> {
     String json = DrillJson.pretty(RandomFaults.draw(seed, replicas, rate));
     WorkloadFile.parse(json.getBytes(UTF_8));
     System.out.print(json);
+  }
+
+  @Command(
+      name = "independent",
+      description =
+          "Hold elections through the operators' commands while nodes fail, and judge them with"
+              + " separate code. Exits with 0 only if every scenario passed.",
+      footer = {"%nExample:", "  quorate drill independent --out check-run"})
+  int independent(
+      @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
+          Path folder,
+      @Option(
+              names = "--first-port",
+              defaultValue = "14200",
+              paramLabel = "N",
+              description = "The first of 300 loopback ports to use. Default 14200.")
+          int firstPort,
+      @Parameters(arity = "0..*", paramLabel = "SCENARIO", description = "Default: all.")
+          @Nullable List<String> names)
+      throws IOException {
+    List<String> chosen = names == null ? List.of() : names;
+    return IndependentCheck.run(chosen, folder, firstPort, System.out) ? 0 : 1;
   }
 
   @Command(
