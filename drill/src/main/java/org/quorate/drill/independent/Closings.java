@@ -59,7 +59,8 @@ final class Closings {
   /** The officer tries to close too soon: by her command, and then with an order of her own. */
   static void early(LiveElection e) throws Exception {
     e.awaitVoters();
-    e.expect(e.receiptsSince(0) < Scenario.MINIMUM_TURNOUT, "too many voted before the first order");
+    e.expect(
+        e.receiptsSince(0) < Scenario.MINIMUM_TURNOUT, "too many voted before the first order");
     e.expectRefusal(ORDER, Scenario.MINIMUM_TURNOUT + " ballots");
     TreeHead head = head(e, e.onlooker.size(e.replicas().getFirst()));
     var key = OfficerKeyring.read(e.dir.resolve("officer.key")).signing();
@@ -91,7 +92,8 @@ final class Closings {
     e.close();
     e.awaitVoters();
     for (Machine left : e.authorities(5, 6, 7)) {
-      e.await(left + " has opened", () -> e.onlooker.field(left, "/status", "opened").equals("true"));
+      e.await(
+          left + " has opened", () -> e.onlooker.field(left, "/status", "opened").equals("true"));
     }
     postWrongOpening(e, e.authorities(1).getFirst());
     Thread.sleep(3000);

@@ -14,7 +14,9 @@ final class DiskFaults {
 
   private DiskFaults() {}
 
-  /** With 7 replicas. Two at a time lose their data, until no disk is the one that it began with. */
+  /**
+   * With 7 replicas. Two at a time lose their data, until no disk is the one that it began with.
+   */
   static void lost(LiveElection e) throws Exception {
     e.each(e.machines, machine -> machine.copyDataTo("old"));
     for (int j = 1; j <= Scenario.AUTHORITIES; j += 2) {
@@ -64,7 +66,8 @@ final class DiskFaults {
       long blocks = Files.size(roll) / ROLL_BLOCK_BYTES;
       for (long block = 2L * n + round; block < blocks; block += 2L * nodes) {
         for (int entry = 0; entry < 64; entry += 2) {
-          Disks.flip(roll, 32 + block * ROLL_BLOCK_BYTES + 32L * entry + random.nextInt(32), random);
+          Disks.flip(
+              roll, 32 + block * ROLL_BLOCK_BYTES + 32L * entry + random.nextInt(32), random);
         }
       }
     }

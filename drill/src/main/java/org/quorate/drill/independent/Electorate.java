@@ -32,7 +32,9 @@ import org.quorate.voter.VotingClient;
 import org.quorate.wire.HttpNetwork;
 import org.quorate.wire.Network;
 
-/** Members who arrive at a steady rate, half at home and half in booths, and use the real client. */
+/**
+ * Members who arrive at a steady rate, half at home and half in booths, and use the real client.
+ */
 final class Electorate implements AutoCloseable {
   record Holder(String person, Credential code) {}
 

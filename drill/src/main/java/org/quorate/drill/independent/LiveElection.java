@@ -132,7 +132,8 @@ final class LiveElection {
       requireAlive();
       if (System.currentTimeMillis() - from > PATIENCE.toMillis()) {
         run("status --election election");
-        throw new IllegalStateException("waited %d s until %s".formatted(PATIENCE.toSeconds(), what));
+        throw new IllegalStateException(
+            "waited %d s until %s".formatted(PATIENCE.toSeconds(), what));
       }
       Thread.sleep(100);
     }

@@ -40,7 +40,7 @@ record Paper(List<Item> items) {
               new Item(0, 1, true, true),
               new Item(5, 2, true, false),
               new Item(7, 5, true, false),
-              MOTION));
+              new Item(0, 1, false, true)));
 
   String toml() {
     StringBuilder toml = new StringBuilder();
@@ -72,7 +72,7 @@ record Paper(List<Item> items) {
         answers[first] = random.nextInt(answers.length + 1) <= first;
       } else if (random.nextInt(6) > 0) {
         for (int marks = 1 + random.nextInt(item.choose); marks > 0; marks--) {
-          answers[first + Math.min(random.nextInt(boxes), random.nextInt(boxes))] = true;
+          answers[first + random.ints(2, 0, boxes).min().orElseThrow()] = true;
         }
       } else if (item.choose > 1) {
         answers[first + boxes] = true;
@@ -93,7 +93,8 @@ record Paper(List<Item> items) {
               ? counts[first + item.boxes()]
               : item.abstain ? ballots - Arrays.stream(votes).sum() : 0;
       long voting = ballots - abstain;
-      Map<String, Object> right = new TreeMap<>(Map.of("/abstain", abstain));
+      Map<String, Object> right = new TreeMap<>();
+      right.put("/abstain", abstain);
       if (item.options == 0) {
         right.put("/yes", votes[0]);
         right.put("/no", voting - votes[0]);
@@ -108,7 +109,8 @@ record Paper(List<Item> items) {
       for (var field : right.entrySet()) {
         String told = questions.path(q).at(field.getKey()).toString();
         if (!told.equals(field.getValue().toString())) {
-          wrong.accept("result.json has %s in question %d, against %s".formatted(told, q + 1, field));
+          wrong.accept(
+              "result.json has %s in question %d, against %s".formatted(told, q + 1, field));
         }
       }
       first += item.answers();

@@ -173,7 +173,8 @@ final class PromiseCheck {
 
   private void call(Call call) {
     String[] path = call.path().split("/", -1);
-    String where = "%s%s, %d at %d".formatted(call.node(), call.path(), call.status(), call.ended());
+    String where =
+        "%s%s, %d at %d".formatted(call.node(), call.path(), call.status(), call.ended());
     switch (path[1] + " " + call.status()) {
       case "ballots 200" -> attempt(RECEIPTS, where, () -> receipt(call));
       case "ballots 403", "ballots 409", "ballots 410", "ballots 422" ->

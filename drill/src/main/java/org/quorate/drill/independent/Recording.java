@@ -12,7 +12,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tools.jackson.databind.json.JsonMapper;
 
-/** All that was seen of one election. Times are milliseconds since 1970, by this process's clock. */
+/**
+ * All that was seen of one election. Times are milliseconds since 1970, by this process's clock.
+ */
 final class Recording {
   /**
    * A request and its reply. Bodies are kept only where they are about the log.
