@@ -211,6 +211,18 @@ test("nor does a laptop that lost its network while posting, once it is back", a
   assert.equal(fromLaptop.size, 0);
 });
 
+test("servers that swallow every request leave no live ballot", async () => {
+  const page = await newDevice(browser);
+  const sent: string[] = [];
+  await page.route(/^https:/, (route) => void sent.push(new URL(route.request().url()).pathname));
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await page.getByText("no ballot can be cast just now").waitFor();
+  const first = sent.slice(0, 3);
+  await heading(page, "The election's servers do not answer");
+  assert.deepEqual(new Set(first), new Set(["/ready"]));
+  assert.equal(await page.getByRole("radio").count(), 0);
+});
+
 test("after the shutdown there is no ballot to fill in", async () => {
   await cluster.kill(...cluster.addresses.keys());
   const page = await newDevice(browser, PHONE);

@@ -3,6 +3,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bundle, STATIC } from "../bundle.ts";
+import { Pacing } from "../src/client/pacing.ts";
 import { forLastMasks } from "../src/client/session-timing.ts";
 import { at, type Bytes, concat, Invalid, times, u8, u16 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
@@ -175,4 +176,24 @@ test("a share has the digits that keep it on its side of every usual majority", 
   assert.equal(percent(2_799_999, 4_200_000), "66.6666%");
   assert.equal(percent(2_100_001, 4_200_000), "50.00002%");
   assert.equal(percent(0, 0), "0.0%");
+});
+
+test("while every sealer keeps her waiting, her tries get rarer", () => {
+  for (const cast of [false, true]) {
+    const pacing = new Pacing(3);
+    const starts: number[] = [];
+    for (let now = 0; now < 120_000; now = Math.max(now + 200, pacing.nextStart(cast))) {
+      pacing.started(cast, now);
+      pacing.overdue();
+      starts.push(now);
+    }
+    assert.ok(starts.length <= (cast ? 13 : 10), String(starts));
+    assert.equal(
+      at(starts, 3) === 600,
+      cast,
+      "only Cast takes her past three dead sealers at once",
+    );
+    pacing.openedPromptly();
+    assert.equal(pacing.nextStart(cast), 0);
+  }
 });

@@ -6,9 +6,19 @@ import { REQUEST } from "./session-timing.ts";
 import { afterFailure, sleep, untilOpening } from "./timing.ts";
 import type { Visit } from "./visit.ts";
 
+/** What she is told after so many milliseconds with no word from any server. */
+const SILENCES = [
+  [4000, "few"],
+  [15_000, "unreachable"],
+] as const;
+
 /** The first ballot that she finishes, or the board's proof that she needs none. */
 export function makeBallot(visit: Visit): Promise<Made | Verdict> {
   const stop = new AbortController();
+  // A round of silent sealers takes a minute, and a ballot must not look live for so long.
+  const timers = SILENCES.map(([wait, delay]) =>
+    setTimeout(() => visit.knowsServers || visit.observer.delayed(delay), wait),
+  );
   return new Promise<Made | Verdict>((give, fail) => {
     let lookedUp = false;
     const onOpened = (address: string) => {
@@ -17,7 +27,10 @@ export function makeBallot(visit: Visit): Promise<Made | Verdict> {
       lookUpThrough(visit, address).then((verdict) => verdict && give(verdict), fail);
     };
     rounds(visit, onOpened, stop.signal).then((end) => end && give(end), fail);
-  }).finally(() => stop.abort());
+  }).finally(() => {
+    stop.abort();
+    for (const timer of timers) clearTimeout(timer);
+  });
 }
 
 /** Spares her the questions if she has voted. From her sealer, only a proof means anything. */
@@ -33,6 +46,7 @@ async function lookUpThrough({ board, key }: Visit, address: string) {
 
 async function rounds(visit: Visit, onOpened: (address: string) => void, stop: AbortSignal) {
   const { board, key, observer, suspicions, manifest } = visit;
+  let unreachable = false;
   const began = performance.now();
   for (let failures = 1; ; failures++) {
     const round = new Round(visit, onOpened);
@@ -42,14 +56,22 @@ async function rounds(visit: Visit, onOpened: (address: string) => void, stop: A
     const now = performance.now();
     const pause =
       delay === "early" ? untilOpening(manifest.opens) : afterFailure(failures, 0, now - began);
-    if (answered || failures === 1) observer.delayed(delay);
-    if (delay !== "busy" || failures > 1) {
+    if (answered || (visit.knowsServers && !unreachable)) observer.delayed(delay);
+    if (asksBoard(round, failures)) {
       // Authorities refuse or vanish after the close, and only the board can prove that.
       const found = await board.lookUp(key.member);
       if (typeof found === "object") return found;
-      if (!answered) observer.delayed(found === "none" ? "few" : "unreachable");
+      visit.knowsServers = true;
+      unreachable = !answered && found === undefined;
+      if (!answered) observer.delayed(unreachable ? "unreachable" : "few");
     }
     suspicions.newRound();
     await sleep(now + pause - performance.now());
   }
+}
+
+/** A look-up takes several handshakes, which an overloaded election cannot spare. */
+function asksBoard({ delay, wasSlow }: Round, failures: number): boolean {
+  const powerOfTwo = (failures & (failures - 1)) === 0;
+  return delay === "closed" || (powerOfTwo && (failures >= 4 || !wasSlow));
 }

@@ -12,7 +12,7 @@ import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { post } from "./posting.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
-import { type Ending, fetchEnding } from "./result.ts";
+import { type Ending, fetchEnding, fetchMirroredEnding } from "./result.ts";
 import type { Made } from "./round.ts";
 import { LONGEST_ROUND_TRIP, REQUEST } from "./session-timing.ts";
 import { shuffled } from "./timing.ts";
@@ -42,14 +42,15 @@ export class Client {
 
   /**
    * Whether the manifest's hours may be out of date, by the word of the sealer that she will try
-   * first. It is for a member who has yet to type her code.
+   * first. It is for a member who has yet to type her code. Undefined if that sealer is silent.
    */
-  async hoursMayHaveChanged(): Promise<boolean> {
+  async hoursMayHaveChanged(): Promise<boolean | undefined> {
     const { manifest, network } = this.board;
     this.greeted = at(shuffled(manifest.authorities.map((_, i) => i + 1)), 0);
     const address = at(shuffled(authorityOf(manifest, this.greeted).servers), 0);
     const { status, body } = await network({ address, path: "/ready", timeout: REQUEST });
-    return status === 200 ? movesDeadline(body, manifest.closes) : status === 0 || status === 410;
+    if (status === 0) return undefined;
+    return status === 200 ? movesDeadline(body, manifest.closes) : status === 410;
   }
 
   /** Her finished ballot once she has cast, or at any time the board's proof that none is needed. */
@@ -97,6 +98,10 @@ export class Client {
 
   ending(): Promise<Ending> {
     return fetchEnding(this.board);
+  }
+
+  mirroredEnding(): Promise<Ending> {
+    return fetchMirroredEnding(this.board);
   }
 
   nodes(): Promise<Nodes> {

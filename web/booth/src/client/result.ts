@@ -53,8 +53,7 @@ export async function fetchEnding(board: Board): Promise<Ending> {
   const record = new PublicRecord(manifest, network);
   const mirrored = await mirroredResult(manifest, network, record);
   if (mirrored) return mirrored;
-  const close =
-    (await board.close()) ?? (await record.inMirror((log) => record.ending(log)))?.close;
+  const close = (await board.close()) ?? (await mirroredClose(record));
   if (close === "open") return { close, count: NO_COUNT };
   const replies = await Promise.all(
     manifest.authorities.map(({ counter }) => fetchJson(network, counter, "/result")),
@@ -62,6 +61,16 @@ export async function fetchEnding(board: Board): Promise<Ending> {
   const outcomes = replies.filter((reply) => reply !== undefined);
   return { close, count: countOf(manifest, outcomes, manifest.threshold) };
 }
+
+/** What the mirror alone knows. It costs the nodes nothing, so it is asked when they are silent. */
+export async function fetchMirroredEnding({ manifest, network }: Board): Promise<Ending> {
+  const record = new PublicRecord(manifest, network);
+  const mirrored = await mirroredResult(manifest, network, record);
+  return mirrored ?? { close: await mirroredClose(record), count: NO_COUNT };
+}
+
+const mirroredClose = async (record: PublicRecord) =>
+  (await record.inMirror((log) => record.ending(log)))?.close;
 
 /** The host's word for the sums, which must be for the close in a certified log that has openings. */
 async function mirroredResult(manifest: Manifest, network: Network, record: PublicRecord) {

@@ -31,9 +31,11 @@ export type Made = Extract<AttemptEnd, { kind: "made" }>;
 export class Round {
   /** Whether any authority has answered at all. */
   answered = false;
+  /** Whether any sealer was slow or busy. */
+  wasSlow = false;
   /** In the order in which they started. */
   private running: Runner[] = [];
-  /** An attempt's end, or undefined for one that has become overdue. */
+  /** An attempt's end, or undefined when another attempt may have become due. */
   private readonly news = new Mailbox<[Runner, AttemptEnd] | undefined>();
   private readonly heard: Delay[] = [];
 
@@ -44,8 +46,16 @@ export class Round {
 
   /** The first ballot that any attempt finishes. Any other is dropped unseen. */
   async run(stop: AbortSignal): Promise<Made | undefined> {
+    const { intent, pacing } = this.visit;
+    // Cast may end a gap.
+    if (!intent.isCast)
+      this.news.expect(
+        0,
+        intent.pressed().then(() => undefined),
+      );
     try {
-      for (let nextStart = 0; !stop.aborted; ) {
+      for (let afterPause = 0; !stop.aborted; ) {
+        const nextStart = Math.max(afterPause, pacing.nextStart(intent.isCast));
         const paused = performance.now() < nextStart;
         if (!paused && !this.startNext()) break;
         const letter = await this.news.next(paused ? nextStart : Number.POSITIVE_INFINITY);
@@ -56,7 +66,7 @@ export class Round {
         this.drop(runner);
         if (end.kind === "changed") this.start(end.sealer);
         else if (end.kind === "more-servers") this.startAt(runner.sealer.authority);
-        else nextStart = performance.now() + this.pauseAfter(end.refusal);
+        else afterPause = performance.now() + this.pauseAfter(end.refusal);
         // An honest one is among them, so she asks the board and waits for no silent sealer.
         if (this.said("closed") && this.running.every(({ stage }) => stage < Stage.opened)) break;
       }
@@ -90,6 +100,7 @@ export class Round {
   }
 
   private startAt(authority: number): void {
+    this.visit.pacing.started(this.visit.intent.isCast, performance.now());
     this.start({ authority, address: at(this.visit.servers(authority), 0) });
   }
 
@@ -101,7 +112,10 @@ export class Round {
     const attempt = new Attempt(this.visit, sealer, {
       signal: dropped.signal,
       overdue: () => {
+        if (dropped.signal.aborted) return;
         runner.overdue = true;
+        this.wasSlow = true;
+        this.visit.pacing.overdue();
         this.news.expect(0, Promise.resolve(undefined));
       },
       reached: (stage) => this.overtake(runner, stage),
@@ -114,7 +128,9 @@ export class Round {
 
   /** Drops the attempts that have come less far. Those that had a head start were too slow. */
   private overtake(winner: Runner, stage: number): void {
-    this.answered = true;
+    this.heardFromSealer();
+    if (winner.overdue) this.visit.pacing.cameLate();
+    else if (stage === Stage.opened) this.visit.pacing.openedPromptly();
     winner.stage = stage;
     winner.overdue = false;
     const place = this.running.indexOf(winner);
@@ -126,6 +142,11 @@ export class Round {
     if (stage === Stage.opened) this.onOpened(winner.sealer.address);
   }
 
+  private heardFromSealer(): void {
+    this.answered = true;
+    this.visit.knowsServers = true;
+  }
+
   private drop(runner: Runner): void {
     runner.dropped.abort();
     this.running = this.running.filter((other) => other !== runner);
@@ -133,8 +154,9 @@ export class Round {
 
   private pauseAfter(refusal: Reply | undefined): number {
     if (refusal === undefined || refusal.status === 0) return 0;
-    this.answered = true;
+    this.heardFromSealer();
     this.heard.push(SAID[refusal.status] ?? "few");
+    this.wasSlow ||= isBusy(refusal);
     return isBusy(refusal) ? this.visit.refusals.pauseAfter(refusal) : 0;
   }
 }

@@ -8,7 +8,7 @@ export interface Overdue {
 }
 
 /** How long a request to an authority may take. */
-export const REQUEST = 4000;
+export const REQUEST = 8000;
 
 /** What she saw of a missing authority stands for this long. Then she tries it again. */
 export const SILENCE_STANDS = 1000;
@@ -18,23 +18,23 @@ export const LONGEST_ROUND_TRIP = 1000;
 
 /** For the first request on a new connection. `hedged` if another is overdue already. */
 export function forHello(roundTrip: number, hedged: boolean): Overdue {
-  const part = hedged ? 2 : 1;
+  const factor = hedged ? 2 : 1;
   return {
-    reading: Math.max(500, 4 * roundTrip) / part,
-    casting: Math.max(80, 4 * roundTrip) / part,
+    reading: factor * Math.max(1000, 4 * roundTrip),
+    casting: factor * Math.max(200, 4 * roundTrip),
   };
 }
 
 /** For a request that the sealer may hold for half a second, while it waits for others. */
 export const forRelayed = (hello: number): Overdue => ({
-  reading: 1000 + 4 * hello,
-  casting: Math.max(600, 4 * hello),
+  reading: 2000 + 4 * hello,
+  casting: Math.max(1000, 4 * hello),
 });
 
 /** For a request that the sealer answers by itself. */
 export const forSealer = (hello: number): Overdue => ({
-  reading: Math.max(250, 4 * hello),
-  casting: forServer(hello),
+  reading: Math.max(500, 4 * hello),
+  casting: Math.max(300, 4 * hello),
 });
 
 /** The silence after which she asks another server of the same authority too. */
@@ -48,4 +48,4 @@ export const forLastMasks = (pace: number, patience: number) =>
   Math.min(Math.max(400 * patience, 4 * pace), Math.max(8000, 2 * pace));
 
 /** The silence after which she posts to the replicas herself; longer than a change of leader. */
-export const forRelayedPost = (hello: number) => Math.max(800, 4 * hello);
+export const forRelayedPost = (hello: number) => Math.max(2000, 4 * hello);

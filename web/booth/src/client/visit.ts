@@ -5,6 +5,7 @@ import { PASS_BYTES } from "../protocol/relay.ts";
 import type { Board } from "./board.ts";
 import { Intent } from "./intent.ts";
 import { type Call, isBusy, NO_REPLY, type Reply } from "./network.ts";
+import { Pacing } from "./pacing.ts";
 import { Refusals } from "./refusals.ts";
 import { Suspicions } from "./suspicions.ts";
 import { afterFailure, sleep } from "./timing.ts";
@@ -29,6 +30,9 @@ export class Visit {
   readonly intent = new Intent();
   readonly suspicions: Suspicions;
   readonly refusals: Refusals;
+  readonly pacing: Pacing;
+  /** Whether any authority has answered her, or a look-up has shown how things stand. */
+  knowsServers = false;
   private readonly passes = new Map<number, Bytes>();
   private stamp = 0;
 
@@ -41,6 +45,7 @@ export class Visit {
     firstSealer: number | undefined,
   ) {
     this.manifest = board.manifest;
+    this.pacing = new Pacing(board.manifest.threshold - 1);
     this.refusals = new Refusals(board.manifest.threshold);
     this.suspicions = new Suspicions(board.manifest, firstSealer);
   }

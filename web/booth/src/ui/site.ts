@@ -39,6 +39,10 @@ export class Site {
     return this.learn(await (await this.client).ending());
   }
 
+  async askMirror(): Promise<void> {
+    this.learn(await (await this.client).mirroredEnding());
+  }
+
   learn(news: Ending): Ending {
     const ending = this.endings.merge(news);
     this.drawCloseLine();

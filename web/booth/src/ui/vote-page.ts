@@ -58,8 +58,9 @@ export class VotePage {
   private async welcome(): Promise<void> {
     this.askCode();
     const { site } = this;
-    if (site.ended || !(await (await site.client).hoursMayHaveChanged())) return;
-    await Promise.all([site.refreshDeadline(), site.refreshEnding()]);
+    const changed = !site.ended && (await (await site.client).hoursMayHaveChanged());
+    if (changed === undefined) await site.askMirror();
+    else if (changed) await Promise.all([site.refreshDeadline(), site.refreshEnding()]);
     this.drawHours();
   }
 
@@ -175,7 +176,7 @@ export class VotePage {
   private async delayed(delay: Delay | undefined): Promise<void> {
     this.form?.delayed(delay);
     if ((delay !== "unreachable" && delay !== "few") || this.site.ended) return;
-    await this.site.refreshEnding();
+    await this.site.askMirror();
     this.form?.draw();
   }
 
