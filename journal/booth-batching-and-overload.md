@@ -64,6 +64,8 @@ authority nothing more, and the replicas refuse for themselves.
 
 ## The nonce
 
+Opens have since [lost their nonce](relay.md#where-we-left-the-starting-design).
+
 A nonce that rotates on a timer makes a retry wait for the next one. Here each nonce is a rising tick with
 a MAC, and the server keeps only each member's last tick, so a new nonce is always at hand. A full table
 would forget ticks and let replays back in. So forgetting one raises a floor for everybody, which costs a

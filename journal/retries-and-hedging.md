@@ -9,6 +9,9 @@ oversubscribed. They show behaviour, not capacity.
 
 ## One voter
 
+The rows for authorities are those of 0.2.0. [Racing attempts](relay.md#attempts-race) and
+[reports of silence](silent-authorities.md) have replaced them.
+
 | step | rule | why |
 |---|---|---|
 | Open | After 300 ms of silence, open at another sealer too. At most t in flight. | With 3 of 7 stalling, 2.9% of voters draw all three first, so three waits are inside the p99. One of any t is honest. |

@@ -54,9 +54,7 @@ final class BallotMaker {
       long resume = now + Timing.afterFailure(failures, Duration.ZERO, now - began);
       // Authorities refuse or vanish after the close, and only the board can prove that.
       Optional<Verdict> verdict =
-          round.delay() == Observer.Delay.AUTHORITIES_BUSY && failures == 1
-              ? Optional.empty()
-              : parts.board().glance(member.index());
+          asksBoard(round, failures) ? parts.board().glance(member.index()) : Optional.empty();
       if (verdict.isPresent()) {
         parts.rounds().succeeded();
         return new Prepared.Refused(verdict.get());
@@ -69,6 +67,15 @@ final class BallotMaker {
         TimeUnit.NANOSECONDS.sleep(Timing.afterNoToken(looks));
       }
     }
+  }
+
+  /** At home a look-up takes several handshakes, which an overloaded election cannot spare. */
+  private boolean asksBoard(Round round, int failures) {
+    if (!parts.setting().home()) {
+      return failures > 1 || round.delay() != Observer.Delay.AUTHORITIES_BUSY;
+    }
+    return round.delay() == Observer.Delay.AUTHORITIES_SAY_CLOSED
+        || (Integer.bitCount(failures) == 1 && (failures >= 4 || !round.wasSlow()));
   }
 
   private Optional<Attempt.Made> run(Round round) throws InterruptedException {

@@ -14,6 +14,7 @@ final class Member {
   final Observer observer;
   final Suspicions suspicions;
   final Refusals queue;
+  final Pacing pacing;
   final Window.Pass place;
 
   private final Map<Integer, byte[]> passes = new ConcurrentHashMap<>();
@@ -26,6 +27,7 @@ final class Member {
     var parameters = parts.manifest().parameters();
     suspicions = new Suspicions(parameters.authorities(), parameters.maxStandby());
     queue = new Refusals(parameters.threshold(), observer);
+    pacing = new Pacing(parameters.threshold() - 1);
     place = parts.servers().pass();
   }
 

@@ -49,6 +49,8 @@ final class Round {
     public void overdue() {
       synchronized (Round.this) {
         overdue = true;
+        wasSlow = true;
+        member.pacing.overdue();
       }
       news.add(new Late());
     }
@@ -71,6 +73,8 @@ final class Round {
   /** In the order in which they started. */
   private final List<Runner> running = new ArrayList<>();
 
+  private volatile boolean wasSlow;
+
   private final Map<Delay, Integer> heard = new EnumMap<>(Delay.class);
 
   Round(Parts parts, Member member, Consumer<Endpoint> onOpened) {
@@ -84,8 +88,12 @@ final class Round {
   Optional<Attempt.Made> run() throws InterruptedException {
     try {
       long nextStart = System.nanoTime();
+      if (parts.setting().home() && !member.intent.isCast()) {
+        var _ = member.intent.pressed().thenRun(() -> news.add(new Late()));
+      }
       while (true) {
-        long pause = nextStart - System.nanoTime();
+        long now = System.nanoTime();
+        long pause = Math.max(nextStart - now, paced(now));
         if (pause <= 0 && !startNext()) {
           return Optional.empty();
         }
@@ -130,6 +138,16 @@ final class Round {
         .orElse(Delay.TOO_FEW_AUTHORITIES);
   }
 
+  /** Whether any sealer was slow or busy in this round. */
+  boolean wasSlow() {
+    return wasSlow || heard.containsKey(Delay.AUTHORITIES_BUSY);
+  }
+
+  /** A booth has its window and its measure of pace instead. */
+  private long paced(long now) {
+    return parts.setting().home() ? member.pacing.remaining(member.intent.isCast(), now) : 0;
+  }
+
   /** Starts an attempt if all that run are overdue. False if none runs and none can. */
   private boolean startNext() throws InterruptedException {
     List<Integer> busy;
@@ -149,6 +167,7 @@ final class Round {
     } else {
       parts.counters().count(Event.SEALER_HEDGES);
     }
+    member.pacing.started(member.intent.isCast(), System.nanoTime());
     Servers servers = parts.servers();
     int sealer =
         sealers.stream().filter(j -> !servers.avoids(j)).findFirst().orElse(sealers.getFirst());
@@ -185,6 +204,11 @@ final class Round {
     int place = running.indexOf(winner);
     if (place < 0) {
       throw new InterruptedException();
+    }
+    if (winner.overdue) {
+      member.pacing.cameLate();
+    } else if (reached == Attempt.Stage.OPENED) {
+      member.pacing.openedPromptly();
     }
     winner.stage = reached;
     winner.overdue = false;

@@ -26,7 +26,7 @@ final class SessionTiming {
   static final long LAST_MASKS = 400 * MS;
 
   /** How long a request to an authority may take. */
-  static final long REQUEST = 4_000 * MS;
+  static final long REQUEST = 8_000 * MS;
 
   /** What she saw of a missing authority stands for this long. Then she tries it again. */
   static final long SILENCE_STANDS = 1_000 * MS;
@@ -41,19 +41,18 @@ final class SessionTiming {
 
   /** For the first request on a new connection. {@code hedged} if another is overdue already. */
   static Overdue forHello(long roundTrip, boolean hedged) {
-    int part = hedged ? 2 : 1;
-    return new Overdue(
-        Math.max(500 * MS, 4 * roundTrip) / part, Math.max(80 * MS, 4 * roundTrip) / part);
+    return new Overdue(Math.max(1_000 * MS, 4 * roundTrip), Math.max(200 * MS, 4 * roundTrip))
+        .times(hedged ? 2 : 1);
   }
 
   /** For a request that the sealer may hold for half a second, while it waits for others. */
   static Overdue forRelayed(long hello) {
-    return new Overdue(1_000 * MS + 4 * hello, Math.max(600 * MS, 4 * hello));
+    return new Overdue(2_000 * MS + 4 * hello, Math.max(1_000 * MS, 4 * hello));
   }
 
   /** For a request that the sealer answers by itself. */
   static Overdue forSealer(long hello) {
-    return new Overdue(Math.max(250 * MS, 4 * hello), forServer(hello));
+    return new Overdue(Math.max(500 * MS, 4 * hello), Math.max(300 * MS, 4 * hello));
   }
 
   /** The silence after which she asks another server of the same authority too. */
@@ -68,6 +67,6 @@ final class SessionTiming {
 
   /** The silence after which she posts to the replicas herself; longer than a change of leader. */
   static long forRelayedPost(long hello) {
-    return Math.max(800 * MS, 4 * hello);
+    return Math.max(2_000 * MS, 4 * hello);
   }
 }

@@ -120,18 +120,6 @@ public final class VotingClient implements AutoCloseable {
     return make(credential, Intent.toCast(checked(answers)), Observer.NONE);
   }
 
-  /** Opens her session and takes her masks now, and finishes the ballot when the answers come. */
-  public CompletableFuture<Prepared> prepare(
-      Credential credential, CompletableFuture<boolean[]> answers, Observer observer) {
-    Visit visit = arrive(credential, observer);
-    var _ =
-        answers.thenAccept(
-            given -> {
-              var _ = visit.seal(given);
-            });
-    return visit.prepared();
-  }
-
   /** Posts these bytes, which may be anything, until the verdict is final. */
   public CompletableFuture<Verdict> post(int member, byte[] ballot, int replica) {
     checkReplica(replica);

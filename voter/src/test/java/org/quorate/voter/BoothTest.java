@@ -176,10 +176,7 @@ class BoothTest extends ClientFixture {
     cluster.conduct = deadAuthorities(Set.of(1, 2, 3, 4));
     CompletableFuture<Delay> told = new CompletableFuture<>();
     var prepared =
-        client.prepare(
-            election.credentials.get(0),
-            CompletableFuture.completedFuture(TestElection.answers()),
-            told::complete);
+        client.arrive(election.credentials.get(0), told::complete).seal(TestElection.answers());
     assertEquals(Delay.TOO_FEW_AUTHORITIES, told.join());
     assertFalse(prepared.isDone());
     cluster.conduct = deadAuthorities(Set.of(1, 2, 3));

@@ -9,6 +9,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
@@ -73,7 +74,8 @@ public final class Dialogue {
   }
 
   /** Asks every question, and all of them again until she confirms the review. */
-  boolean[] askAnswers(BallotLayout layout, Wording wording) throws IOException {
+  boolean[] askAnswers(BallotLayout layout, Wording wording, Consumer<boolean[]> onReview)
+      throws IOException {
     List<List<Integer>> boxes = new ArrayList<>();
     List<QuestionRule> rules = layout.rules();
     do {
@@ -86,6 +88,7 @@ public final class Dialogue {
         }
         boxes.add(askAnswer("  ", rules.get(q)));
       }
+      onReview.accept(layout.mark(boxes));
       say("%nYour answers:".formatted());
       for (int q = 0; q < rules.size(); q++) {
         String word = AnswerText.word(rules.get(q), boxes.get(q));

@@ -25,6 +25,7 @@ import org.quorate.voter.Futures;
 import org.quorate.voter.Observer.Delay;
 import org.quorate.voter.Prepared;
 import org.quorate.voter.Verdict;
+import org.quorate.voter.Visit;
 import org.quorate.voter.VotingClient;
 import org.quorate.wire.DataFolder;
 
@@ -112,18 +113,20 @@ public final class TerminalVote {
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       return post(credential, Files.readAllBytes(folder.resolve(BALLOT)));
     }
-    CompletableFuture<boolean[]> given = new CompletableFuture<>();
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
-    CompletableFuture<Prepared> booth =
-        client.prepare(credential, given, delay -> explain(delay, refusal));
+    Visit visit = client.arrive(credential, delay -> explain(delay, refusal));
     try {
-      CompletableFuture<Prepared> prepared = booth.applyToEither(refusal, first -> first);
+      CompletableFuture<Prepared> prepared =
+          visit.prepared().applyToEither(refusal, first -> first);
       Optional<Verdict> known = firstLook(credential, prepared);
       if (known.isPresent()) {
         return known.get();
       }
-      given.complete(
-          answers == null ? dialogue.askAnswers(manifest.parameters().layout(), wording) : answers);
+      var _ =
+          visit.seal(
+              answers != null
+                  ? answers
+                  : dialogue.askAnswers(manifest.parameters().layout(), wording, visit::review));
       return switch (Futures.await(prepared)) {
         case Prepared.Refused(Verdict verdict) -> verdict;
         case Prepared.Ballot(byte[] ballot) -> {
@@ -132,7 +135,7 @@ public final class TerminalVote {
         }
       };
     } finally {
-      booth.cancel(false);
+      visit.leave();
     }
   }
 

@@ -161,7 +161,8 @@ class TerminalTest extends ClientFixture {
             List.of("Fusion ?", "Couleurs"),
             List.of(List.of(), List.of("Rouge", "Vert", "Bleu")));
     var in = new BufferedReader(new StringReader("abstain\n\n1+2+3\n3 + 1\nyes\n"));
-    boolean[] answers = new Dialogue(in, new PrintWriter(screen), null).askAnswers(layout, french);
+    boolean[] answers =
+        new Dialogue(in, new PrintWriter(screen), null).askAnswers(layout, french, _ -> {});
     assertEquals("abstain,1+3", AnswerText.format(layout, answers));
     assertTrue(screen.toString().contains("2. 1+3  Couleurs\n       1) Rouge\n       3) Bleu\n"));
   }

@@ -1,0 +1,50 @@
+# The cost of a seal
+
+## Where it goes
+
+`BoothBench` gives one server its share of an election: 600 sessions and 4,200 masks a second, with no sockets. On
+a heavily loaded AVX-512 machine that cost 1,050 to 1,130 µs a session, and a profile showed:
+
+| part | share |
+|---|---|
+| Fixed-base terms | 48% |
+| Checking requests' signatures | 14% |
+| `d_j E` for masks | 9% |
+| The bit equation | 5% |
+| The sealer's random values, from their seed, three times | 4% |
+
+Signing slots, nonces included, was 6%. The guess had been that empty vector lanes were the cost, and that
+preparing sessions in bulk would save a millisecond. But lanes share the digits of one scalar, so a long sum fills
+them alone. Only fewer terms cut the largest part.
+
+## What changed
+
+| change | terms |
+|---|---|
+| `sum b_q U_q` is the sum of the `B_q`, less one multiple of `H` | 18 fewer, of the sealer's 126 |
+| A sharing of zero has `(t - 1) L` coefficients, and each gets one precomputed base | 8 fewer |
+| The voter's `a_q K_q - 2 a_q B_q` is one term | 18 fewer, of her commit's 92 |
+
+The other 86 terms that need nothing from the voter are now made 16 sessions at a time on a thread of their own. That
+is for her wait more than for CPU: an open takes no arithmetic but its mask, and a commit only the residues. A session
+holds four more points until its commit.
+
+The client's steps share one queue, and a batch's voters used to wake when all of it was done. A signature of 10 µs
+waited for other voters' commits of 250. Now a batch runs its steps cheapest first, and each step's voters go on at once.
+
+Three runs each, in turn, at 3,000 a second in booths with faults, on a quiet 32-core machine that this rate saturated:
+
+| ms a ballot | before (4d70aa3) | after (a31539f) |
+|---|---|---|
+| Authorities, counters and compiling included | 6.05 to 6.63 | 5.74 to 6.15 |
+| Voters | 3.73 to 4.36 | 3.71 to 3.87 |
+
+The ranges overlap, so those runs do not show a gain. They were short, and much of their CPU went on compiling.
+
+## Not built
+
+- **Prepared signing nonces.** They would save part of that 6%. But a nonce hashes its message so that a restored
+  virtual machine cannot use one twice, which would give the signing key away. A prepared nonce cannot.
+- **Masks without a signature in booths.** It would save about a tenth, and leave nothing to hold a flood to a credential.
+- **Wider tables.** Five-bit digits save an eighth of the additions and double the constant-time look-up, which is a
+  quarter of an addition. By that count they gain nothing.
