@@ -10,25 +10,24 @@
     <module>group</module>
     <module>tlog</module>
     <module>consensus</module>
-    <module>wire</module>
+    <module>net</module>
     <module>protocol</module>
-    <module>sequencer</module>
     <module>election</module>
-    <module>reader</module>
-    <module>board</module>
+    <module>client</module>
+    <module>replica</module>
     <module>authority</module>
-    <module>voter</module>
     <module>audit</module>
     <module>organiser</module>
-    <module>drill</module>
     <module>cli</module>
-    <module>fuzz</module>
+    <module>lab</module>
   </modules>
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF</errorprone>
+    <!-- Sources of another module that this one's tests compile too, such as the lab's elections. -->
+    <test.fixtures>${project.build.testSourceDirectory}</test.fixtures>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -118,6 +117,17 @@
             <arg>-Xlint:all,-classfile,-incubating,-processing,-serial,-try</arg>
           </compilerArgs>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <root>${test.fixtures}</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

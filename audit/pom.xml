@@ -7,16 +7,14 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>quorate-audit</artifactId>
-  <description>Audit, mirror and monitor of the public record</description>
+  <description>Verifying, mirroring and monitoring the public record</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-election</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.quorate</groupId>
-      <artifactId>quorate-reader</artifactId>
+      <artifactId>quorate-client</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -7,16 +7,14 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>quorate-authority</artifactId>
-  <description>An authority: masks, seals, sums and the opening</description>
+  <description>An authority: issuing masks, sealing and counting</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-election</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.quorate</groupId>
-      <artifactId>quorate-reader</artifactId>
+      <artifactId>quorate-client</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

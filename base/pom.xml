@@ -7,11 +7,15 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>quorate-base</artifactId>
-  <description>Durable files and checksummed logs</description>
+  <description>Durable files, checksummed logs, batching and limits</description>
   <dependencies>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 </project>

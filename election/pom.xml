@@ -8,6 +8,9 @@
   </parent>
   <artifactId>quorate-election</artifactId>
   <description>An election's files: keys, definition, roll, tables and manifest</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
@@ -16,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-wire</artifactId>
+      <artifactId>quorate-net</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,7 +7,10 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>quorate-organiser</artifactId>
-  <description>Election file, member list, credentials and result reports</description>
+  <description>Member lists, codes, mail, set-up and the result</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>

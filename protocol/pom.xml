@@ -7,7 +7,10 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>quorate-protocol</artifactId>
-  <description>Definition, roll, masks, sealing, ballot and tally as pure functions</description>
+  <description>Ballots, the rule of the log and the tally, as pure functions</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture/memory</test.fixtures>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>

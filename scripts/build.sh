@@ -1,4 +1,5 @@
-# Sourced, after jdk.sh. build_if_changed sets $lib to a folder of jars that match the sources.
+# Sourced, after jdk.sh. build_if_changed sets $lib to a folder of jars that match the sources, with
+# the lab's in $lib/lab.
 #
 # Each build is copied to .build/CHECKSUM, where its jars never change, so that a rebuild cannot
 # swap them under a node that is running.
@@ -43,7 +44,7 @@ unlock_builds() {
 # The names of the classes that nodes load, for quick-start.sh. Without them, nodes start slower.
 list_classes() {
   "$JAVA_HOME/bin/java" "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" \
-    -XX:DumpLoadedClassList="$1/classes.list" -cp "$1/*" org.quorate.cli.ClassTour \
+    -XX:DumpLoadedClassList="$1/classes.list" -cp "$1/*:$1/lab/*" org.quorate.lab.command.ClassTour \
     >"$BUILDS/class-tour.log" 2>&1 </dev/null && return
   rm -f "$1/classes.list"
   echo "quorate: nodes of this build will start more slowly; see $BUILDS/class-tour.log" >&2
@@ -51,11 +52,13 @@ list_classes() {
 
 build_into() {
   echo "quorate: building (the first build also downloads libraries)" >&2
-  rm -rf "$home"/cli/target/{lib,quorate-cli-*.jar} "$BUILDS/partial"
-  maven -q -T1C -Dquick -Dmaven.test.skip=true -pl cli -am package >&2 </dev/null ||
+  rm -rf "$home"/cli/target/{lib,quorate-cli-*.jar} "$home"/lab/target/quorate-lab-*.jar "$BUILDS/partial"
+  maven -q -T1C -Dquick -Dmaven.test.skip=true package >&2 </dev/null ||
     die "the build failed; Maven's messages are above."
   cp -R "$home/cli/target/lib" "$BUILDS/partial"
   cp "$home"/cli/target/quorate-cli-*.jar "$BUILDS/partial"
+  mkdir "$BUILDS/partial/lab"
+  cp "$home"/lab/target/quorate-lab-*.jar "$BUILDS/partial/lab"
   list_classes "$BUILDS/partial"
   mkdir "$BUILDS/partial/cache" # now, since the folder's time of change says which build is newest
   touch "$BUILDS/partial"

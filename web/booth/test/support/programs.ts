@@ -38,7 +38,7 @@ export async function stop(child: ChildProcess, signal: NodeJS.Signals = "SIGKIL
 export async function java(...args: string[]): Promise<string> {
   const script = `set -e; home=$1; shift
     source "$home/scripts/jdk.sh"; source "$home/scripts/build.sh"; find_jdk; build_if_changed
-    exec "$JAVA_HOME/bin/java" --add-modules=jdk.incubator.vector -cp "$lib/*" "$@"`;
+    exec "$JAVA_HOME/bin/java" --add-modules=jdk.incubator.vector -cp "$lib/*:$lib/lab/*" "$@"`;
   return (await run("bash", ["-c", script, "java", ROOT, ...args], { maxBuffer: 1 << 24 })).stdout;
 }
 

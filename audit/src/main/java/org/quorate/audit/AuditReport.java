@@ -7,13 +7,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionCount;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.Proceedings;
 import org.quorate.tlog.SignedHead;
-import org.quorate.wire.Json;
 
 /**
  * What an audit found. A report with a problem has no result.

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.client.reading.Entries;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Parameters;
 import org.quorate.protocol.PublicSums;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.VerifiedBallot;
-import org.quorate.reader.Entries;
 
 /**
  * A bundle after the work that needs no other bundle, which is all the curve arithmetic.

@@ -14,15 +14,15 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.BadRecordException;
+import org.quorate.client.reading.DownloadWindow;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Parallel;
 import org.quorate.election.Progress;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.BadRecordException;
-import org.quorate.reader.DownloadWindow;
-import org.quorate.reader.PublicRecord;
-import org.quorate.reader.RecordSource;
 import org.quorate.tlog.Policy;
 
 /** Fetches the files that are fixed before voting: the manifest, policy, roll and tables. */

@@ -7,13 +7,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.Manifest;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
-import org.quorate.wire.Json;
 
 /**
  * Checked evidence of conflicting heads. The file carries the manifest, whose hash is the election

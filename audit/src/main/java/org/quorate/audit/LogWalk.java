@@ -7,6 +7,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.quorate.client.reading.BadRecordException;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Outcome;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
@@ -16,9 +19,6 @@ import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.PublicSums;
 import org.quorate.protocol.Tally;
-import org.quorate.reader.BadRecordException;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.Outcome;
 import org.quorate.tlog.Hash;
 
 /** Checks how the entries relate to each other. It takes the bundles in order, on one thread. */

@@ -3,16 +3,16 @@ package org.quorate.audit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.PublicRecord;
-import org.quorate.reader.RecordSource;
 import org.quorate.tlog.Tile;
-import org.quorate.wire.Json;
 
 /**
  * A mirror's file {@code result}, which holds what a counter serves at that path. With it the

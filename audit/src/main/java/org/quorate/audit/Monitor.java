@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.NodeSource;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.election.SmallFile;
+import org.quorate.net.Network;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.Endpoints;
-import org.quorate.reader.HeadTracker;
-import org.quorate.reader.NodeSource;
-import org.quorate.reader.PublicRecord;
-import org.quorate.reader.RecordSource;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
-import org.quorate.wire.Network;
 
 /**
  * Compares the heads of every replica's workers and every authority's counter with each other and

@@ -3,12 +3,12 @@ package org.quorate.audit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.PublicRecord;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Network;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Proceedings;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Extension;
 import org.quorate.protocol.LogEvent;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.Proceedings;
 import org.quorate.tlog.TreeHead;
 
 /**

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.reader.PublicRecord;
+import org.quorate.client.reading.PublicRecord;
 
 class AuditTest {
   @TempDir static Path records;

@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.quorate.election.LocalElection;
+import org.quorate.base.Json;
 import org.quorate.group.Entropy;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.lab.fixture.memory.RehearsalBooth;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.AuthoritySecrets;
@@ -44,14 +47,11 @@ import org.quorate.protocol.Result;
 import org.quorate.protocol.Term;
 import org.quorate.protocol.VerifiedBallot;
 import org.quorate.protocol.Wording;
-import org.quorate.protocol.lab.Rehearsal;
-import org.quorate.protocol.lab.RehearsalBooth;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.MerkleTree;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
-import org.quorate.wire.Json;
 
 /** {@code main VERSION SCRATCH OUT} writes one version's vectors, with new keys. */
 public final class MakeVectors {

@@ -24,9 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
-import org.quorate.reader.PublicRecord;
-import org.quorate.reader.RecordSource;
 import org.quorate.tlog.Merkle;
 
 /** Neither tool reads entries, so these logs hold short texts in place of ballots. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.quorate.base.Json;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.Manifest;
@@ -21,7 +22,6 @@ import org.quorate.protocol.Opening;
 import org.quorate.protocol.Responses;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
-import org.quorate.wire.Json;
 
 /**
  * Writes records that any verifier must judge alike: valid ones, and ones with a single fault. Most

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.Json;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
@@ -47,11 +49,9 @@ import org.quorate.protocol.SealReply;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.StandbyTable;
 import org.quorate.protocol.VerifiedBallot;
-import org.quorate.reader.PublicRecord;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
-import org.quorate.wire.Json;
 
 /** Today's code reads the frozen bytes, and writes the same ones. */
 @ParameterizedClass

@@ -14,12 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.quorate.base.DataFolder;
+import org.quorate.base.Json;
 import org.quorate.protocol.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.SignedHead;
-import org.quorate.wire.DataFolder;
-import org.quorate.wire.Json;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

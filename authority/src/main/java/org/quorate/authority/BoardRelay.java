@@ -3,11 +3,11 @@ package org.quorate.authority;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.Parameters;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
 
 /**
  * Passes a member's post and look-up to the board, so that she needs no second connection. It does

@@ -14,20 +14,20 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.CastingSteps.Job;
+import org.quorate.base.Futures;
+import org.quorate.net.Handler;
+import org.quorate.net.Metrics;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.net.WaitingLine;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.BoothRequest.Step;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.MaskRequest;
 import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.RelayFrame;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Handler;
-import org.quorate.wire.Metrics;
-import org.quorate.wire.Pin;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
-import org.quorate.wire.WaitingLine;
 
 /**
  * The front of a mask and seal server. On the event loop it refuses all that can be refused without

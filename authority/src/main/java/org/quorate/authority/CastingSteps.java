@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.quorate.net.Response;
 import org.quorate.protocol.Authentic;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.BoothRequest;
@@ -24,7 +25,6 @@ import org.quorate.protocol.Result;
 import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Sealer;
 import org.quorate.protocol.SealerSession;
-import org.quorate.wire.Response;
 
 /**
  * Does the arithmetic for a batch of requests: one signature check for all of them, then one call

@@ -2,13 +2,13 @@ package org.quorate.authority;
 
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.quorate.reader.BoardQuery;
-import org.quorate.reader.Endpoints;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Outcome;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Entry;
@@ -24,8 +26,6 @@ import org.quorate.protocol.PublicSums;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.Tally;
 import org.quorate.protocol.VerifiedBallot;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.Outcome;
 import org.quorate.tlog.TreeHead;
 
 /**

@@ -2,11 +2,11 @@ package org.quorate.authority;
 
 import java.time.Duration;
 import java.util.function.Supplier;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Health;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
+import org.quorate.base.Futures;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Health;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
 
 /** What this authority's counter, in another process, last said of its health. */
 final class CounterWatch implements Supplier<Health>, AutoCloseable {

@@ -13,10 +13,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongToIntFunction;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Network;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

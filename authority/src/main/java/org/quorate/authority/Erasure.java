@@ -10,12 +10,12 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.quorate.base.DataFolder;
+import org.quorate.base.Fatal;
+import org.quorate.client.reading.Outcome;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
-import org.quorate.reader.Outcome;
-import org.quorate.wire.DataFolder;
-import org.quorate.wire.Fatal;
 
 /** Destroys the secrets that could still reveal an authority's share of each ballot. */
 public final class Erasure {

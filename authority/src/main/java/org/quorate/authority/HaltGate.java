@@ -2,9 +2,9 @@ package org.quorate.authority;
 
 import java.time.Duration;
 import java.util.function.Supplier;
-import org.quorate.wire.Handler;
-import org.quorate.wire.Health;
-import org.quorate.wire.Response;
+import org.quorate.net.Handler;
+import org.quorate.net.Health;
+import org.quorate.net.Response;
 
 /**
  * Stops a server from helping voters once its authority's counter has halted, since that authority

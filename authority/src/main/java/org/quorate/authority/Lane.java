@@ -8,10 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.quorate.authority.CastingSteps.Job;
-import org.quorate.wire.Batcher;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Overloaded;
-import org.quorate.wire.Response;
+import org.quorate.base.Batcher;
+import org.quorate.base.Futures;
+import org.quorate.base.Overloaded;
+import org.quorate.net.Response;
 
 /** A queue of a server's work with its own threads, and the rule for letting new sessions in. */
 final class Lane implements AutoCloseable {

@@ -2,10 +2,10 @@ package org.quorate.authority;
 
 import java.util.BitSet;
 import java.util.Map;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
 import org.quorate.protocol.LogEvent;
 import org.quorate.protocol.LogRule;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.Proceedings;
 
 /** The count of a prefix of the log, and the state of the log's rule after it. */
 record Ledger(Count count, LogRule rule) {

@@ -13,14 +13,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Entries;
+import org.quorate.net.Network;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.VerifiedBallot;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.Entries;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Tile;
-import org.quorate.wire.Network;
 
 /** Fetches and counts ranges of the log on this machine's cores. */
 final class LocalCounting implements AutoCloseable {

@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.base.Futures;
+import org.quorate.net.Response;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.RelayFrame;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Response;
 
 /** The masks that one batch of voters has asked for, and the replies that will carry them. */
 final class MaskOrders {

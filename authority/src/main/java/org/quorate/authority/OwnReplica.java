@@ -8,12 +8,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.quorate.reader.Endpoints;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /**
  * Asks the replica that the definition gives to this same organisation which ballots it has

@@ -1,7 +1,7 @@
 package org.quorate.authority;
 
 import java.time.Duration;
-import org.quorate.wire.Endpoint;
+import org.quorate.net.Endpoint;
 
 /**
  * How one server of another authority has been answering. It is judged against its own best, so

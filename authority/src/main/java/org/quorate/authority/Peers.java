@@ -17,14 +17,14 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.AddressBook;
+import org.quorate.client.reading.Directory;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.RelayFrame;
-import org.quorate.reader.AddressBook;
-import org.quorate.reader.Directory;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /**
  * A server's links to the other authorities. It sends them frames, probes them when it has none to

@@ -7,15 +7,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import org.quorate.reader.CertifiedLog;
-import org.quorate.reader.HeadTracker;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Handler;
-import org.quorate.wire.Json;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
+import org.quorate.base.Futures;
+import org.quorate.base.Json;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 
 /**
  * Counts ranges for this authority's counter on another machine, and keeps nothing. Its replies are

@@ -10,14 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.reader.Endpoints;
-import org.quorate.reader.HeadTracker;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
 
 /**
  * Compares heads with the other authorities. Only what a board quorum signed is heeded, so a lying

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.quorate.net.Response;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskNote;
@@ -17,7 +18,6 @@ import org.quorate.protocol.Step;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
-import org.quorate.wire.Response;
 
 /** One booth session from the voter's side, a message at a time. */
 final class Attempt {

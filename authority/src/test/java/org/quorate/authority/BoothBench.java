@@ -17,13 +17,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
+import org.quorate.lab.fixture.memory.LocalAuthority;
+import org.quorate.net.Metrics;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.lab.LocalAuthority;
-import org.quorate.wire.Metrics;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
 
 /**
  * Loads one single-threaded booth, without sockets, with its share of an election: seven masks for

@@ -28,17 +28,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
+import org.quorate.net.Caller;
+import org.quorate.net.Metrics;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.FirstMove;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskReply;
-import org.quorate.wire.Caller;
-import org.quorate.wire.Metrics;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
 
 /** Seven servers, with time in the test's hands. Authority 1 is the sealer. */
 class CastingServerTest {

@@ -28,23 +28,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.Scalar;
+import org.quorate.net.Handler;
+import org.quorate.net.Health;
+import org.quorate.net.Metrics;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Opening;
-import org.quorate.reader.AuthorityStatus;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.Proceedings;
 import org.quorate.tlog.ForkEvidence;
-import org.quorate.wire.Handler;
-import org.quorate.wire.Health;
-import org.quorate.wire.Json;
-import org.quorate.wire.Metrics;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
 
 /** Whole authority nodes against a board that certifies whatever the test likes. */
 class CounterTest {

@@ -14,17 +14,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
 import org.quorate.election.ExtensionFiles;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.Extension;
 import org.quorate.protocol.ExtensionSignature;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.Proceedings;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
-import org.quorate.wire.Json;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /** When a whole authority signs the close, against a board whose clocks the test sets. */
 class DeadlineSignerTest {

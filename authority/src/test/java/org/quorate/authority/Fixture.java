@@ -13,13 +13,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
-import org.quorate.election.LocalElection;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.group.Group;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.memory.LocalBooth;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.lab.LocalBooth;
 
 /** An election of 7 authorities and 4 replicas. Authority 7 has two servers and its own counter. */
 final class Fixture {

@@ -9,14 +9,14 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.quorate.wire.Cancel;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Handler;
-import org.quorate.wire.ListenOptions;
-import org.quorate.wire.Listener;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 
 /** A network without sockets, on which a test can put any handler at any address. */
 final class MemoryNetwork implements Network {

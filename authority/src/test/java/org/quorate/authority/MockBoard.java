@@ -9,10 +9,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.quorate.election.LocalElection;
+import org.quorate.client.reading.BoardClocks;
+import org.quorate.client.reading.Proven;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Handler;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.Entry;
-import org.quorate.reader.BoardClocks;
-import org.quorate.reader.Proven;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSigner;
@@ -23,9 +26,6 @@ import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
-import org.quorate.wire.Handler;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /** A board that holds every replica's keys, and certifies whatever a test appends. */
 final class MockBoard implements Handler {

@@ -4,15 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.quorate.election.PortBlock;
-import org.quorate.reader.AuthorityStatus;
-import org.quorate.reader.Endpoints;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Json;
-import org.quorate.wire.ListenOptions;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
+import org.quorate.base.Json;
+import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
 
 /**
  * Times a wiped counter's rebuild from a mock board over TLS in the same process. Arguments: an

@@ -28,6 +28,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.group.Entropy;
+import org.quorate.net.Caller;
+import org.quorate.net.Handler;
+import org.quorate.net.Metrics;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.BoothRequest;
 import org.quorate.protocol.Delivery;
@@ -38,13 +45,6 @@ import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.RelayFrame;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.UnwrapKey;
-import org.quorate.wire.Caller;
-import org.quorate.wire.Handler;
-import org.quorate.wire.Metrics;
-import org.quorate.wire.Pin;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
 
 /** Authority 1 as a relay to the others, with time in the test's hands. */
 @Timeout(120)

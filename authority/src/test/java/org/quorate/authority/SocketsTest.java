@@ -16,16 +16,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.election.PortBlock;
-import org.quorate.reader.Endpoints;
-import org.quorate.reader.Outcome;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Json;
-import org.quorate.wire.ListenOptions;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.Outcome;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 
 /** Authorities on real TLS sockets, one of them split into two servers, a counter and a shard. */
 class SocketsTest {

@@ -1,2 +1,2 @@
-/** Durable files and checksummed logs. */
+/** Durable files, checksummed logs, batching and limits. */
 package org.quorate.base;

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -19,8 +21,6 @@ import picocli.CommandLine.Command;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
-          DrillCommand.class,
           KeysCommand.class,
           ElectionCommand.class,
           RollCommand.class,
@@ -37,10 +37,7 @@ public final class Main {
           AuditCommand.class,
           MirrorCommand.class,
           MonitorCommand.class,
-          EvidenceCommand.class,
-          BenchCommand.class,
-          CoercionCommand.class,
-          SecrecyCommand.class);
+          EvidenceCommand.class);
 
   private Main() {}
 
@@ -54,13 +51,15 @@ public final class Main {
   }
 
   /** The parser for these arguments. It loads only the command they name, which starts sooner. */
-  static CommandLine commandLine(String... args) {
+  public static CommandLine commandLine(String... args) {
+    List<Class<?>> all = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(MoreCommands.class).forEach(more -> all.addAll(more.commands()));
     List<Class<?>> named =
-        COMMANDS.stream()
+        all.stream()
             .filter(c -> args.length > 0 && c.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     CommandLine root = new CommandLine(new Main());
-    (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+    (named.isEmpty() ? all : named).forEach(root::addSubcommand);
     // Set after the subcommands are added, or they would inherit these texts.
     root.getCommandSpec()
         .usageMessage()
@@ -75,7 +74,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true);
   }
 
-  static void configureLogging() {
+  public static void configureLogging() {
     String level = System.getenv().getOrDefault("QUORATE_LOG", "info").toLowerCase(Locale.ROOT);
     logSetting("defaultLogLevel", level);
     logSetting("showDateTime", "true");

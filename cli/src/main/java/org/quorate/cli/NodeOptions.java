@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.LocalAddresses;
-import org.quorate.wire.Network;
-import org.quorate.wire.PublicCertificate;
-import org.quorate.wire.TlsIdentity;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.LocalAddresses;
+import org.quorate.net.Network;
+import org.quorate.net.PublicCertificate;
+import org.quorate.net.TlsIdentity;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 

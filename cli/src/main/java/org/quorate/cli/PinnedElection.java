@@ -1,8 +1,8 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import org.quorate.client.terminal.PinnedManifest;
 import org.quorate.protocol.Manifest;
-import org.quorate.voter.terminal.PinnedManifest;
 import picocli.CommandLine.Option;
 
 /** The options by which a member names her election. */

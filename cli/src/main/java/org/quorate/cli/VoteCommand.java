@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.casting.Route;
+import org.quorate.client.casting.Verdict;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.client.terminal.BoardNotice;
+import org.quorate.client.terminal.Dialogue;
+import org.quorate.client.terminal.TerminalVote;
 import org.quorate.election.SmallFile;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Wording;
-import org.quorate.voter.Route;
-import org.quorate.voter.Verdict;
-import org.quorate.voter.VotingClient;
-import org.quorate.voter.terminal.BoardNotice;
-import org.quorate.voter.terminal.Dialogue;
-import org.quorate.voter.terminal.TerminalVote;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Network;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,7 +42,7 @@ import picocli.CommandLine.Spec;
       "  quorate vote --election election --id 3f9a... --code-file code.txt \\",
       "      --answers yes,no,yes --receipt my.tlog-proof"
     })
-final class VoteCommand implements Callable<Integer> {
+public final class VoteCommand implements Callable<Integer> {
   /** Allows for a first connection from a JVM that has only just started. */
   private static final Duration ROUND_TRIP = Duration.ofMillis(250);
 
@@ -51,7 +51,7 @@ final class VoteCommand implements Callable<Integer> {
   private static final int REVOKED = 5;
 
   /** Room for a code in a link, or in the text of its mail. */
-  static final int MAX_CODE_BYTES = 16 * 1024;
+  public static final int MAX_CODE_BYTES = 16 * 1024;
 
   @Spec CommandSpec spec;
   @Mixin PinnedElection election;

@@ -43,6 +43,7 @@ class LauncherTest {
         #!/bin/sh
         echo noise; echo build >> ../builds; sleep 0.5
         grep -q broken cli/src/main/Main.java && exit 1
+        mkdir -p lab/target && touch lab/target/quorate-lab-1.jar
         mkdir -p cli/target/lib && cp cli/src/main/Main.java cli/target/quorate-cli-1.jar
         """);
   }

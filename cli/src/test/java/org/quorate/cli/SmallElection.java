@@ -1,7 +1,7 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.cli.Cli.run;
+import static org.quorate.cli.support.Cli.run;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,14 +20,14 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
-import org.quorate.board.Part;
-import org.quorate.board.ReplicaNode;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.PortBlock;
 import org.quorate.election.ReplicaKeyring;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Network;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.replica.worker.Part;
+import org.quorate.replica.worker.ReplicaNode;
 
 /**
  * An election that the commands set up, open since a minute ago and for an hour. Its three

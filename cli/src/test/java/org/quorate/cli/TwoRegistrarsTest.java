@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.cli.support.Cli;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;

@@ -15,9 +15,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.election.PortBlock;
+import org.quorate.base.Json;
+import org.quorate.lab.fixture.PortBlock;
 import org.quorate.organiser.ElectionResult;
-import org.quorate.wire.Json;
 
 /**
  * Runs the shell blocks of the docs on setting up and of the walk-through, changing only their

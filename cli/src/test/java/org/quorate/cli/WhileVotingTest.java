@@ -24,12 +24,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.ElectionFolder;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
 import org.quorate.organiser.Amender;
 import org.quorate.organiser.HelpDesk;
 import org.quorate.organiser.Holder;
 import org.quorate.protocol.Credential;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Network;
 
 /** The registrar's, the authorities' and the officer's commands, against running nodes. */
 @Timeout(240)

@@ -2,9 +2,9 @@ package org.quorate.election;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.Definition;
 import org.quorate.tlog.SigningKey;
-import org.quorate.wire.TlsIdentity;
 
 /**
  * A replica's secret keys. All of its processes share them.

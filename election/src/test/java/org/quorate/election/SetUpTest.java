@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.StandbyTable;

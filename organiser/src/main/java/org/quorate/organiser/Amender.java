@@ -18,13 +18,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.AmendmentPost;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.Register.Change;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
-import org.quorate.reader.AmendmentPost;
-import org.quorate.reader.CredentialStates;
 
 /**
  * Replaces, adds or revokes members' codes. What a crash at each step leaves, for the same command

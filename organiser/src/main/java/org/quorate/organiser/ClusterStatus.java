@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.quorate.wire.Health;
+import org.quorate.net.Health;
 
 /**
  * What the nodes say of themselves at one moment. It proves nothing; the audit does that.

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.Amendment;
@@ -19,9 +22,6 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionCount;
 import org.quorate.protocol.Wording;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.Proceedings;
-import org.quorate.reader.PublicRecord;
 
 /**
  * A final result, with the names and texts that make it readable.

@@ -8,13 +8,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
+import org.quorate.net.Network;
 import org.quorate.organiser.Register.Change;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.BoardQuery;
-import org.quorate.reader.CredentialStates;
-import org.quorate.wire.Network;
 
 /**
  * What a registrar can find out while voting is open, from her {@link Register} and the board.

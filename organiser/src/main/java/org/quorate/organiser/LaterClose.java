@@ -11,21 +11,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.base.Json;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.Outcome;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.Zones;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.ExtensionSignature;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.BoardQuery;
-import org.quorate.reader.Endpoints;
-import org.quorate.reader.Outcome;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Json;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /**
  * One authority's signature on a later deadline. It goes into the election folder, to every counter

@@ -9,20 +9,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.AddressBook;
+import org.quorate.client.reading.Directory;
+import org.quorate.client.reading.Endpoints;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Keyring;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Notice;
-import org.quorate.reader.AddressBook;
-import org.quorate.reader.Directory;
-import org.quorate.reader.Endpoints;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /** Signs an organisation's next notice, keeps it in the election folder and tells every node. */
 public final class NoticeDesk {

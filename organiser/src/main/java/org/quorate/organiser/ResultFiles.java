@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.quorate.audit.CountTable;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.QuestionCount;
-import org.quorate.wire.Json;
 
 /** A result for programs, for spreadsheets, for print and for a terminal. */
 public final class ResultFiles {

@@ -15,24 +15,24 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.base.Json;
+import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.reading.Directory;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Health;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.organiser.ClusterStatus.Node;
 import org.quorate.organiser.ClusterStatus.Part;
 import org.quorate.organiser.ClusterStatus.Phase;
 import org.quorate.organiser.ClusterStatus.State;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.AuthorityStatus;
-import org.quorate.reader.Directory;
-import org.quorate.reader.Endpoints;
-import org.quorate.reader.ReplicaStatus;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Futures;
-import org.quorate.wire.Health;
-import org.quorate.wire.Json;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Routes;
 
 /**
  * Asks every process at once for its status. Figures for the whole board are those that f + 1

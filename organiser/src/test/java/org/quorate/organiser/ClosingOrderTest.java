@@ -13,20 +13,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.election.LocalElection;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.ClosingOrder;
+import org.quorate.client.reading.Proven;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Response;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.BoardQuery;
-import org.quorate.reader.ClosingOrder;
-import org.quorate.reader.Proven;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.TreeHead;
-import org.quorate.wire.Response;
 
 class ClosingOrderTest {
   @TempDir static Path dir;

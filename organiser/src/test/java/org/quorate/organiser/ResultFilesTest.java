@@ -13,14 +13,14 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.election.LocalElection;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Majority;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionRule;
-import org.quorate.reader.Outcome;
-import org.quorate.reader.Proceedings;
-import org.quorate.wire.Json;
 import tools.jackson.databind.JsonNode;
 
 class ResultFilesTest {

@@ -5,15 +5,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.quorate.wire.Cancel;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Handler;
-import org.quorate.wire.ListenOptions;
-import org.quorate.wire.Listener;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.Unreachable;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 
 /** No sockets: an address gives its one reply to every request, or is down. */
 final class ScriptedNetwork implements Network {

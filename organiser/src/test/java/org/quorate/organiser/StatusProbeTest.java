@@ -9,12 +9,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.election.LocalElection;
+import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Health;
+import org.quorate.net.Response;
 import org.quorate.protocol.Manifest;
-import org.quorate.reader.AuthorityStatus;
-import org.quorate.reader.ReplicaStatus;
-import org.quorate.wire.Health;
-import org.quorate.wire.Response;
 
 class StatusProbeTest {
   private static Manifest manifest;

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.lab.fixture.memory.Rehearsal;
 
 /** One session between real parties, a step at a time, so that a test can change any message. */
 final class Attempt {

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
-import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.lab.fixture.memory.Rehearsal;
 
 /**
  * A voter and a sealer in league, who prove whatever they like. Every signature on their ballots is

@@ -20,9 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.lab.Answers;
-import org.quorate.protocol.lab.CoercionTrial;
-import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.lab.fixture.memory.Answers;
+import org.quorate.lab.fixture.memory.CoercionTrial;
+import org.quorate.lab.fixture.memory.Rehearsal;
 
 class QuestionKindsTest {
   /** Plain; yes, no or abstain; one of three; up to three of five. */

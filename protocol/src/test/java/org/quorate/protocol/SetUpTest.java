@@ -28,7 +28,7 @@ import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
-import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 

@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.lab.fixture.memory.Rehearsal;
 
 class VerificationTest {
   private static final boolean[] ANSWERS = Fixtures.answers(3);

@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.lab.Rehearsal;
+import org.quorate.lab.fixture.memory.Rehearsal;
 
 /** An honest voter, facing authorities and replicas that lie. */
 class VoterTest {

@@ -17,23 +17,23 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
+import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Fields;
 import org.quorate.election.SetUp;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.TlsIdentity;
 import org.quorate.organiser.Summary;
 import org.quorate.organiser.setup.Seats.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
 import org.quorate.protocol.Manifest;
-import org.quorate.wire.DataFolder;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.ListenOptions;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
-import org.quorate.wire.TlsIdentity;
 
 /**
  * The organiser's side of a set-up. It can be stopped at any time: started again it goes on, or, if

@@ -12,14 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.organiser.setup.SetUpApi.Status;
-import org.quorate.wire.Json;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /** A party's requests. Each is tried until the coordinator answers, so it may restart meanwhile. */
 final class CoordinatorClient {

@@ -2,8 +2,8 @@ package org.quorate.organiser.setup;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Pin;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Pin;
 
 /**
  * One line that lets one party join.

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.DataFolder;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Keyring;
@@ -17,6 +18,8 @@ import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
 import org.quorate.organiser.Backup;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
@@ -25,9 +28,6 @@ import org.quorate.organiser.setup.CoordinatorClient.Stale;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
-import org.quorate.wire.DataFolder;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Network;
 
 /**
  * One party's side of a set-up. It trusts the coordinator for nothing: the operator confirms the

@@ -11,12 +11,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.Card;
 import org.quorate.election.SafeText;
 import org.quorate.group.Entropy;
 import org.quorate.organiser.Text;
-import org.quorate.wire.Json;
 
 /** The coordinator's durable list of who is invited, and of what each has done. */
 final class Seats {

@@ -23,15 +23,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.PortBlock;
 import org.quorate.election.Progress;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
 import org.quorate.organiser.ElectionFile;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
 import org.quorate.protocol.Manifest;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
 
 @Timeout(180)
 class CoordinatorTest {

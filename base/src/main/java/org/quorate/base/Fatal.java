@@ -1,0 +1,21 @@
+package org.quorate.base;
+
+import org.slf4j.LoggerFactory;
+
+/** What a node does when it can no longer trust its disk. */
+public final class Fatal {
+  /** EX_IOERR of sysexits.h. */
+  public static final int EXIT_STATUS = 74;
+
+  private Fatal() {}
+
+  /**
+   * Logs the cause and ends the process at once. After a failed sync the kernel may have dropped
+   * the data, so nothing more may be confirmed, not even by a shutdown hook.
+   */
+  public static void stop(Throwable cause) {
+    LoggerFactory.getLogger(Fatal.class)
+        .error("stopping, with nothing more confirmed. Fix the cause and start again.", cause);
+    Runtime.getRuntime().halt(EXIT_STATUS);
+  }
+}

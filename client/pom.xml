@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.quorate</groupId>
+    <artifactId>quorate</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>quorate-client</artifactId>
+  <description>Reading the log, casting, and the members' pages</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
+  </properties>
+  <dependencies>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-election</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <resources>
+      <!-- The members' pages. The bundle there is committed, so this build needs no Node.js. -->
+      <resource>
+        <directory>../web/booth/static</directory>
+        <targetPath>org/quorate/client/site</targetPath>
+      </resource>
+    </resources>
+  </build>
+</project>

@@ -1,0 +1,2 @@
+/** The member's client and the booth. */
+package org.quorate.client.casting;

@@ -1,0 +1,54 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+import org.quorate.tlog.Receipt;
+
+/** Posts an amendment until the log holds it, or never can. */
+public record AmendmentPost(BoardQuery board, byte[] entry) {
+  /** One replica gets this long, before all are asked. */
+  private static final Duration FIRST_TRY = Duration.ofSeconds(1);
+
+  /**
+   * Returns true on a receipt, and false once f + 1 replicas say that the log keeps it out for
+   * good.
+   *
+   * @throws IOException if neither comes in time; it may still be logged
+   */
+  public boolean send(Duration patience) throws IOException {
+    Definition definition = board.manifest().definition();
+    Request post = Request.post("/amendments", entry);
+    if (isLoggedAtOnce(definition, post)) {
+      return true;
+    }
+    int needed = definition.faults() + 1;
+    List<Boolean> answers = board.ask(post, this::isLogged, needed, patience);
+    if (!answers.contains(true) && answers.size() < needed) {
+      throw new IOException("the board did not answer within " + patience.toSeconds() + " s");
+    }
+    return answers.contains(true);
+  }
+
+  private boolean isLoggedAtOnce(Definition definition, Request post) {
+    int any = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    int replicas = definition.replicas().size();
+    Endpoint worker = Endpoints.worker(definition, 1 + any % replicas, any / replicas);
+    try {
+      return isLogged(board.network().send(worker, post, FIRST_TRY).join());
+    } catch (CompletionException | IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private boolean isLogged(Response reply) {
+    return reply.status() != 409
+        && Receipt.verify(reply.body(), entry, board.manifest().policy()).index() > 0;
+  }
+}

@@ -1,0 +1,51 @@
+package org.quorate.client.reading;
+
+import org.quorate.net.Health;
+
+/**
+ * What an authority's counter says of itself at {@code /status}. Nothing signs it, so it is for
+ * display only.
+ *
+ * @param size log entries that it has verified
+ * @param opened whether it has released its opening
+ */
+public record AuthorityStatus(
+    String election,
+    int authority,
+    boolean ready,
+    Health.State state,
+    String cause,
+    long size,
+    long ballots,
+    boolean closed,
+    boolean opened) {
+  public AuthorityStatus(
+      String election,
+      int authority,
+      Health health,
+      long size,
+      long ballots,
+      boolean closed,
+      boolean opened) {
+    this(
+        election,
+        authority,
+        health.ready(),
+        health.state(),
+        health.cause(),
+        size,
+        ballots,
+        closed,
+        opened);
+  }
+
+  public Health health() {
+    return new Health(state, cause);
+  }
+
+  /** The same figures, with the worse of the two healths. */
+  public AuthorityStatus and(Health other) {
+    return new AuthorityStatus(
+        election, authority, health().and(other), size, ballots, closed, opened);
+  }
+}

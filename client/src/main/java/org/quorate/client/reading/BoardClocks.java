@@ -1,0 +1,89 @@
+package org.quorate.client.reading;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.quorate.base.Futures;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+
+/**
+ * Finds out whether a quorum of ready replicas is past some time at one and the same moment.
+ * Answers gathered over time would not do: clocks that are each wrong in turn would add up.
+ *
+ * <p>A replica says for how long its clock has been past the time. It counts if that reaches back
+ * to when the poll began.
+ */
+public final class BoardClocks {
+  /** Followed by a time in milliseconds. The answer is a number of milliseconds, or 425. */
+  public static final String PATH = "/passed/";
+
+  /** How far back a replica remembers its clock, and so the longest that a poll may take. */
+  public static final Duration MEMORY = Duration.ofSeconds(3);
+
+  /** Polls overlap, so that a replica that hangs does not hold up the next one. */
+  private static final Duration GAP = Duration.ofMillis(150);
+
+  /** As {@link Network#send}. */
+  public interface Sender {
+    CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout);
+  }
+
+  private final Definition definition;
+  private final Sender network;
+  private long nextPollAt = System.nanoTime();
+  private volatile Instant passed = Instant.MIN;
+
+  public BoardClocks(Definition definition, Sender network) {
+    this.definition = definition;
+    this.network = network;
+  }
+
+  /** Whether a poll has shown this time, or a later one, to be past. */
+  public boolean hasPassed(Instant time) {
+    return !passed.isBefore(time);
+  }
+
+  /** Begins a poll, unless one began just now or the answer is known. It does not wait. */
+  public synchronized void poll(Instant time) {
+    if (hasPassed(time) || System.nanoTime() - nextPollAt < 0) {
+      return;
+    }
+    nextPollAt = System.nanoTime() + GAP.toNanos();
+    long began = System.nanoTime();
+    Set<Integer> past = ConcurrentHashMap.newKeySet();
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      int replica = r;
+      for (Endpoint worker : Endpoints.workers(definition, r)) {
+        Futures.then(
+            network.send(worker, Request.get(PATH + time.toEpochMilli()), MEMORY),
+            (reply, _) -> {
+              if (reply != null
+                  && reachesBack(reply, began)
+                  && past.add(replica)
+                  && past.size() >= definition.quorum()) {
+                note(time);
+              }
+            });
+      }
+    }
+  }
+
+  private static boolean reachesBack(Response reply, long began) {
+    String millis = reply.status() == 200 ? reply.text().strip() : "";
+    return millis.matches("[0-9]{1,18}")
+        && Long.parseLong(millis) > TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+  }
+
+  private synchronized void note(Instant time) {
+    if (time.isAfter(passed)) {
+      passed = time;
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.quorate.base.Futures;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.Manifest;
+import org.quorate.tlog.SignedHead;
+
+/** Puts one question to every replica, for a command that needs the board's present state. */
+public record BoardQuery(Manifest manifest, Network network) {
+  /** A replica holds a post for up to 10 s while it waits for the receipt. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(12);
+
+  private static final Duration RETRY_GAP = Duration.ofMillis(300);
+
+  /** A proven close entry, and its position. */
+  public record Closed(Close entry, long position) {}
+
+  /**
+   * Asks each replica until it gives an answer that {@code read} accepts, and returns once enough
+   * have, or with fewer when patience ends.
+   *
+   * @param read throws IllegalArgumentException to have the replica asked again
+   */
+  public <T> List<T> ask(Request request, Function<Response, T> read, int enough, Duration patience)
+      throws IOException {
+    Round<T> round = new Round<>(this, request, read, enough);
+    for (int r = 1; r <= manifest.definition().replicas().size(); r++) {
+      round.ask(r, 0);
+    }
+    try {
+      round.done.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      // The caller sees that there are too few.
+    } catch (InterruptedException e) {
+      throw Waiting.interrupted();
+    } finally {
+      round.done.complete(null);
+    }
+    return List.copyOf(round.answers.values());
+  }
+
+  /** As {@link #ask}, but fails unless a quorum answers. */
+  public <T> List<T> askQuorum(Request request, Function<Response, T> read, Duration patience)
+      throws IOException {
+    int quorum = manifest.definition().quorum();
+    List<T> answers = ask(request, read, quorum, patience);
+    if (answers.size() < quorum) {
+      throw new IOException(
+          "%d replicas answered within %d s, and the board needs %d. See `quorate status`."
+              .formatted(answers.size(), patience.toSeconds(), quorum));
+    }
+    return answers;
+  }
+
+  /** The highest certified head among a quorum's answers. */
+  public SignedHead highestHead(Duration patience) throws IOException {
+    return askQuorum(
+            Request.get("/checkpoint"), reply -> manifest.policy().verify(reply.body()), patience)
+        .stream()
+        .max(Comparator.comparingLong(SignedHead::size))
+        .orElseThrow();
+  }
+
+  /** The close entry, if one of a quorum proves it in time. */
+  public Optional<Closed> closed(Duration patience) throws IOException {
+    return proven("/close", this::readClose, patience).stream().findAny();
+  }
+
+  /** Throws IllegalArgumentException unless the answer to {@code GET /close} proves a close. */
+  public Closed readClose(Response reply) {
+    Proven proven = Proven.decode(reply.body());
+    return new Closed(
+        Close.decode(manifest, proven.entry()), proven.verify(manifest.policy()).index());
+  }
+
+  /** The deadline of the latest extension that one of a quorum proves in time. */
+  public Optional<Instant> provenDeadline(Duration patience) throws IOException {
+    return proven("/extension", this::readExtension, patience).stream()
+        .max(Comparator.naturalOrder());
+  }
+
+  /** The deadline that an answer to {@code GET /extension} proves, or IllegalArgumentException. */
+  public Instant readExtension(Response reply) {
+    Proven proven = Proven.decode(reply.body());
+    proven.verify(manifest.policy());
+    return Extension.decode(manifest, proven.entry()).deadline();
+  }
+
+  private <T> List<T> proven(String path, Function<Response, T> read, Duration patience)
+      throws IOException {
+    Function<Response, Optional<T>> orNone =
+        reply -> reply.status() == 404 ? Optional.empty() : Optional.of(read.apply(reply));
+    return ask(Request.get(path), orNone, manifest.definition().quorum(), patience).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static final class Round<T> {
+    final Map<Integer, T> answers = new ConcurrentHashMap<>();
+    final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final BoardQuery board;
+    private final Request request;
+    private final Function<Response, T> read;
+    private final int enough;
+
+    Round(BoardQuery board, Request request, Function<Response, T> read, int enough) {
+      this.board = board;
+      this.request = request;
+      this.read = read;
+      this.enough = enough;
+    }
+
+    void ask(int replica, int attempt) {
+      if (done.isDone()) {
+        return;
+      }
+      var worker = Endpoints.worker(board.manifest.definition(), replica, attempt);
+      Futures.then(
+          board.network.send(worker, request, REPLY_TIMEOUT).thenApplyAsync(read),
+          (answer, _) -> {
+            if (answer != null) {
+              answers.put(replica, answer);
+              if (answers.size() >= enough) {
+                done.complete(null);
+              }
+            } else if (!done.isDone()) {
+              board.network.after(RETRY_GAP, () -> ask(replica, attempt + 1));
+            }
+          });
+    }
+  }
+}

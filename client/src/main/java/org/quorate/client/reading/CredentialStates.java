@@ -1,0 +1,74 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import org.quorate.net.Request;
+import org.quorate.protocol.Definition;
+
+/**
+ * Which credentials have voted, been revoked and been activated, by roll index. It spares a
+ * registrar reading the whole log. One replica's word proves nothing.
+ */
+public record CredentialStates(boolean closed, BitSet voted, BitSet revoked, BitSet activated) {
+  public static final String PATH = "/credentials";
+
+  private static final byte VERSION = 1;
+
+  /** What f + 1 of a quorum say, so that liars can neither add nor hide what all others know. */
+  public static CredentialStates ask(BoardQuery board, Duration patience) throws IOException {
+    Definition definition = board.manifest().definition();
+    List<CredentialStates> answers =
+        board.askQuorum(Request.get(PATH), reply -> decode(definition, reply.body()), patience);
+    int needed = definition.faults() + 1;
+    return new CredentialStates(
+        answers.stream().filter(CredentialStates::closed).count() >= needed,
+        vouched(answers, CredentialStates::voted, needed),
+        vouched(answers, CredentialStates::revoked, needed),
+        vouched(answers, CredentialStates::activated, needed));
+  }
+
+  private static BitSet vouched(
+      List<CredentialStates> answers, Function<CredentialStates, BitSet> part, int needed) {
+    List<BitSet> sets = answers.stream().map(part).toList();
+    BitSet any = new BitSet();
+    sets.forEach(any::or);
+    for (int i = any.nextSetBit(0); i >= 0; i = any.nextSetBit(i + 1)) {
+      int count = 0;
+      for (BitSet set : sets) {
+        count += set.get(i) ? 1 : 0;
+      }
+      any.set(i, count >= needed);
+    }
+    return any;
+  }
+
+  /** The version, a flag, and three maps of one length. Index i is bit i mod 8 of byte i / 8. */
+  public byte[] encode(Definition definition) {
+    int length = mapBytes(definition);
+    ByteBuffer out = ByteBuffer.allocate(2 + 3 * length).put(VERSION).put((byte) (closed ? 1 : 0));
+    out.put(2, voted.toByteArray());
+    out.put(2 + length, revoked.toByteArray());
+    return out.put(2 + 2 * length, activated.toByteArray()).array();
+  }
+
+  /** The inverse of {@link #encode}; anything else is an IllegalArgumentException. */
+  public static CredentialStates decode(Definition definition, byte[] bytes) {
+    int length = mapBytes(definition);
+    if (bytes.length != 2 + 3 * length || bytes[0] != VERSION || (bytes[1] & ~1) != 0) {
+      throw new IllegalArgumentException("not the states of this roll's credentials");
+    }
+    return new CredentialStates(
+        bytes[1] == 1,
+        BitSet.valueOf(ByteBuffer.wrap(bytes, 2, length)),
+        BitSet.valueOf(ByteBuffer.wrap(bytes, 2 + length, length)),
+        BitSet.valueOf(ByteBuffer.wrap(bytes, 2 + 2 * length, length)));
+  }
+
+  private static int mapBytes(Definition definition) {
+    return Math.ceilDiv(definition.rollSize(), Byte.SIZE);
+  }
+}

@@ -1,0 +1,294 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.DataFolder;
+import org.quorate.base.Futures;
+import org.quorate.base.PendingFile;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Handler;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.TlsIdentity;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Notice;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A network that follows an election's notices. It sends each request to where that process is now,
+ * and passes notices on. Once there are any, every answer names its server's set in a header, and
+ * whoever has not seen that set asks for it. So nobody polls, and with no notice it costs nothing.
+ */
+public final class Directory extends ForwardingNetwork {
+  public static final String PATH = "/notices";
+
+  /** In an election folder, and in a data folder. */
+  public static final String FILE = "notices";
+
+  private static final String HEADER = "notices";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** One server is asked no more often, whatever it claims to have. */
+  private static final Duration ASK_EVERY = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+
+  private final Manifest manifest;
+  private final AtomicReference<AddressBook> book;
+  private final Runnable onChange;
+  private final Map<Endpoint, Asked> asked;
+
+  /** When a server was last asked, and the set that it gave. */
+  private record Asked(long at, String tag) {}
+
+  private Directory(
+      Network inner,
+      Manifest manifest,
+      AtomicReference<AddressBook> book,
+      Runnable onChange,
+      Map<Endpoint, Asked> asked) {
+    super(inner);
+    this.manifest = manifest;
+    this.book = book;
+    this.onChange = onChange;
+    this.asked = asked;
+  }
+
+  private Directory(Network inner, Manifest manifest, AddressBook first, Runnable onChange) {
+    this(inner, manifest, new AtomicReference<>(first), onChange, new ConcurrentHashMap<>());
+  }
+
+  /** A client that starts from this book. Closing it closes the inner network. */
+  public static Directory of(Network inner, Manifest manifest, AddressBook first) {
+    return new Directory(inner, manifest, first, () -> {});
+  }
+
+  /** A client that knows of no notice yet, unless the network is a directory already. */
+  public static Directory of(Network network, Manifest manifest) {
+    return network instanceof Directory directory
+        ? directory
+        : of(network, manifest, new AddressBook(manifest.definition()));
+  }
+
+  /** A client on the real network, which starts from the notices in an election folder, if any. */
+  public static Directory open(Manifest manifest, Path election) throws IOException {
+    AddressBook book =
+        read(manifest, new AddressBook(manifest.definition()), election.resolve(FILE));
+    return of(HttpNetwork.client(1), manifest, book);
+  }
+
+  /**
+   * For a node, which keeps what it learns. At its first start it asks the board before it listens.
+   */
+  public static Directory ofNode(Network inner, Manifest manifest, Path election, DataFolder data)
+      throws IOException {
+    AddressBook listed =
+        read(manifest, new AddressBook(manifest.definition()), election.resolve(FILE));
+    AtomicReference<AddressBook> book =
+        new AtomicReference<>(read(manifest, listed, data.resolve(FILE)));
+    Runnable keep = () -> Thread.ofVirtual().name("notices").start(() -> keep(data, book));
+    Directory directory = new Directory(inner, manifest, book, keep, new ConcurrentHashMap<>());
+    if (!Files.exists(data.resolve(FILE))) {
+      directory.askBoard();
+      keep(data, book);
+    }
+    return directory;
+  }
+
+  private static void keep(DataFolder data, AtomicReference<AddressBook> book) {
+    synchronized (book) {
+      try {
+        PendingFile.replace(data.resolve(FILE), Objects.requireNonNull(book.get()).encode());
+      } catch (IOException e) {
+        LOG.warn("cannot keep the notices, which it will fetch again: {}", e.toString());
+      }
+    }
+  }
+
+  /** The book with the notices in a file, if that exists and is whole. */
+  public static AddressBook read(Manifest manifest, AddressBook known, Path file)
+      throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return known;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return known.withAll(manifest, in.readNBytes(1 << 20));
+    } catch (IllegalArgumentException e) {
+      LOG.warn("ignoring {}: {}", file, e.getMessage());
+      return known;
+    }
+  }
+
+  /** Gives the network's book at any time, or the definition's if it follows no notices. */
+  public static Supplier<AddressBook> books(Network network, Definition definition) {
+    if (network instanceof Directory directory) {
+      return directory::book;
+    }
+    AddressBook listed = new AddressBook(definition);
+    return () -> listed;
+  }
+
+  /** Another client, through other connections, which knows of no notice yet. */
+  public Directory apart(Network own) {
+    return of(own, manifest, book().listed());
+  }
+
+  /** The same knowledge, through other connections. */
+  public Directory over(Network other) {
+    return new Directory(other, manifest, book, onChange, asked);
+  }
+
+  public AddressBook book() {
+    return Objects.requireNonNull(book.get());
+  }
+
+  /** Asks every replica for its notices, and waits for a quorum or for all that can be reached. */
+  public int askBoard() {
+    Definition definition = manifest.definition();
+    AtomicInteger answered = new AtomicInteger();
+    CompletableFuture<Void> enough = new CompletableFuture<>();
+    CompletableFuture<?>[] all =
+        IntStream.rangeClosed(1, definition.replicas().size())
+            .mapToObj(replica -> askAny(book().publicPorts(replica), 0))
+            .map(
+                call ->
+                    call.thenAccept(
+                        given -> {
+                          if (given && answered.incrementAndGet() == definition.quorum()) {
+                            enough.complete(null);
+                          }
+                        }))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(enough, CompletableFuture.allOf(all))
+        .completeOnTimeout(null, 2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    return answered.get();
+  }
+
+  private CompletableFuture<Boolean> askAny(List<Endpoint> workers, int from) {
+    return ask(workers.get(from))
+        .thenCompose(
+            given ->
+                given || from + 1 == workers.size()
+                    ? CompletableFuture.completedFuture(given)
+                    : askAny(workers, from + 1));
+  }
+
+  private CompletableFuture<Boolean> ask(Endpoint server) {
+    return CompletableFuture.completedFuture(book().place(server))
+        .thenCompose(place -> super.send(place, Request.get(PATH), TIMEOUT))
+        .thenApply(
+            response -> {
+              if (response.status() != 200) {
+                return false;
+              }
+              adopt(known -> known.withAll(manifest, response.body()));
+              asked.put(server, new Asked(System.nanoTime(), AddressBook.tagOf(response.body())));
+              return true;
+            })
+        .exceptionally(_ -> false);
+  }
+
+  public void adopt(UnaryOperator<AddressBook> change) {
+    AddressBook before = book();
+    AddressBook after = Objects.requireNonNull(book.updateAndGet(change));
+    if (!after.tag().equals(before.tag())) {
+      onChange.run();
+    }
+  }
+
+  /**
+   * An answer that names new notices is held until they are in, so that its reader can use them.
+   */
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    CompletableFuture<Response> sent = super.send(book().place(to), request, timeout);
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    var _ =
+        sent.whenComplete(
+            (response, failure) -> {
+              if (response == null) {
+                result.completeExceptionally(failure);
+              } else if (shouldAsk(to, response.headers().get(HEADER))) {
+                Futures.then(ask(to), (_, _) -> result.complete(response));
+              } else {
+                result.complete(response);
+              }
+            });
+
+    return result;
+  }
+
+  private boolean shouldAsk(Endpoint server, @Nullable String tag) {
+    if (tag == null || tag.equals(book().tag())) {
+      return false;
+    }
+    Asked last = asked.get(server);
+    Asked now = new Asked(System.nanoTime(), "");
+    return last == null
+        ? asked.putIfAbsent(server, now) == null
+        : !last.tag().equals(tag)
+            && now.at() - last.at() > ASK_EVERY.toNanos()
+            && asked.replace(server, last, now);
+  }
+
+  @Override
+  public void tell(Endpoint to, Request request) {
+    super.tell(book().place(to), request);
+  }
+
+  /** Where a process of the node with this key is now. */
+  public String place(String first, TlsIdentity own) {
+    return book().place(new Endpoint(first, own.pin())).address();
+  }
+
+  @Override
+  public Listener listen(ListenOptions options, Handler handler) {
+    return super.listen(
+        options.publishedAt(place(options.address(), options.identity())),
+        request ->
+            request.path().equals(PATH) ? serve(request).now() : tagged(handler.handle(request)));
+  }
+
+  private CompletableFuture<Response> tagged(CompletableFuture<Response> answer) {
+    AddressBook known = book();
+    return known.hasNotices()
+        ? answer.thenApply(response -> response.withHeader(HEADER, known.tag()))
+        : answer;
+  }
+
+  private Response serve(Request request) {
+    if (request.method().equals("POST")) {
+      Notice notice = Notice.decode(manifest, request.body());
+      adopt(known -> known.with(notice));
+      if (!book().changes(notice.party()).equals(notice.changes())) {
+        return Response.text(
+            409,
+            "this node has another notice of " + notice.party() + ", which that does not follow");
+      }
+    }
+    return Response.ok(book().encode()).withHeader("cache-control", "no-store");
+  }
+}

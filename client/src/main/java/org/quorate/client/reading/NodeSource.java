@@ -1,0 +1,159 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
+/** The record as one running node serves it, over TLS pinned to the node's key. */
+public final class NodeSource implements RecordSource {
+  /** A node that sends nothing for this long has failed. Others are asked well before that. */
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  /** Time for a range on a link of 70 kbit/s. It ends a wait for a node that only trickles. */
+  private static final Duration LONGEST = Duration.ofMinutes(2);
+
+  /** A reply is held whole in memory, so long files come in ranges of this many bytes. */
+  private static final int RANGE_BYTES = 1 << 20;
+
+  private final String name;
+  private final Endpoint endpoint;
+  private final Network network;
+  private final LongPredicate stores;
+  private final AtomicLong received = new AtomicLong();
+
+  public NodeSource(String name, Endpoint endpoint, Network network) {
+    this(name, endpoint, network, _ -> true);
+  }
+
+  NodeSource(String name, Endpoint endpoint, Network network, LongPredicate stores) {
+    this.name = name;
+    this.endpoint = endpoint;
+    this.network = network;
+    this.stores = stores;
+  }
+
+  @Override
+  public long bytesReceived() {
+    return received.get();
+  }
+
+  @Override
+  public boolean stores(long bundle) {
+    return stores.test(bundle);
+  }
+
+  @Override
+  public byte[] read(String path, int maxBytes) throws IOException {
+    Response reply = send(Request.get("/" + path));
+    return RecordSource.bounded(path, body(path, reply, 200), maxBytes);
+  }
+
+  @Override
+  public InputStream open(String path, long offset) {
+    return new Ranges(path, offset);
+  }
+
+  @Override
+  public Optional<byte[]> readEntries(long from, long to) throws IOException {
+    String path = "entries/" + from + "/" + to;
+    Response reply = send(Request.get("/" + path));
+    return reply.status() == 404 ? Optional.empty() : Optional.of(body(path, reply, 200));
+  }
+
+  @Override
+  public byte[] readRange(String path, long offset, int length) throws IOException {
+    return RecordSource.bounded(path, body(path, sendRange(path, offset, length), 206), length);
+  }
+
+  private Response sendRange(String path, long offset, int length) throws IOException {
+    String wanted = "bytes=" + offset + "-" + (offset + length - 1);
+    return send(Request.get("/" + path).withHeader("range", wanted));
+  }
+
+  private Response send(Request request) throws IOException {
+    CompletableFuture<Response> answer =
+        network.send(endpoint, request.untilStalled(received::addAndGet), SILENCE);
+    try {
+      return answer.get(LONGEST.toSeconds(), TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      answer.cancel(false);
+      throw Waiting.interrupted();
+    } catch (TimeoutException e) {
+      answer.cancel(false);
+      throw new IOException(name + " sends too slowly", e);
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IOException("cannot reach " + name + ": " + cause.getMessage(), cause);
+    }
+  }
+
+  private byte[] body(String path, Response reply, int expected) throws IOException {
+    if (reply.status() == 404) {
+      throw new NoSuchFileException(path + " on " + this);
+    }
+    if (reply.status() != expected) {
+      throw new IOException(this + " answered HTTP status " + reply.status() + " for " + path);
+    }
+    return reply.body();
+  }
+
+  @Override
+  public String toString() {
+    return name + " at " + endpoint.address();
+  }
+
+  /** A file fetched one range at a time. */
+  private final class Ranges extends InputStream {
+    private final String path;
+    private long offset;
+    private byte[] range = {};
+    private int used;
+    private boolean last;
+
+    Ranges(String path, long offset) {
+      this.path = path;
+      this.offset = offset;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return fill() ? Byte.toUnsignedInt(range[used++]) : -1;
+    }
+
+    @Override
+    public int read(byte[] out, int at, int length) throws IOException {
+      if (!fill()) {
+        return -1;
+      }
+      int count = Math.min(length, range.length - used);
+      System.arraycopy(range, used, out, at, count);
+      used += count;
+      return count;
+    }
+
+    private boolean fill() throws IOException {
+      if (used == range.length && !last) {
+        Response reply = sendRange(path, offset, RANGE_BYTES);
+        last = reply.status() == 416 || (reply.status() == 200 && offset == 0);
+        range = reply.status() == 416 ? new byte[0] : body(path, reply, last ? 200 : 206);
+        last |= range.length < RANGE_BYTES;
+        offset += range.length;
+        used = 0;
+      }
+      return used < range.length;
+    }
+  }
+}

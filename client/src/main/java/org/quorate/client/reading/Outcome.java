@@ -1,0 +1,84 @@
+package org.quorate.client.reading;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Tally;
+import org.quorate.tlog.Hash;
+
+/**
+ * Where the count stands, as a function of a log prefix.
+ *
+ * @param yes the yes votes for each question; null unless the state is final
+ * @param used the authorities whose openings give the result
+ * @param excluded the authorities that signed a wrong opening
+ * @param waitingFor the authorities that have not opened, while there is no result
+ * @param closeSize the log's size just after the close entry; null while open
+ * @param closeRoot the root at that size in hex; null while open
+ * @param proceedings the deadline, the amendments and how voting ended; null if no log was read
+ */
+public record Outcome(
+    State state,
+    long ballots,
+    @Nullable List<Long> yes,
+    List<Integer> used,
+    List<Exclusion> excluded,
+    List<Integer> waitingFor,
+    @Nullable Long closeSize,
+    @Nullable String closeRoot,
+    @Nullable Proceedings proceedings) {
+
+  /** The three stages of a count. */
+  public enum State {
+    /** The log has no close entry. */
+    @JsonProperty("open")
+    OPEN,
+    /** Closed, with too few right openings. */
+    @JsonProperty("waiting")
+    WAITING,
+    /** The result stands, and no later entry changes it. */
+    @JsonProperty("final")
+    FINAL
+  }
+
+  /** An authority, and the log positions of the signed openings that convict it. */
+  public record Exclusion(int authority, List<Long> positions) {
+    public Exclusion {
+      positions = List.copyOf(positions);
+    }
+  }
+
+  public Outcome {
+    yes = yes == null ? null : List.copyOf(yes);
+    used = List.copyOf(used);
+    excluded = List.copyOf(excluded);
+    waitingFor = List.copyOf(waitingFor);
+  }
+
+  /** The outcome of a closed log, given the size and root just after its close entry. */
+  public static Outcome of(Tally tally, long closeSize, byte[] closeRoot) {
+    return new Outcome(
+        tally.yes() == null ? State.WAITING : State.FINAL,
+        tally.ballots(),
+        tally.yes(),
+        tally.used(),
+        tally.excluded().stream()
+            .map(wrong -> new Exclusion(wrong.authority(), List.of(wrong.position())))
+            .toList(),
+        tally.waitingFor(),
+        closeSize,
+        Hash.of(closeRoot).hex(),
+        null);
+  }
+
+  /** The outcome of a log with no close entry. */
+  public static Outcome open(long ballots) {
+    return new Outcome(
+        State.OPEN, ballots, null, List.of(), List.of(), List.of(), null, null, null);
+  }
+
+  public Outcome with(Proceedings known) {
+    return new Outcome(
+        state, ballots, yes, used, excluded, waitingFor, closeSize, closeRoot, known);
+  }
+}

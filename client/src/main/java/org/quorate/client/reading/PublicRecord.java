@@ -1,0 +1,340 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.protocol.Definition;
+import org.quorate.tlog.Tile;
+
+/**
+ * The public record, wherever it is served from. Questions go to the sources in turn. One that is
+ * dead, slow, behind or lying is passed over at once and then rested, so one good source is enough.
+ * Thread-safe; calls block.
+ */
+public final class PublicRecord implements AutoCloseable {
+  /** The least wait before a second source is asked too: above a round trip between continents. */
+  private static final Duration LEAST_PATIENCE = Duration.ofMillis(250);
+
+  /** The most, so that one late answer cannot make readers patient with a stalling source. */
+  private static final Duration MOST_PATIENCE = Duration.ofSeconds(2);
+
+  /** How long a bundle's source may be silent before any bundle has shown the link's speed. */
+  private static final Duration FIRST_SILENCE = Duration.ofSeconds(1);
+
+  /** The same on the slowest links, where an answer may queue behind one that was given up. */
+  private static final Duration MOST_SILENCE = Duration.ofSeconds(5);
+
+  /** So few entries come as quickly as a head does. */
+  private static final int FEW_ENTRIES = 16;
+
+  /** A source is late once it has taken this many times the usual answer. */
+  private static final int LATE_FACTOR = 4;
+
+  /** Reads from one source and checks what it read. It may run on several sources at once. */
+  @FunctionalInterface
+  public interface Question<T> {
+    /** Throws IOException or IllegalArgumentException if this source has no right answer. */
+    T ask(RecordSource source) throws IOException;
+  }
+
+  private final List<Standing> sources;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final DownloadWindow window = new DownloadWindow();
+  private final AtomicLong usualNanos = new AtomicLong();
+
+  private PublicRecord(List<? extends RecordSource> sources) {
+    if (sources.isEmpty()) {
+      throw new IllegalArgumentException("a record needs a source");
+    }
+    this.sources = sources.stream().map(Standing::new).toList();
+  }
+
+  public static PublicRecord of(List<? extends RecordSource> sources) {
+    return new PublicRecord(sources);
+  }
+
+  public static PublicRecord folder(Path folder) {
+    if (!Files.isDirectory(folder)) {
+      throw new IllegalArgumentException(
+          folder + " is not a folder; give the record's folder or its http(s) address");
+    }
+    return of(List.of(new FolderSource(folder)));
+  }
+
+  /** The record at an http or https URL, or else in a folder. */
+  public static PublicRecord at(String folderOrUrl) {
+    return folderOrUrl.startsWith("http://") || folderOrUrl.startsWith("https://")
+        ? of(List.of(new WebSource(URI.create(folderOrUrl))))
+        : folder(Path.of(folderOrUrl));
+  }
+
+  /**
+   * The record on every worker of every replica, over pinned TLS. The network stays the caller's.
+   */
+  public static PublicRecord replicas(Definition definition, Network network) {
+    // Neighbours in the list belong to different replicas, so a fail-over leaves a bad one.
+    List<RecordSource> sources = new ArrayList<>();
+    int most = definition.replicas().stream().mapToInt(r -> r.workers().size()).max().orElse(0);
+    for (int worker = 0; worker < most; worker++) {
+      for (int replica = 1; replica <= definition.replicas().size(); replica++) {
+        List<Endpoint> workers = Endpoints.workers(definition, replica);
+        if (worker < workers.size()) {
+          sources.add(worker(replica, workers, worker, network));
+        }
+      }
+    }
+    return of(sources);
+  }
+
+  private static RecordSource worker(int replica, List<Endpoint> all, int index, Network network) {
+    return new NodeSource(
+        "replica " + replica,
+        all.get(index),
+        network,
+        bundle -> Endpoints.bundleOwner(replica, all.size(), bundle) == index);
+  }
+
+  public List<RecordSource> sources() {
+    return sources.stream().map(standing -> standing.source).toList();
+  }
+
+  /** The folder, if the record is a local one. */
+  public Optional<Path> localFolder() {
+    return sources.size() == 1 && sources.getFirst().source instanceof FolderSource local
+        ? Optional.of(local.folder())
+        : Optional.empty();
+  }
+
+  /** A file from the first source that has it, unchecked. */
+  public byte[] read(String path, int maxBytes) throws IOException {
+    return ask(source -> source.read(path, maxBytes));
+  }
+
+  /**
+   * The first right answer. A further source is asked whenever one fails or is late.
+   *
+   * @throws IOException once every source has failed; a {@link BadRecordException} if any of them
+   *     gave a wrong answer
+   */
+  public <T> T ask(Question<T> question) throws IOException {
+    if (sources.size() == 1) {
+      return askInTurn(question);
+    }
+    return hedged(
+        inTurn(),
+        source -> timed(source, question),
+        (_, answers) -> answers.poll(patienceNanos(), TimeUnit.NANOSECONDS),
+        new ArrayList<>());
+  }
+
+  /**
+   * As {@link #ask}, for a bundle, which may take seconds on a slow link. A second copy would only
+   * halve the speed there, so a source is late only if it falls silent or takes far longer than the
+   * others, and the first right answer stops the rest.
+   */
+  <T> T askForBundle(long bundle, int entries, Question<T> question) throws IOException {
+    if (localFolder().isPresent() || entries <= FEW_ENTRIES) {
+      return ask(question);
+    }
+    List<Standing> order = inTurn();
+    order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
+    List<Future<T>> asked = new ArrayList<>();
+    try (DownloadWindow.Slot slot = window.enter(bundle)) {
+      T answer =
+          sources.size() == 1
+              ? askInTurn(question)
+              : hedged(order, source -> judged(source, question), this::whileArriving, asked);
+      if (entries >= Tile.WIDTH / 2) {
+        slot.measure();
+      }
+      return answer;
+    } catch (InterruptedException e) {
+      throw Waiting.interrupted();
+    } finally {
+      asked.forEach(loser -> loser.cancel(true));
+    }
+  }
+
+  private <T> @Nullable Future<T> whileArriving(RecordSource source, CompletionService<T> answers)
+      throws InterruptedException {
+    Optional<Duration> usual = window.usual();
+    long limit =
+        usual.map(one -> one.multipliedBy(LATE_FACTOR)).orElseGet(window::patience).toNanos();
+    long silence =
+        Math.clamp(
+            usual.map(one -> one.multipliedBy(2)).orElse(FIRST_SILENCE).toNanos(),
+            patienceNanos(),
+            MOST_SILENCE.toNanos());
+    long began = System.nanoTime();
+    while (true) {
+      long before = source.bytesReceived();
+      Future<T> done = answers.poll(silence, TimeUnit.NANOSECONDS);
+      if (done != null || source.bytesReceived() == before || System.nanoTime() - began > limit) {
+        return done;
+      }
+    }
+  }
+
+  private interface Attempt<T> {
+    T at(Standing source) throws IOException;
+  }
+
+  /** Waits for any answer, and gives null once the source that was asked last is late. */
+  private interface Wait<T> {
+    @Nullable Future<T> on(RecordSource last, CompletionService<T> answers)
+        throws InterruptedException;
+  }
+
+  private <T> T hedged(
+      List<Standing> untried, Attempt<T> attempt, Wait<T> wait, List<Future<T>> asked)
+      throws IOException {
+    CompletionService<T> answers = new ExecutorCompletionService<>(threads);
+    IOException failure = null;
+    for (int pending = 0; pending > 0 || !untried.isEmpty(); ) {
+      try {
+        Future<T> done;
+        if (untried.isEmpty()) {
+          done = answers.take();
+        } else {
+          Standing next = takeBest(untried);
+          asked.add(answers.submit(() -> attempt.at(next)));
+          pending++;
+          done = wait.on(next.source, answers);
+          if (done == null) {
+            next.failed();
+            continue;
+          }
+        }
+        pending--;
+        try {
+          return Waiting.get(done);
+        } catch (IOException e) {
+          failure = worse(failure, e);
+        }
+      } catch (InterruptedException e) {
+        throw Waiting.interrupted();
+      } catch (RejectedExecutionException e) {
+        throw new InterruptedIOException("the record has been closed");
+      }
+    }
+    throw allFailed(Objects.requireNonNull(failure));
+  }
+
+  /** As {@link #ask}, but one source at a time on this thread: for long downloads. */
+  public <T> T askInTurn(Question<T> question) throws IOException {
+    List<Standing> untried = inTurn();
+    IOException failure = null;
+    while (!untried.isEmpty()) {
+      try {
+        return judged(takeBest(untried), question);
+      } catch (IOException e) {
+        failure = worse(failure, e);
+      }
+    }
+    throw allFailed(Objects.requireNonNull(failure));
+  }
+
+  /** Threads for this record's readers. They are interrupted when it is closed. */
+  ExecutorService threads() {
+    return threads;
+  }
+
+  private List<Standing> inTurn() {
+    List<Standing> order = new ArrayList<>(sources);
+    Collections.rotate(order, -Math.floorMod(turn.getAndIncrement(), order.size()));
+    return order;
+  }
+
+  /** Removes the first source that is not resting, or the first of all if they all are. */
+  private static Standing takeBest(List<Standing> untried) {
+    for (int i = 0; i < untried.size(); i++) {
+      if (untried.get(i).claim()) {
+        return untried.remove(i);
+      }
+    }
+    return untried.removeFirst();
+  }
+
+  private <T> T timed(Standing standing, Question<T> question) throws IOException {
+    long start = System.nanoTime();
+    T answer = judged(standing, question);
+    long took = Math.min(System.nanoTime() - start, MOST_PATIENCE.toNanos());
+    usualNanos.updateAndGet(usual -> usual + (took - usual) / 16);
+    return answer;
+  }
+
+  private static <T> T judged(Standing standing, Question<T> question) throws IOException {
+    try {
+      T answer = question.ask(standing.source);
+      standing.succeeded();
+      return answer;
+    } catch (IOException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        standing.failed();
+      }
+      throw e;
+    } catch (UncheckedIOException e) {
+      standing.failed();
+      throw e.getCause();
+    } catch (IllegalArgumentException e) {
+      standing.failed();
+      throw new BadRecordException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private long patienceNanos() {
+    return Math.clamp(
+        LATE_FACTOR * usualNanos.get(), LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+  }
+
+  private IOException allFailed(IOException failure) {
+    return sources.size() == 1 || failure instanceof BadRecordException
+        ? failure
+        : new IOException(
+            "none of %d sources answered, for example: %s"
+                .formatted(sources.size(), failure.getMessage()),
+            failure);
+  }
+
+  private static IOException worse(@Nullable IOException first, IOException next) {
+    return first == null
+            || (next instanceof BadRecordException && !(first instanceof BadRecordException))
+        ? next
+        : first;
+  }
+
+  /** Abandons the requests still under way. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  @Override
+  public String toString() {
+    return sources.size() == 1 ? sources.getFirst().source.toString() : "the replicas";
+  }
+}

@@ -1,0 +1,39 @@
+package org.quorate.client.reading;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.quorate.net.Health;
+
+/**
+ * What a replica's worker says of itself at {@code /status}. Nothing signs it, so it is for display
+ * only.
+ *
+ * @param ready whether its state is that; otherwise the cause says why not
+ * @param size entries under its latest certified head
+ * @param openings the authorities that have an opening in the log
+ * @param timeMs its clock
+ * @param deadline the closing time, after any extension
+ * @param members how many there are, after any amendments
+ */
+public record ReplicaStatus(
+    String election,
+    int replica,
+    int worker,
+    boolean ready,
+    Health.State state,
+    String cause,
+    long size,
+    long ballots,
+    boolean closed,
+    long round,
+    int leader,
+    List<Integer> openings,
+    long timeMs,
+    Instant deadline,
+    int members) {
+  public ReplicaStatus {
+    openings = List.copyOf(openings);
+    Objects.requireNonNull(deadline);
+  }
+}

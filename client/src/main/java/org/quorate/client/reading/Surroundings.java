@@ -1,0 +1,32 @@
+package org.quorate.client.reading;
+
+import java.time.Instant;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.net.Health;
+import org.quorate.net.Metrics;
+import org.quorate.net.PublicCertificate;
+import org.slf4j.LoggerFactory;
+
+/** What can keep a sound process from its job: the board, its folder and its certificate. */
+public final class Surroundings {
+  private Surroundings() {}
+
+  /** The health of a public address. It also exports the certificate's expiry. */
+  public static Supplier<Health> of(
+      String address, @Nullable PublicCertificate certificate, BoardWatch board, Metrics metrics) {
+    if (certificate == null) {
+      return board::health;
+    }
+    metrics.gauge(
+        "quorate.certificate.expiry.seconds",
+        "When the public certificate expires, in Unix time",
+        () -> certificate.expires().getEpochSecond());
+    Health atStart = certificate.health(address, Instant.now());
+    if (!atStart.ready()) {
+      LoggerFactory.getLogger(Surroundings.class)
+          .error("{} is not ready: {}", address, atStart.cause());
+    }
+    return () -> board.health().and(certificate.health(address, Instant.now()));
+  }
+}

@@ -1,0 +1,121 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** A record on any static web server, with the usual certificate authorities for HTTPS. */
+final class WebSource implements RecordSource {
+  /** How long a server may stay silent, while connecting or in the middle of a file. */
+  private static final Duration SILENCE = Duration.ofSeconds(20);
+
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+  private static final int MAX_REDIRECTS = 10;
+
+  private final URI root;
+
+  WebSource(URI url) {
+    if (url.getHost() == null || url.getRawQuery() != null || url.getRawFragment() != null) {
+      throw new IllegalArgumentException(
+          url + " is not a record's address; give one like https://example.org/record/");
+    }
+    this.root = url.getRawPath().endsWith("/") ? url : URI.create(url + "/");
+  }
+
+  @Override
+  public InputStream open(String path, long offset) throws IOException {
+    URI url = root.resolve(path);
+    HttpURLConnection connection = connect(url, offset);
+    int status = status(connection, url);
+    for (int hops = 1; REDIRECTS.contains(status); hops++) {
+      String location = connection.getHeaderField("Location");
+      connection.disconnect();
+      url = target(url, location, hops);
+      connection = connect(url, offset);
+      status = status(connection, url);
+    }
+    if (status == HttpURLConnection.HTTP_PARTIAL && offset > 0) {
+      return connection.getInputStream();
+    }
+    if (status == HttpURLConnection.HTTP_OK) {
+      // tlog-tiles lets a server compress unasked, and simple servers ignore ranges.
+      InputStream body = connection.getInputStream();
+      InputStream whole =
+          "gzip".equals(connection.getContentEncoding()) ? new GZIPInputStream(body) : body;
+      whole.skipNBytes(offset);
+      return whole;
+    }
+    connection.disconnect();
+    return switch (status) {
+      case RANGE_NOT_SATISFIABLE -> InputStream.nullInputStream();
+      case HttpURLConnection.HTTP_FORBIDDEN ->
+          throw new AccessDeniedException(
+              url.toString(), null, "HTTP status 403: the file is missing, or is not public");
+      case HttpURLConnection.HTTP_NOT_FOUND -> throw new NoSuchFileException(url.toString());
+      default -> throw new IOException(url + " answered with HTTP status " + status);
+    };
+  }
+
+  private static HttpURLConnection connect(URI url, long offset) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
+    // The JDK would not follow one from http to https, the most common of all.
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout((int) SILENCE.toMillis());
+    connection.setReadTimeout((int) SILENCE.toMillis());
+    if (offset > 0) {
+      connection.setRequestProperty("Range", "bytes=" + offset + "-");
+    }
+    return connection;
+  }
+
+  /** Without an election id, HTTPS is all that vouches for the manifest, so it is never dropped. */
+  static URI target(URI from, @Nullable String location, int hops) throws IOException {
+    if (location == null || hops > MAX_REDIRECTS) {
+      throw new IOException(from + " redirects without end, or to nowhere");
+    }
+    URI to;
+    try {
+      to = from.resolve(new URI(location));
+    } catch (URISyntaxException e) {
+      throw new IOException(from + " redirects to something that is no address", e);
+    }
+    boolean allowed =
+        "https".equalsIgnoreCase(to.getScheme())
+            || ("http".equalsIgnoreCase(to.getScheme())
+                && "http".equalsIgnoreCase(from.getScheme()));
+    if (!allowed || to.getHost() == null) {
+      throw new IOException(from + " redirects to " + to + ", which is not an https address");
+    }
+    return to;
+  }
+
+  private static int status(HttpURLConnection connection, URI url) throws IOException {
+    try {
+      return connection.getResponseCode();
+    } catch (SSLHandshakeException e) {
+      throw new IOException(
+          url
+              + " has no publicly trusted certificate. If it is a replica, give the election"
+              + " folder and --replicas, which pins their keys",
+          e);
+    } catch (IOException e) {
+      throw new IOException("cannot fetch " + url + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+}

@@ -1,0 +1,123 @@
+package org.quorate.client.site;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Endpoint;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+
+/**
+ * The files of one election's pages. Each page pins the election id, and its content security
+ * policy lets it reach its own host and the election's nodes and nothing else. No text of the
+ * election is written into HTML: the script reads it from the manifest, after checking the id.
+ */
+public final class Site {
+  private static final Map<String, String> PAGES =
+      Map.of("index.html", "vote", "receipt.html", "receipt", "status.html", "status");
+
+  /** What may stand in a policy and in an HTML attribute without quoting. */
+  private static final Pattern PLAIN_ADDRESS = Pattern.compile("[A-Za-z0-9.-]+:[0-9]+");
+
+  private final Map<String, byte[]> files = new LinkedHashMap<>();
+
+  private Site(Manifest manifest, byte[] texts, String relay, String origins) throws IOException {
+    for (String name : List.of("page.js", "worker.js", "old-browser.js", "page.css")) {
+      files.put(name, resource(name));
+    }
+    files.put("texts.json", texts);
+    files.put("manifest", manifest.encode());
+    // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
+    CRC32C edition = new CRC32C();
+    files.values().forEach(edition::update);
+    String template =
+        new String(resource("page.html"), UTF_8)
+            .replace("{{id}}", manifest.idHex())
+            .replace("{{edition}}", Long.toHexString(edition.getValue()))
+            .replace("{{relay}}", relay)
+            .replace("{{origins}}", origins);
+    PAGES.forEach(
+        (name, page) -> files.put(name, template.replace("{{page}}", page).getBytes(UTF_8)));
+  }
+
+  /**
+   * Pages that talk straight to the nodes, which need certificates that browsers trust.
+   *
+   * @param translations of the page's own texts, the default first; with none it is in English
+   */
+  public static Site direct(Manifest manifest, List<Translation> translations) throws IOException {
+    byte[] texts = translations.isEmpty() ? englishTexts() : Translation.siteFile(translations);
+    Set<String> origins = new TreeSet<>();
+    for (Endpoint node : nodes(manifest.definition())) {
+      if (!PLAIN_ADDRESS.matcher(node.address()).matches()) {
+        throw new IllegalArgumentException(
+            "pages cannot be limited to the address "
+                + node.address()
+                + "; give that node a host name in the election file");
+      }
+      origins.add(" https://" + node.address());
+    }
+    return new Site(manifest, texts, "", origins.stream().collect(Collectors.joining()));
+  }
+
+  /** Pages that reach a node at {@code relay + host:port} on their own host. */
+  static Site relayed(Manifest manifest, String relay) throws IOException {
+    return new Site(manifest, englishTexts(), relay, "");
+  }
+
+  public static byte[] englishTexts() throws IOException {
+    return resource("texts.json");
+  }
+
+  /** Writes the files into a folder, which must be new or empty. */
+  public void writeTo(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    try (var existing = Files.list(folder)) {
+      if (existing.findAny().isPresent()) {
+        throw new IOException(folder + " is not empty; choose a new folder");
+      }
+    }
+    for (var file : files.entrySet()) {
+      Files.write(folder.resolve(file.getKey()), file.getValue());
+    }
+  }
+
+  Map<String, byte[]> files() {
+    return Map.copyOf(files);
+  }
+
+  /** Every server that a page may call. */
+  static List<Endpoint> nodes(Definition definition) {
+    List<Endpoint> nodes = new ArrayList<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      nodes.addAll(Endpoints.servers(definition, j));
+      nodes.add(Endpoints.counter(definition, j));
+    }
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      nodes.addAll(Endpoints.workers(definition, r));
+    }
+    return nodes;
+  }
+
+  private static byte[] resource(String name) throws IOException {
+    try (InputStream in = Site.class.getResourceAsStream(name)) {
+      if (in == null) {
+        throw new IOException("this build lacks the page file " + name);
+      }
+      return in.readAllBytes();
+    }
+  }
+}

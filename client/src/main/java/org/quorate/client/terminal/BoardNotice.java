@@ -1,0 +1,65 @@
+package org.quorate.client.terminal;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.quorate.base.Json;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.election.Zones;
+import org.quorate.net.Health;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+
+/** What a member at a terminal is told of the board before she begins. */
+public final class BoardNotice {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** A late start that was given a moment ago takes less than this to show. */
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
+
+  private BoardNotice() {}
+
+  /**
+   * A sentence with the current deadline.
+   *
+   * @throws IllegalStateException if more than f replicas are joining, so that there is no quorum
+   */
+  public static String deadline(Manifest manifest, Network network)
+      throws IOException, InterruptedException {
+    Definition definition = manifest.definition();
+    BoardQuery board = new BoardQuery(manifest, network);
+    List<ReplicaStatus> replicas = statuses(board);
+    if (areJoining(definition, replicas)) {
+      Thread.sleep(SECOND_LOOK);
+      replicas = statuses(board);
+    }
+    if (areJoining(definition, replicas)) {
+      throw new IllegalStateException(
+          "the board is not running, and nothing was cast: its replicas began after voting opened,"
+              + " with no log. Tell the organiser. If the board has never run, each replica's"
+              + " operator runs `quorate replica start-late`.");
+    }
+    Instant deadline = definition.closes();
+    if (replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()))) {
+      deadline = board.provenDeadline(PATIENCE).orElse(deadline);
+    }
+    return "The deadline is " + Zones.text(deadline, definition.zone()) + ".";
+  }
+
+  private static List<ReplicaStatus> statuses(BoardQuery board) throws IOException {
+    return board.ask(
+        Request.get("/status"),
+        reply -> Json.read(reply.body(), ReplicaStatus.class),
+        board.manifest().definition().quorum(),
+        PATIENCE);
+  }
+
+  private static boolean areJoining(Definition definition, List<ReplicaStatus> replicas) {
+    return replicas.stream().filter(r -> r.state() == Health.State.JOINING).count()
+        > definition.faults();
+  }
+}

@@ -1,0 +1,137 @@
+package org.quorate.client.terminal;
+
+import java.io.BufferedReader;
+import java.io.Console;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.SafeText;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
+
+/** Asks a member for her code and her answers. Prompts go to standard error. */
+public final class Dialogue {
+  private final BufferedReader in;
+  private final PrintWriter prompts;
+  private final @Nullable Console console;
+
+  public Dialogue(BufferedReader in, PrintWriter prompts, @Nullable Console console) {
+    this.in = in;
+    this.prompts = prompts;
+    this.console = console;
+  }
+
+  /** On this process's standard input. At a terminal the code is not echoed. */
+  public static Dialogue standard(PrintWriter prompts) {
+
+    return new Dialogue(
+        new BufferedReader(new InputStreamReader(System.in, Charset.defaultCharset())),
+        prompts,
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).orElse(null));
+  }
+
+  void say(String line) {
+    prompts.println(line);
+    prompts.flush();
+  }
+
+  /** At a terminal she may try again after a slip; otherwise it is an error. */
+  Credential askCode(Manifest manifest) throws IOException {
+    if (manifest.definition().registrars() < 2) {
+      return askCode(manifest, "Your voting code", code -> code);
+    }
+    Credential first = askCode(manifest, "Either of your two voting codes", code -> code);
+    return askCode(manifest, "Your other code", first::and);
+  }
+
+  private Credential askCode(Manifest manifest, String prompt, UnaryOperator<Credential> then)
+      throws IOException {
+    if (console == null) {
+      return then.apply(Credential.parse(manifest, Pasted.code(ask(prompt + ": "))));
+    }
+    while (true) {
+      char[] typed = console.readPassword("%s (it will not be shown): ", prompt);
+      if (typed == null) {
+        throw endOfInput();
+      }
+      try {
+        return then.apply(Credential.parse(manifest, Pasted.code(new String(typed))));
+      } catch (IllegalArgumentException mistyped) {
+        say(String.valueOf(mistyped.getMessage()));
+      }
+    }
+  }
+
+  /** Asks every question, and all of them again until she confirms the review. */
+  boolean[] askAnswers(BallotLayout layout, Wording wording, Consumer<boolean[]> onReview)
+      throws IOException {
+    List<List<Integer>> boxes = new ArrayList<>();
+    List<QuestionRule> rules = layout.rules();
+    do {
+      boxes.clear();
+      for (int q = 0; q < rules.size(); q++) {
+        say("%n%d. %s".formatted(q + 1, SafeText.blanked(wording.questions().get(q))));
+        List<String> options = wording.options().get(q);
+        for (int o = 0; o < options.size(); o++) {
+          say("%5d) %s".formatted(o + 1, SafeText.blanked(options.get(o))));
+        }
+        boxes.add(askAnswer("  ", rules.get(q)));
+      }
+      onReview.accept(layout.mark(boxes));
+      say("%nYour answers:".formatted());
+      for (int q = 0; q < rules.size(); q++) {
+        String word = AnswerText.word(rules.get(q), boxes.get(q));
+        say("%3d. %-3s  %s".formatted(q + 1, word, SafeText.blanked(wording.questions().get(q))));
+        List<String> options = wording.options().get(q);
+        if (!options.isEmpty()) {
+          boxes
+              .get(q)
+              .forEach(o -> say("%8d) %s".formatted(o + 1, SafeText.blanked(options.get(o)))));
+        }
+      }
+    } while (askAnswer(
+            "%nCast this ballot? It cannot be changed afterwards.".formatted(), QuestionRule.PLAIN)
+        .isEmpty());
+    return layout.mark(boxes);
+  }
+
+  /** Returns the boxes that she marks. A plain yes marks one, and a plain no none. */
+  private List<Integer> askAnswer(String question, QuestionRule rule) throws IOException {
+    String allowed = AnswerText.allowed(rule);
+    String prompt = question + " [" + (rule.abstain() ? allowed : "yes/no") + "] ";
+    while (true) {
+      String typed = ask(prompt);
+      try {
+        return AnswerText.boxes(rule, typed);
+      } catch (IllegalArgumentException slip) {
+        prompt = "Please type " + allowed + ": ";
+      }
+    }
+  }
+
+  private String ask(String prompt) throws IOException {
+    prompts.print(prompt);
+    prompts.flush();
+    String line = in.readLine();
+    if (line == null) {
+      throw endOfInput();
+    }
+    return line;
+  }
+
+  private static IOException endOfInput() {
+    return new IOException(
+        "the input ended, and no ballot was cast; in a script, use --code-file and --answers");
+  }
+}

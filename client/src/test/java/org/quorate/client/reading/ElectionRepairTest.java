@@ -1,0 +1,106 @@
+package org.quorate.client.reading;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
+import org.quorate.election.ElectionFolder;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Health;
+
+@Timeout(60)
+class ElectionRepairTest {
+  private static final int MEMBER = 200;
+
+  private final Path good;
+  private final Path own;
+  private final ElectionFolder election;
+  private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+
+  ElectionRepairTest(@TempDir Path folder) throws IOException {
+    LocalElection local = LocalElection.offline(3, 4).members(300).create(folder);
+    good = local.electionDir();
+    own = copy(folder.resolve("own"));
+    election = ElectionFolder.open(own);
+  }
+
+  private Path copy(Path to) throws IOException {
+    for (String name : ElectionFolder.fileNames(3)) {
+      PendingFile.replace(to.resolve(name), Files.readAllBytes(good.resolve(name)));
+    }
+    return to;
+  }
+
+  private static void flip(Path file, long offset) throws IOException {
+    try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+      bytes.seek(offset);
+      int value = bytes.read();
+      bytes.seek(offset);
+      bytes.write(value ^ 1);
+    }
+  }
+
+  private void awaitSameAsGood(String... names) throws Exception {
+    for (String name : names) {
+      while (Files.mismatch(own.resolve(name), good.resolve(name)) >= 0) {
+        Thread.sleep(20);
+      }
+    }
+    assertEquals(List.of(), fatal);
+  }
+
+  @Test
+  void anEntryDamagedAfterItsFirstUseIsNeverReturnedAndIsRepairedPastABadCopy(@TempDir Path other)
+      throws Exception {
+    byte[] key = election.rollKey(MEMBER);
+    flip(own.resolve("roll"), 32 + 32 * MEMBER);
+    assertThrows(IllegalStateException.class, () -> election.rollKey(MEMBER));
+
+    flip(copy(other).resolve("roll"), 32 + 32 * (MEMBER + 1));
+    try (var repair =
+        new ElectionRepair(election, List.of(RecordSource.folder(other)), fatal::add)) {
+      assertEquals(Health.State.DAMAGED, repair.health().state());
+    }
+    var sources = List.of(RecordSource.folder(other), RecordSource.folder(good));
+    try (var repair = new ElectionRepair(election, sources, fatal::add)) {
+      awaitSameAsGood("roll");
+      assertArrayEquals(key, election.rollKey(MEMBER));
+      assertEquals(Health.READY, repair.health());
+    }
+  }
+
+  @Test
+  void theScrubFindsDamageThatNobodyLooksUp() throws Exception {
+    flip(own.resolve("tables/3"), 32 + 32 * 299);
+    flip(own.resolve("tables/1"), 3);
+    flip(own.resolve("manifest"), 100);
+    flip(own.resolve("policy"), 10);
+    try (var _ = new ElectionRepair(election, List.of(RecordSource.folder(good)), fatal::add)) {
+      awaitSameAsGood("tables/3", "tables/1", "manifest", "policy");
+    }
+  }
+
+  @Test
+  void aNodeStartsOnADamagedRollThatItOnceChecked() throws Exception {
+    flip(own.resolve("roll"), 32 + 32 * MEMBER);
+    Files.setLastModifiedTime(own.resolve("roll"), FileTime.fromMillis(0));
+    assertThrows(IllegalArgumentException.class, () -> ElectionFolder.open(own));
+
+    ElectionFolder reopened = ElectionFolder.openToRepair(own);
+    assertThrows(IllegalStateException.class, () -> reopened.rollKey(MEMBER));
+    try (var _ = new ElectionRepair(reopened, List.of(RecordSource.folder(good)), fatal::add)) {
+      awaitSameAsGood("roll");
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package org.quorate.client.reading;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.TlsIdentity;
+import org.quorate.tlog.SignedHead;
+
+class SourcesTest {
+  private final byte[] roll = new byte[2 << 20];
+  @TempDir Path folder;
+
+  @BeforeEach
+  void writeRoll() throws IOException {
+    new Random(1).nextBytes(roll);
+    Files.write(Files.createDirectory(folder.resolve("record")).resolve("roll"), roll);
+  }
+
+  private void behavesAsASource(RecordSource source) throws IOException {
+    assertArrayEquals(roll, source.read("roll", roll.length));
+    assertThrows(BadRecordException.class, () -> source.read("roll", roll.length - 1));
+    assertThrows(NoSuchFileException.class, () -> source.read("absent", 1));
+    for (int offset : new int[] {0, 12_345, roll.length}) {
+      try (InputStream in = source.open("roll", offset)) {
+        assertArrayEquals(Arrays.copyOfRange(roll, offset, roll.length), in.readAllBytes());
+      }
+    }
+  }
+
+  @Test
+  void aFolder() throws IOException {
+    behavesAsASource(PublicRecord.at(folder + "/record").sources().getFirst());
+    assertThrows(IllegalArgumentException.class, () -> PublicRecord.at(folder + "/absent"));
+  }
+
+  @Test
+  void aWebServerThatIgnoresRanges() throws IOException {
+    HttpServer server =
+        SimpleFileServer.createFileServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            folder,
+            SimpleFileServer.OutputLevel.NONE);
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/record";
+      behavesAsASource(PublicRecord.at(url).sources().getFirst());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aStaticHostThatRedirectsAndForbidsMissingFiles() throws IOException {
+    FakeReplica log = FakeReplica.honest(600);
+    SignedHead older = FakeReplica.honest(300).head;
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String[] parts = exchange.getRequestURI().getPath().split("/", 3);
+            if (!parts[1].equals("files")) {
+              String next = parts[1].equals("loop") ? "loop" : "files";
+              exchange.getResponseHeaders().set("Location", "/" + next + "/" + parts[2]);
+              exchange.sendResponseHeaders(308, -1);
+            } else if (parts[2].contains("001.p/") && !parts[2].startsWith("tile/1")) {
+              exchange.sendResponseHeaders(403, -1); // Dropped, since the full tile is there.
+            } else {
+              byte[] file =
+                  parts[2].equals("checkpoint") ? older.note() : log.read(parts[2], 1 << 20);
+              exchange.sendResponseHeaders(200, file.length);
+              exchange.getResponseBody().write(file);
+            }
+          }
+        });
+    server.start();
+    String host = "http://127.0.0.1:" + server.getAddress().getPort();
+    try (PublicRecord record = PublicRecord.at(host + "/moved");
+        PublicRecord loop = PublicRecord.at(host + "/loop")) {
+      CertifiedLog read =
+          new HeadTracker(record, FakeReplica.POLICY, new byte[0], _ -> {}).refresh();
+      assertArrayEquals(log.entry(299), read.entry(299));
+      assertThrows(IOException.class, () -> loop.read("checkpoint", 1));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aRedirectMayGoToHttpsAndNeverFromIt() throws IOException {
+    URI plain = URI.create("http://example.org/a");
+    URI secure = URI.create("https://example.org/a");
+    assertEquals(secure, WebSource.target(plain, secure.toString(), 1));
+    assertThrows(IOException.class, () -> WebSource.target(secure, plain.toString(), 1));
+    assertThrows(IOException.class, () -> WebSource.target(plain, "ftp://example.org/a", 1));
+  }
+
+  @Test
+  void aPinnedNode() throws IOException {
+    TlsIdentity identity = TlsIdentity.generate();
+    try (Network network = HttpNetwork.node(identity, 1);
+        Listener listener =
+            network.listen(
+                ListenOptions.open("127.0.0.1:0", identity, 1),
+                request -> CompletableFuture.completedFuture(serve(request)))) {
+      Endpoint endpoint = new Endpoint("127.0.0.1:" + listener.port(), identity.pin());
+      behavesAsASource(new NodeSource("node", endpoint, network));
+    }
+  }
+
+  private Response serve(Request request) {
+    String range = request.headers().get("range");
+    if (!request.path().equals("/roll")) {
+      return Response.text(404, "no such file");
+    }
+    if (range == null) {
+      return Response.ok(roll);
+    }
+    String[] parts = range.split("[=-]", -1);
+    int from = Integer.parseInt(parts[1]);
+    int to = Math.min(roll.length, Integer.parseInt(parts[2]) + 1);
+    return from >= to
+        ? Response.text(416, "past the end")
+        : new Response(
+            206, "application/octet-stream", Arrays.copyOfRange(roll, from, to), Map.of());
+  }
+
+  @Test
+  void aProvenEntryGoesBothWays() {
+    byte[] bytes = new Proven(new byte[] {7, 8}, new byte[] {9}).encode();
+    assertArrayEquals(new byte[] {1, 0, 2, 7, 8, 9}, bytes);
+    assertEquals(1, Proven.decode(bytes).proof().length);
+    assertArrayEquals(bytes, Proven.decode(bytes).encode());
+    assertThrows(IllegalArgumentException.class, () -> Proven.decode(Arrays.copyOf(bytes, 4)));
+  }
+}

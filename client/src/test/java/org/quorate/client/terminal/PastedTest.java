@@ -1,0 +1,79 @@
+package org.quorate.client.terminal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PastedTest {
+  private static final String CODE = "00000-1ABCD-EFGH2-JKMN3-PQRS4-TVWX5-YZ678-9ABCD";
+  private static final String RECEIPT =
+      """
+      c2sp.org/tlog-proof@v1
+      index 2
+      %1$s
+      %1$s
+
+      quorate/%2$s
+      4
+      %1$s
+
+      — quorate/%2$s %3$s=
+      — quorate/%2$s/replica/1 %3$sABCDEFGHIJK==
+      """
+          .formatted("h".repeat(43) + "=", "ab".repeat(32), "s".repeat(91));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "https://vote.example.org/#CODE",
+        "<https://vote.example.org/?utm_source=mail#CODE>.",
+        "https://vote.example.org/#CODE?utm_source=mail&x=1",
+        "https://scan.example.com/?url=https%3A%2F%2Fvote.example.org%2F%23CODE&data=05",
+        "\u200e“CODE”,\u200b",
+        "Member #7, your code is CODE.\nKeep it safe."
+      })
+  void aCodeIsFoundInWhatWasCopied(String around) {
+    assertEquals(CODE, Pasted.code(around.replace("CODE", CODE)));
+  }
+
+  @Test
+  void aCodeWithoutItsDashesLosesOnlyWhatSurroundsIt() {
+    String spaced = CODE.replace('-', ' ');
+    assertEquals(spaced, Pasted.code("(" + spaced.replace("1A", "1\u00adA") + ")."));
+  }
+
+  @Test
+  void aReceiptIsFoundHoweverAMailProgramSetItOut() {
+    for (String mail :
+        List.of(
+            RECEIPT,
+            "Dear Al,\r\n\r\n" + RECEIPT.replace("\n", " \r\n") + "-- \r\nSent from my phone",
+            "She wrote:\n" + RECEIPT.replaceAll("(?m)^", "> > ") + "\nThanks",
+            RECEIPT.replace('\n', ' ').replace("—", "--"),
+            RECEIPT.replace("\n", "\n\n").replace(" ", "\u00a0"),
+            RECEIPT.replaceAll("(s{60})", "$1\n"))) {
+      assertEquals(RECEIPT, new String(Pasted.receipt(mail), UTF_8), mail);
+    }
+  }
+
+  @Test
+  void damageIsPlaced() {
+    assertDamaged("not a receipt", RECEIPT.substring(3));
+    assertDamaged("second line", RECEIPT.replace("index", "Index:"));
+    assertDamaged("after its line 2", RECEIPT.replaceFirst("hhh", ""));
+    assertDamaged("signature line 2", RECEIPT.substring(0, RECEIPT.length() - 9));
+    assertDamaged("encoded source", RECEIPT.replace("—", "=E2=80=94"));
+  }
+
+  private static void assertDamaged(String expected, String text) {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> Pasted.receipt(text)).getMessage();
+    assertTrue(message.contains(expected), message);
+  }
+}

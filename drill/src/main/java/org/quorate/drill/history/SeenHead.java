@@ -1,4 +1,0 @@
-package org.quorate.drill.history;
-
-/** A quorum-signed tree head that a voter or a monitor accepted. The root is in base64. */
-public record SeenHead(long size, String root) {}

@@ -1,2 +1,0 @@
-/** Rehearsals: cluster, load, faults, lying nodes and the history checker. */
-package org.quorate.drill;

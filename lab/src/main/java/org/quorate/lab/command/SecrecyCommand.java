@@ -1,0 +1,217 @@
+package org.quorate.lab.command;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.group.Entropy;
+import org.quorate.lab.fixture.memory.Answers;
+import org.quorate.lab.fixture.memory.CarriedNotes;
+import org.quorate.lab.fixture.memory.Coalition;
+import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.lab.fixture.memory.SecondBallotTrial;
+import org.quorate.protocol.AnswerText;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.PublicFiles;
+import org.quorate.protocol.Sharing;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "secrecy",
+    description = {
+      "Show that too few authorities learn nothing of a ballot, even with all their secrets.",
+      "For each set of answers it builds a way in which the ballot could have been made, and checks"
+          + " that against the ballot and the secrets. Exits with 0 if every set fits.",
+      "It uses an election in memory, unless given a record."
+    },
+    footer = {
+      "%nExamples:",
+      "  quorate secrecy",
+      "  quorate secrecy --colluders 1,2,3,4     the control: four can read the ballot",
+      "  quorate secrecy --record record --position 17 --keys a1.key,a2.key,a3.key"
+    })
+final class SecrecyCommand implements Callable<Integer> {
+  private static final int RANDOM_CLAIMS = 3;
+
+  static final class Recorded {
+    @Option(
+        names = "--record",
+        required = true,
+        paramLabel = "DIR",
+        description = "A public record.")
+    Path folder;
+
+    @Option(
+        names = "--position",
+        required = true,
+        paramLabel = "N",
+        description = "A ballot's position in it.")
+    long position;
+
+    @Option(
+        names = "--keys",
+        required = true,
+        split = ",",
+        paramLabel = "FILE",
+        description = "The colluding authorities' key files.")
+    List<Path> keys;
+  }
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--claim",
+      paramLabel = "LIST",
+      description = "Answers to explain; may be repeated. Default: all no, all yes, some random.")
+  List<String> claims = new ArrayList<>();
+
+  @Option(
+      names = "--colluders",
+      split = ",",
+      paramLabel = "N",
+      defaultValue = "1,2,3",
+      description = "In memory only: who pools their secrets. Default: ${DEFAULT-VALUE}.")
+  Set<Integer> colluders;
+
+  @Option(
+      names = "--second-ballot",
+      description = "Instead, let one authority compare two ballots of a member, in each version.")
+  boolean secondBallot;
+
+  @ArgGroup(exclusive = false)
+  @Nullable Recorded recorded;
+
+  @Override
+  public Integer call() throws IOException {
+    if (secondBallot) {
+      return compareBallots();
+    }
+    return recorded == null ? inMemory() : onRecord(recorded);
+  }
+
+  /** Version 1 is the control. */
+  private int compareBallots() {
+    BallotLayout layout = Rehearsal.standard(1).layout();
+    boolean[] first = Answers.random(layout, Entropy.secure());
+    boolean[] second = Answers.random(layout, Entropy.secure());
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "With three authorities down, a member votes %s and then %s.%n",
+        Answers.format(first), Answers.format(second));
+    boolean held = true;
+    for (int version = 1; version <= Definition.VERSION; version++) {
+      Optional<List<Integer>> read = SecondBallotTrial.run(version, first, second);
+      held &= read.isPresent() == (version == 1);
+      out.printf(
+          "Version %d: one authority reads %s.%n",
+          version, read.map(changes -> "her changes, " + changes).orElse("nothing"));
+    }
+    out.flush();
+    return held ? 0 : 1;
+  }
+
+  private int inMemory() {
+    Rehearsal election = Rehearsal.create(1);
+    Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
+    colluders.forEach(j -> secrets.put(j, election.secrets(j)));
+    BallotLayout layout = election.manifest().parameters().layout();
+    boolean[] real = Answers.random(layout, Entropy.secure());
+    spec.commandLine().getOut().println("A member votes " + Answers.format(real) + ".");
+    int sealer = Collections.min(colluders);
+    CarriedNotes carried = CarriedNotes.of(election, real, sealer);
+    List<Integer> opened = carried.opened(Set.of(CarriedNotes.Found.DIFFIE_HELLMAN));
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Authority %d is her sealer and carries all her masks. Even given her Diffie-Hellman"
+                + " key it unwraps %d of them. With her ML-KEM key too it would unwrap %d.%n",
+            sealer, opened.size(), carried.opened(EnumSet.allOf(CarriedNotes.Found.class)).size());
+    int status = explain(election.manifest(), election, secrets, carried.ballot());
+    return opened.isEmpty() ? status : 1;
+  }
+
+  private int onRecord(Recorded where) throws IOException {
+    ElectionFolder election = ElectionFolder.open(where.folder);
+    Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
+    for (Path file : where.keys) {
+      AuthorityKeyring keys = AuthorityKeyring.read(file);
+      secrets.put(keys.numberIn(election.definition()), keys.secrets());
+    }
+    try (PublicRecord record = PublicRecord.folder(where.folder)) {
+      HeadTracker heads = new HeadTracker(record, election.manifest(), _ -> {});
+      CertifiedLog log = heads.refresh();
+      long position = where.position;
+      if (position < 0
+          || position >= log.size()
+          || Entry.kind(log.entry(position)) != Entry.Kind.BALLOT) {
+        throw new IllegalArgumentException(
+            "the record has no ballot at position "
+                + position
+                + "; ballots lie between the manifest, at 0, and the close");
+      }
+      return explain(election.manifest(), election, secrets, log.entry(position));
+    }
+  }
+
+  private int explain(
+      Manifest manifest, PublicFiles files, Map<Integer, AuthoritySecrets> secrets, byte[] entry) {
+    Coalition coalition =
+        new Coalition(
+            manifest,
+            secrets,
+            new BallotVerifier(manifest, files).verify(List.of(entry)).getFirst().value());
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "The colluders hold the shares of authorities %s. It takes %d to read a ballot.%n",
+        coalition.sharesHeld(), manifest.parameters().threshold());
+    boolean allFit = true;
+    BallotLayout layout = manifest.parameters().layout();
+    for (boolean[] claim : claims(layout)) {
+      Optional<String> objection =
+          coalition.objection(coalition.explain(Sharing.bits(layout.allBits(claim))));
+      allFit &= objection.isEmpty();
+      String verdict = objection.map(cause -> "ruled out: " + cause).orElse("fits all they know");
+      out.println("  " + Answers.show(layout, claim) + "  " + verdict);
+    }
+    Optional<boolean[]> read = coalition.read();
+    read.ifPresent(
+        answers -> out.println("They read the ballot: " + Answers.show(layout, answers) + "."));
+    out.flush();
+    return allFit && read.isEmpty() ? 0 : 1;
+  }
+
+  private List<boolean[]> claims(BallotLayout layout) {
+    if (!claims.isEmpty()) {
+      return claims.stream().map(claim -> AnswerText.parse(layout, claim)).toList();
+    }
+    boolean[] allYes = layout.mark(Collections.nCopies(layout.rules().size(), List.of(0)));
+    List<boolean[]> all = new ArrayList<>(List.of(layout.unmarked(), allYes));
+    for (int i = 0; i < RANDOM_CLAIMS; i++) {
+      all.add(Answers.random(layout, Entropy.secure()));
+    }
+    return all;
+  }
+}

@@ -1,0 +1,144 @@
+package org.quorate.lab.drill;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.quorate.election.Progress;
+import org.quorate.lab.drill.cluster.Cluster;
+import org.quorate.lab.drill.cluster.FaultPlayer;
+import org.quorate.lab.drill.cluster.NodeProcess.Crash;
+import org.quorate.lab.drill.cluster.UsageMeter;
+import org.quorate.lab.drill.judge.Extender;
+import org.quorate.lab.drill.judge.Judge;
+import org.quorate.lab.drill.judge.OutputFolder;
+import org.quorate.lab.drill.judge.Stage;
+import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.report.Report;
+import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.PlannedDeadline;
+import org.quorate.lab.drill.workload.Workload;
+
+/** A whole drill on this machine: set-up, nodes, load, faults, close, audit and report. */
+public final class LocalDrill {
+  /** Time for the threads that play the load and the faults to start. */
+  private static final long LEAD_MS = 300;
+
+  private LocalDrill() {}
+
+  /**
+   * Runs the workload and fills {@code out}. The nodes' keys and data are in {@code out/cluster}
+   * meanwhile, and stay there if a promise is broken.
+   *
+   * @param cold whether to start the load on JVMs that have done nothing yet
+   */
+  public static Report run(
+      Workload workload, List<String> questions, Path out, boolean cold, PrintStream progress)
+      throws IOException, InterruptedException {
+    Path work = out.resolve("cluster");
+    Optional<Workload> warmUp = cold ? Optional.empty() : DressRehearsal.before(workload);
+    try (OutputFolder _ = OutputFolder.claim(out)) {
+      progress.printf(
+          "Setting up %d members, %d authorities and %d replicas%n",
+          workload.members(), Workload.AUTHORITIES, workload.replicas());
+      Report report;
+      try (LocalRig rig =
+          LocalRig.start(
+              warmUp.orElse(workload),
+              questions,
+              warmUp.isPresent() ? work.resolve("warm-up") : work,
+              out.resolve("logs"),
+              Progress.NONE)) {
+        List<String> notes = List.of();
+        if (warmUp.isPresent()) {
+          progress.println("Warming up the JVMs on a throwaway election");
+          DressRehearsal.play(warmUp.get(), rig);
+          rig.moveOn(workload, questions, work, Progress.to(progress));
+          notes = List.of("The JVMs had first played a throwaway election.");
+        }
+        report = play(workload, rig, out, notes, progress::println);
+      }
+      if (report.ok()) {
+        Folders.delete(work);
+      }
+      return report;
+    }
+  }
+
+  /** Plays the workload on a rig that has been started and has not been voted on. */
+  static Report play(
+      Workload workload, LocalRig rig, Path out, List<String> notes, Consumer<String> lines)
+      throws IOException, InterruptedException {
+    try (LoadGenerator generator = rig.readyGenerator(workload)) {
+      UsageMeter meter = new UsageMeter();
+      meter.add(rig.cluster().samples());
+      meter.loadBegins();
+      Instant start = Instant.now().plusMillis(LEAD_MS);
+      LoadClock clock = new LoadClock(start);
+      Narrator say = new Narrator(clock, lines);
+      lines.accept("Voting starts at " + start);
+      PlannedDeadline deadline = workload.deadline();
+      if (deadline != null) {
+        Instant due = start.plusMillis(Math.round(deadline.atS() * 1000));
+        rig.cluster().setClocks(Duration.between(due, rig.manifest().definition().closes()));
+      }
+      try (FaultPlayer faults =
+              new FaultPlayer(workload.faults(), rig.cluster(), clock, rig.probe()::leader, say);
+          Background<Boolean> _ =
+              new Background<>(
+                  "extension", () -> Extender.play(workload, rig.election(), clock, say));
+          Background<LoadSummary.WithHistory> load =
+              new Background<>("load", () -> generator.run(clock, say))) {
+        var officerKey = rig.election().officerKeys().signing();
+        return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
+            .run(new ThisMachine(rig.cluster(), load, faults, meter), out, notes);
+      }
+    }
+  }
+
+  private record ThisMachine(
+      Cluster cluster,
+      Background<LoadSummary.WithHistory> load,
+      FaultPlayer faults,
+      UsageMeter meter)
+      implements Stage {
+
+    @Override
+    public void awaitVoters() throws IOException, InterruptedException {
+      load.join();
+    }
+
+    @Override
+    public List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException {
+      return List.of(load.join());
+    }
+
+    @Override
+    public List<Fault> awaitFaults() throws IOException, InterruptedException {
+      faults.await();
+      return faults.happened();
+    }
+
+    @Override
+    public List<Usage> usage() {
+      meter.add(cluster.samples());
+      return meter.usage();
+    }
+
+    @Override
+    public List<String> crashes() {
+      return cluster.crashes().stream().map(Crash::description).toList();
+    }
+
+    @Override
+    public void release() throws IOException {
+      cluster.close();
+    }
+  }
+}

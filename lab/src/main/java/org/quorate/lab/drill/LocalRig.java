@@ -1,0 +1,123 @@
+package org.quorate.lab.drill;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.quorate.election.Progress;
+import org.quorate.lab.drill.cluster.Cluster;
+import org.quorate.lab.drill.cluster.Layout;
+import org.quorate.lab.drill.judge.Probe;
+import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.protocol.Manifest;
+
+/** A fresh election with all its nodes running on this machine, and a network to ask them by. */
+public final class LocalRig implements AutoCloseable {
+  /** Twenty JVMs that warm up on two cores need most of this. */
+  private static final Duration START_LIMIT = Duration.ofMinutes(5);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final String SET_UP = "set-up";
+  private static final String DATA = "data";
+
+  private final PortBlock ports;
+  private final Layout layout;
+  private final Cluster cluster;
+  private final Network network = HttpNetwork.client(1);
+  private LocalElection election;
+
+  private LocalRig(PortBlock ports, Layout layout, Cluster cluster, LocalElection election) {
+    this.ports = ports;
+    this.layout = layout;
+    this.cluster = cluster;
+    this.election = election;
+  }
+
+  /** Makes the election in {@code work} and starts its nodes, without waiting for them. */
+  public static LocalRig start(
+      Workload workload, List<String> questions, Path work, Path logs, Progress progress)
+      throws IOException {
+    PortBlock ports = PortBlock.reserve();
+    try {
+      Layout layout = Layout.simple(workload.replicas(), ports::nextAddress);
+      LocalElection election =
+          layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+      Cluster cluster =
+          Cluster.start(layout.nodes(), work.resolve(SET_UP), work.resolve(DATA), logs);
+      return new LocalRig(ports, layout, cluster, election);
+    } catch (IOException | RuntimeException e) {
+      ports.close();
+      throw e;
+    }
+  }
+
+  /** Makes another election in {@code work}, and has the same JVMs serve that one instead. */
+  void moveOn(Workload workload, List<String> questions, Path work, Progress progress)
+      throws IOException {
+    election = layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+    cluster.moveTo(work.resolve(SET_UP), work.resolve(DATA));
+  }
+
+  public LocalElection election() {
+    return election;
+  }
+
+  public Manifest manifest() {
+    return election.folder().manifest();
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Probe probe() {
+    return new Probe(manifest(), network);
+  }
+
+  /** Returns once every node is ready for voters. */
+  public void awaitReady() throws IOException, InterruptedException {
+    Instant limit = Instant.now().plus(START_LIMIT);
+    for (List<String> late = probe().notReady(); !late.isEmpty(); late = probe().notReady()) {
+      if (!cluster.crashes().isEmpty()) {
+        throw new IOException(cluster.crashes().getFirst().description());
+      }
+      if (Instant.now().isAfter(limit)) {
+        throw new IOException("the nodes at " + late + " did not become ready; see their logs");
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  /** A generator of the whole workload, once it and the nodes are ready. The caller closes it. */
+  LoadGenerator readyGenerator(Workload workload) throws IOException, InterruptedException {
+    LoadGenerator generator =
+        new LoadGenerator(workload, manifest(), election.credentials()::credential, 1, 1);
+    try {
+      generator.warmUp();
+      awaitReady();
+      generator.connect();
+      return generator;
+    } catch (IOException | InterruptedException e) {
+      generator.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ports;
+        network) {
+      cluster.close();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package org.quorate.lab.drill.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.quorate.lab.drill.cluster.NodeProcess.Crash;
+import org.quorate.lab.drill.workload.Target;
+
+/** The nodes that run on this machine. None outlives this process, however it ends. */
+public final class Cluster implements AutoCloseable {
+  private final List<NodeProcess> nodes;
+
+  private Cluster(List<NodeProcess> nodes) {
+    this.nodes = nodes;
+  }
+
+  /**
+   * Starts the processes and returns at once.
+   *
+   * @param election a folder made by {@link Layout#createElection}
+   * @param data holds a data folder for each node
+   * @param logs holds a log for each node
+   */
+  public static Cluster start(List<NodeSpec> specs, Path election, Path data, Path logs)
+      throws IOException {
+    Files.createDirectories(data);
+    Files.createDirectories(logs);
+    Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()));
+    Cluster cluster =
+        new Cluster(
+            specs.stream()
+                .map(
+                    spec ->
+                        new NodeProcess(
+                            spec,
+                            jvm,
+                            election,
+                            data.resolve(spec.name()),
+                            logs.resolve(spec.name() + ".log")))
+                .toList());
+    try {
+      for (NodeProcess node : cluster.nodes) {
+        node.settle();
+      }
+      return cluster;
+    } catch (IOException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Has the running JVMs serve another election, made for the same addresses, and returns. */
+  public void moveTo(Path election, Path data) throws IOException {
+    Files.createDirectories(data);
+    for (NodeProcess node : nodes) {
+      node.moveTo(election, data.resolve(node.spec().name()));
+    }
+  }
+
+  /** Puts every node's clock this far ahead of the machine's. */
+  public void setClocks(Duration ahead) throws IOException {
+    for (NodeProcess node : nodes) {
+      node.setClock(ahead);
+    }
+  }
+
+  /** The target's processes on this machine; for the leader, those of every replica. */
+  public List<NodeProcess> of(Target target) {
+    return nodes.stream()
+        .filter(
+            node ->
+                target.equals(Target.LEADER)
+                    ? !node.spec().owner().isAuthority()
+                    : node.spec().owner().equals(target))
+        .toList();
+  }
+
+  /** A sample of every process that has run, dead or alive. */
+  public List<Sample> samples() {
+    return nodes.stream().flatMap(node -> node.samples().stream()).toList();
+  }
+
+  public List<Crash> crashes() {
+    return nodes.stream().flatMap(node -> node.crashes().stream()).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (NodeProcess node : nodes) {
+      node.retire();
+    }
+  }
+}

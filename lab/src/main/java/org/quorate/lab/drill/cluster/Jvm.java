@@ -1,0 +1,56 @@
+package org.quorate.lab.drill.cluster;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** A node's JVM options: those that the launcher gives an operator's node on this machine. */
+public record Jvm(List<String> options) {
+  /** The launcher's options for its class archive, which nodes take from the drill's own JVM. */
+  private static final Pattern INHERITED =
+      Pattern.compile("-XX:.?\\w*Shared\\w*(=.*)?|-Xlog:\\S*cds.*");
+
+  private static final String ASK =
+      """
+      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options node &&
+        printf '%s\\n' "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${jvm_options[@]}"
+      """;
+
+  /** For each of this many nodes. QUORATE_NODE_OPTS adds options, such as a profiler. */
+  public static Jvm sharedBy(int processes) throws IOException {
+    ProcessBuilder shell =
+        new ProcessBuilder("bash", "-c", ASK, System.getProperty("quorate.home", "."));
+    shell.environment().put("QUORATE_NODES", Integer.toString(processes));
+    shell.environment().put("JAVA_OPTS", System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
+    Process asked = shell.redirectErrorStream(true).start();
+    List<String> lines = asked.inputReader().lines().toList();
+    if (asked.onExit().join().exitValue() != 0) {
+      throw new IOException("the launcher gave no options for the nodes: " + lines);
+    }
+    return new Jvm(lines.stream().filter(line -> line.startsWith("-")).toList());
+  }
+
+  /** The command that runs a main class. */
+  List<String> command(Class<?> main, List<String> arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Dorg.slf4j.simpleLogger.showDateTime=true",
+                "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
+                "-Dorg.slf4j.simpleLogger.showShortLogName=true"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(INHERITED.asMatchPredicate())
+        .forEach(command::add);
+    System.getProperties().stringPropertyNames().stream()
+        .filter(name -> name.startsWith("quorate.") || name.startsWith("org.slf4j.simpleLogger."))
+        .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
+    command.addAll(options);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(arguments);
+    return command;
+  }
+}

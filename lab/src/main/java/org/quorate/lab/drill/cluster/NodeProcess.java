@@ -1,0 +1,185 @@
+package org.quorate.lab.drill.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+import org.quorate.lab.drill.Folders;
+import org.quorate.lab.drill.node.Conduct;
+import org.quorate.lab.drill.node.DrillNode;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Fault.Kind;
+
+/** One node's JVM. Its state follows from the faults in force, so faults may overlap freely. */
+public final class NodeProcess {
+  private final NodeSpec spec;
+  private final List<String> command;
+  private final Path log;
+  private final List<Fault> inForce = new ArrayList<>();
+  private final Map<Long, Sample> samples = new LinkedHashMap<>();
+  private final List<Crash> crashes = new ArrayList<>();
+  private Path election;
+  private Path data;
+  private @Nullable Process process;
+  private @Nullable Pause pause;
+  private boolean retired;
+  private long clockAheadMs;
+
+  /** A node that stopped although the drill did not stop it. */
+  public record Crash(NodeSpec node, String description) {}
+
+  NodeProcess(NodeSpec spec, Jvm jvm, Path election, Path data, Path log) {
+    this.spec = spec;
+    this.election = election;
+    this.data = data;
+    this.log = log;
+    this.command = jvm.command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
+  }
+
+  public NodeSpec spec() {
+    return spec;
+  }
+
+  public synchronized Path data() {
+    return data;
+  }
+
+  /** Has the same JVM stop its node and start one of another election. */
+  synchronized void moveTo(Path otherElection, Path otherData) throws IOException {
+    election = otherElection;
+    data = otherData;
+    settle();
+  }
+
+  synchronized void setClock(Duration ahead) throws IOException {
+    clockAheadMs = ahead.toMillis();
+    settle();
+  }
+
+  /** Puts a fault in force. A rollback needs {@link #keepCopy} to have been called for it. */
+  public synchronized void begin(Fault fault) throws IOException {
+    inForce.add(fault);
+    settle();
+    if (fault.kind() == Kind.WIPE || fault.kind() == Kind.ROLLBACK) {
+      Folders.delete(data);
+    }
+    if (fault.kind() == Kind.ROLLBACK && Files.exists(copyFor(fault))) {
+      Folders.copy(copyFor(fault), data);
+    }
+  }
+
+  public synchronized void end(Fault fault) throws IOException {
+    inForce.remove(fault);
+    settle();
+  }
+
+  /** Copies the data folder as it is at this instant; the node is stopped while that takes. */
+  public synchronized void keepCopy(Fault rollback) throws IOException {
+    Folders.delete(copyFor(rollback));
+    try (Pause _ = process == null || pause != null ? null : new Pause(process.pid())) {
+      Folders.copy(data, copyFor(rollback));
+    }
+  }
+
+  private Path copyFor(Fault rollback) {
+    return data.resolveSibling(spec.name() + ".at-" + rollback.atS() + "-less-" + rollback.ageS());
+  }
+
+  /** Starts, kills, pauses or instructs the process, as the faults in force require. */
+  synchronized void settle() throws IOException {
+    noticeCrash();
+    if (retired || inForce.stream().anyMatch(fault -> fault.kind().endsProcess())) {
+      kill();
+      return;
+    }
+    if (process == null) {
+      process =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+              .start();
+    }
+    instruct(process.getOutputStream());
+    boolean paused = inForce.stream().anyMatch(fault -> fault.kind() == Kind.PAUSE);
+    if (paused && pause == null) {
+      pause = new Pause(process.pid());
+    } else if (!paused) {
+      resume();
+    }
+  }
+
+  private void instruct(OutputStream input) {
+    Conduct conduct =
+        new Conduct(
+            election.toString(),
+            data.toString(),
+            inForce.stream().anyMatch(fault -> fault.kind() == Kind.ISOLATE),
+            inForce.stream().map(Fault::delayMs).filter(Objects::nonNull).reduce(0, Integer::sum),
+            inForce.stream().map(Fault::how).filter(Objects::nonNull).toList(),
+            clockAheadMs);
+    try {
+      input.write((Json.MAPPER.writeValueAsString(conduct) + "\n").getBytes(UTF_8));
+      input.flush();
+    } catch (IOException e) {
+      // The node has just exited, which the next look at it reports as a crash.
+    }
+  }
+
+  private void kill() throws IOException {
+    if (process != null) {
+      sample(process);
+      process.destroyForcibly().onExit().join();
+      process = null;
+    }
+    resume();
+  }
+
+  private void resume() throws IOException {
+    if (pause != null) {
+      pause.close();
+      pause = null;
+    }
+  }
+
+  /** Kills the process for good. */
+  synchronized void retire() throws IOException {
+    retired = true;
+    settle();
+  }
+
+  synchronized List<Sample> samples() {
+    if (process != null) {
+      sample(process);
+    }
+    return List.copyOf(samples.values());
+  }
+
+  synchronized List<Crash> crashes() {
+    noticeCrash();
+    return List.copyOf(crashes);
+  }
+
+  private void sample(Process running) {
+    samples.merge(
+        running.pid(), Sample.of(spec.role(), spec.name(), running.toHandle()), Sample::atLeast);
+  }
+
+  private void noticeCrash() {
+    if (process != null && !process.isAlive()) {
+      String description =
+          "%s exited with status %d; see %s".formatted(spec.name(), process.exitValue(), log);
+      crashes.add(new Crash(spec, description));
+      process = null;
+    }
+  }
+}

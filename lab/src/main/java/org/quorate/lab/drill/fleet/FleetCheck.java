@@ -1,0 +1,191 @@
+package org.quorate.lab.drill.fleet;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.lab.drill.Background;
+import org.quorate.lab.drill.DrillJson;
+import org.quorate.lab.drill.Folders;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.lab.drill.Narrator;
+import org.quorate.lab.drill.cluster.NodeProcess.Crash;
+import org.quorate.lab.drill.history.HistoryFile;
+import org.quorate.lab.drill.judge.Judge;
+import org.quorate.lab.drill.judge.OutputFolder;
+import org.quorate.lab.drill.judge.Stage;
+import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.report.Report;
+import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.WorkloadFile;
+import org.quorate.protocol.Manifest;
+
+/** Judges a drill that plays on separate machines. */
+public final class FleetCheck implements Stage {
+  /** A load generator that is silent for this long has taken its history with it. */
+  private static final int SILENCE_LIMIT_MS = 120_000;
+
+  private static final int PROGRESS_EVERY_MS = 10_000;
+  private static final Duration HOST_POLL = Duration.ofSeconds(3);
+
+  private final Plan plan;
+  private final Exchange exchange;
+  private final Path scratch;
+  private final @Nullable Path outsideFaultsFile;
+  private final Narrator say;
+
+  /** The latest notice of each run of each {@code drill host}. */
+  private final Map<String, Notice.Nodes> hosts = new ConcurrentSkipListMap<>();
+
+  private volatile List<Fault> outsideFaults = List.of();
+  private boolean votersFinished;
+
+  private FleetCheck(
+      Plan plan, Exchange exchange, Path scratch, @Nullable Path outsideFaultsFile, Narrator say) {
+    this.plan = plan;
+    this.exchange = exchange;
+    this.scratch = scratch;
+    this.outsideFaultsFile = outsideFaultsFile;
+    this.say = say;
+  }
+
+  /**
+   * Follows the drill from whenever it is called, and fills {@code out}. The nodes keep running.
+   *
+   * @param outsideFaults lists faults that other tools caused; it is read once the voters finish
+   */
+  public static Report run(
+      PlanFolder folder, Path out, @Nullable Path outsideFaults, PrintStream progress)
+      throws IOException, InterruptedException {
+    Plan plan = folder.plan();
+    Path scratch = out.resolve("cluster");
+    try (OutputFolder _ = OutputFolder.claim(out);
+        Exchange exchange = new Exchange(folder)) {
+      progress.println("Waiting for the election from " + plan.nodeHosts().getFirst().name());
+      Manifest manifest = exchange.fetchManifest(scratch);
+      var officer =
+          OfficerKeyring.read(
+              exchange.fetchFromSetUp(scratch, exchange.election().officerKeyFile()));
+      progress.println("Waiting for " + plan.loadHosts().getFirst().name() + " to start the load");
+      Instant start = exchange.awaitStart();
+      progress.println("Voting starts at " + start);
+      LoadClock clock = new LoadClock(start);
+      Narrator say = new Narrator(clock, progress::println);
+      FleetCheck stage = new FleetCheck(plan, exchange, scratch, outsideFaults, say);
+      try (Background<Boolean> _ = new Background<>("hosts", stage::followHosts)) {
+        Report report =
+            new Judge(plan.workload(), manifest, officer.signing(), exchange.network(), clock, say)
+                .run(stage, out, List.of());
+        Folders.delete(scratch);
+        return report;
+      }
+    }
+  }
+
+  private boolean followHosts() throws InterruptedException {
+    while (true) {
+      askHosts();
+      Thread.sleep(HOST_POLL);
+    }
+  }
+
+  private void askHosts() {
+    CompletableFuture.allOf(
+            plan.nodeHosts().stream()
+                .map(
+                    host ->
+                        exchange
+                            .notice(host.nodesAddress(), Notice.Nodes.class)
+                            .thenAccept(
+                                answer ->
+                                    answer.ifPresent(
+                                        n -> hosts.put(host.name() + " " + n.pid(), n))))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  @Override
+  public synchronized void awaitVoters() throws IOException, InterruptedException {
+    int allHeardMs = say.clock().millis();
+    int tellAtMs = PROGRESS_EVERY_MS;
+    while (!votersFinished) {
+      List<Optional<Notice.Load>> notices = exchange.loadNotices();
+      int now = say.clock().millis();
+      int silent = notices.indexOf(Optional.<Notice.Load>empty());
+      if (silent < 0) {
+        allHeardMs = now;
+        votersFinished = notices.stream().allMatch(n -> n.orElseThrow().finished());
+      } else if (now > allHeardMs + SILENCE_LIMIT_MS) {
+        throw new IOException(
+            "the load generator on %s does not answer; see its output"
+                .formatted(plan.loadHosts().get(silent).name()));
+      }
+      if (now >= tellAtMs) {
+        tellAtMs = now + PROGRESS_EVERY_MS;
+        long receipts =
+            notices.stream().flatMap(Optional::stream).mapToLong(n -> n.receipts()).sum();
+        say.accept(receipts + " receipts");
+      }
+      Thread.sleep(Exchange.POLL);
+    }
+  }
+
+  @Override
+  public List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException {
+    List<LoadSummary.WithHistory> histories = new ArrayList<>();
+    for (Host host : plan.loadHosts()) {
+      Path summary = exchange.fetch(host.loadAddress(), scratch, LoadHost.summaryFile(plan, host));
+      Path history = exchange.fetch(host.loadAddress(), scratch, LoadHost.historyFile(plan, host));
+      histories.add(
+          new LoadSummary.WithHistory(
+              DrillJson.read(summary, LoadSummary.class), HistoryFile.read(history)));
+    }
+    return histories;
+  }
+
+  @Override
+  public List<Fault> awaitFaults() throws IOException, InterruptedException {
+    if (outsideFaultsFile != null) {
+      outsideFaults = WorkloadFile.readFaults(outsideFaultsFile, plan.workload().replicas());
+    }
+    List<Fault> all =
+        Stream.concat(plan.workload().faults().stream(), outsideFaults.stream())
+            .sorted(Comparator.comparingDouble(Fault::atS))
+            .toList();
+    say.clock().sleepUntil(plan.workload().withFaults(all, null).lastEventS());
+    return all;
+  }
+
+  @Override
+  public List<Usage> usage() {
+    askHosts();
+    return Usage.byProcess(hosts.values().stream().flatMap(notice -> notice.usage().stream()));
+  }
+
+  @Override
+  public List<String> crashes() {
+    return hosts.values().stream()
+        .flatMap(notice -> notice.crashes().stream())
+        .filter(
+            crash -> outsideFaults.stream().noneMatch(f -> f.target().equals(crash.node().owner())))
+        .map(Crash::description)
+        .toList();
+  }
+
+  @Override
+  public void release() {
+    // Each machine's operator stops its nodes: there is no way to command them from here.
+  }
+}

@@ -1,0 +1,147 @@
+package org.quorate.lab.drill.fleet;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.CredentialSeed;
+import org.quorate.lab.drill.DrillJson;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.lab.drill.Narrator;
+import org.quorate.lab.drill.history.HistoryFile;
+import org.quorate.lab.drill.judge.Probe;
+import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.protocol.Manifest;
+
+/** Plays one machine's share of the voters, and then shows its history to the checker. */
+public final class LoadHost {
+  /** Between announcing the start and the start, every machine must hear of it. */
+  private static final Duration LEAD = Duration.ofSeconds(6);
+
+  /** Booths connect this many seconds before the start, so that no connection has gone idle. */
+  private static final double CONNECT_LEAD_S = 5;
+
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
+
+  private final Plan plan;
+  private final Host host;
+  private final Path data;
+  private final Exchange exchange;
+  private final PrintStream out;
+  private volatile boolean warm;
+  private volatile boolean finished;
+  private volatile @Nullable Long startMs;
+  private volatile @Nullable LoadGenerator playing;
+
+  private LoadHost(Plan plan, Host host, Path data, Exchange exchange, PrintStream out) {
+    this.plan = plan;
+    this.host = host;
+    this.data = data;
+    this.exchange = exchange;
+    this.out = out;
+  }
+
+  /**
+   * Runs until it is interrupted or killed.
+   *
+   * @param startAt used by the first share only, which the others follow; if null, the load starts
+   *     once every node and generator is ready
+   */
+  public static void run(
+      PlanFolder folder, String name, Path data, @Nullable Instant startAt, PrintStream out)
+      throws IOException, InterruptedException {
+    Host host = folder.plan().host(name);
+    if (host.loadShare() == 0) {
+      throw new IllegalArgumentException("the plan gives " + name + " no share of the load");
+    }
+    try (Exchange exchange = new Exchange(folder)) {
+      new LoadHost(folder.plan(), host, data.resolve("load"), exchange, out).run(startAt);
+    }
+  }
+
+  static Path historyFile(Plan plan, Host host) {
+    return Path.of(plan.run(), "history-" + host.loadShare() + ".jsonl.gz");
+  }
+
+  static Path summaryFile(Plan plan, Host host) {
+    return Path.of(plan.run(), "summary-" + host.loadShare() + ".json");
+  }
+
+  private void run(@Nullable Instant startAt) throws IOException, InterruptedException {
+    Path run = data.resolve(plan.run());
+    if (Files.exists(data.resolve(historyFile(plan, host)))) {
+      throw new IOException("this share has been played; run `quorate drill plan` for a new run");
+    }
+    exchange.show(
+        host.loadAddress(),
+        this::notice,
+        data,
+        List.of(historyFile(plan, host), summaryFile(plan, host)));
+    LoadSummary.WithHistory result = play(startAt);
+    Files.createDirectories(run);
+    HistoryFile.write(data.resolve(historyFile(plan, host)), result.history());
+    Files.writeString(data.resolve(summaryFile(plan, host)), DrillJson.pretty(result.summary()));
+    finished = true;
+    out.println("Finished; the history is in " + run + ". Stop this after `quorate drill check`.");
+    Thread.sleep(Duration.ofDays(365));
+  }
+
+  private LoadSummary.WithHistory play(@Nullable Instant startAt)
+      throws IOException, InterruptedException {
+    Manifest manifest = exchange.fetchManifest(data);
+    Path seed = exchange.fetchFromSetUp(data, exchange.election().credentialSeedFile());
+    CredentialSeed credentials = CredentialSeed.read(seed, manifest.definition());
+    try (LoadGenerator generator =
+        new LoadGenerator(
+            plan.workload(),
+            manifest,
+            credentials::credential,
+            host.loadShare(),
+            plan.loadHosts().size())) {
+      playing = generator;
+      generator.warmUp();
+      warm = true;
+      Instant start =
+          host.loadShare() > 1
+              ? exchange.awaitStart()
+              : startAt != null ? startAt : onceAllAreReady(manifest);
+      startMs = start.toEpochMilli();
+      out.println("Voting starts at " + start);
+      LoadClock clock = new LoadClock(start);
+      clock.sleepUntil(-CONNECT_LEAD_S);
+      generator.connect();
+      return generator.run(clock, new Narrator(clock, out::println));
+    }
+  }
+
+  private Instant onceAllAreReady(Manifest manifest) throws InterruptedException {
+    Probe probe = new Probe(manifest, exchange.network());
+    Instant tellAt = Instant.now().plus(PROGRESS_EVERY);
+    while (true) {
+      List<String> nodes = probe.notReady();
+      long cold =
+          exchange.loadNotices().stream().filter(n -> n.isEmpty() || !n.get().warm()).count();
+      if (nodes.isEmpty() && cold == 0) {
+        return Instant.now().plus(LEAD);
+      }
+      if (Instant.now().isAfter(tellAt)) {
+        tellAt = Instant.now().plus(PROGRESS_EVERY);
+        out.printf(
+            "Waiting for %d load generators and %d nodes, such as %s%n",
+            cold, nodes.size(), nodes.stream().limit(4).toList());
+      }
+      Thread.sleep(Exchange.POLL);
+    }
+  }
+
+  private Notice notice() {
+    LoadGenerator generator = playing;
+    return new Notice.Load(
+        plan.run(), warm, startMs, generator == null ? 0 : generator.receipts(), finished);
+  }
+}

@@ -1,0 +1,131 @@
+package org.quorate.lab.drill.fleet;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Progress;
+import org.quorate.lab.drill.Folders;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.lab.drill.Narrator;
+import org.quorate.lab.drill.cluster.Cluster;
+import org.quorate.lab.drill.cluster.FaultPlayer;
+import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.cluster.UsageMeter;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Target;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.lab.fixture.LocalElection;
+
+/** Runs one machine's nodes, and plays on them the faults that the plan gives them. */
+public final class NodeHost {
+  private final Plan plan;
+  private final Host host;
+  private final Path data;
+  private final Exchange exchange;
+  private final PrintStream out;
+  private final UsageMeter meter = new UsageMeter();
+  private volatile @Nullable Cluster running;
+
+  private NodeHost(Plan plan, Host host, Path data, Exchange exchange, PrintStream out) {
+    this.plan = plan;
+    this.host = host;
+    this.data = data;
+    this.exchange = exchange;
+    this.out = out;
+  }
+
+  /** Runs until it is interrupted or killed. Started again, it carries on with the same data. */
+  public static void run(PlanFolder folder, String name, Path data, PrintStream out)
+      throws IOException, InterruptedException {
+    Host host = folder.plan().host(name);
+    if (host.nodes().isEmpty()) {
+      throw new IllegalArgumentException("the plan gives " + name + " no node to run");
+    }
+    try (Exchange exchange = new Exchange(folder)) {
+      new NodeHost(folder.plan(), host, data, exchange, out).run();
+    }
+  }
+
+  private void run() throws IOException, InterruptedException {
+    List<Path> shown = new ArrayList<>(publicFiles());
+    plan.layout().nodes().stream().map(this::keyFile).distinct().forEach(shown::add);
+    shown.add(exchange.election().credentialSeedFile());
+    shown.add(exchange.election().officerKeyFile());
+    exchange.show(host.nodesAddress(), this::notice, data, shown);
+    Path election = data.resolve(plan.election());
+    obtainElection(election);
+    // Once here, or every node would index the roll and the tables at the same time.
+    out.println("Election " + LocalElection.open(election).folder().manifest().idHex());
+    Path run = data.resolve(plan.run());
+    try (Cluster cluster =
+        Cluster.start(host.nodes(), election, run.resolve("data"), run.resolve("logs"))) {
+      running = cluster;
+      out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
+      play(cluster, new LoadClock(exchange.awaitStart()));
+    }
+  }
+
+  private void play(Cluster cluster, LoadClock clock) throws InterruptedException {
+    double joinedS = clock.seconds();
+    List<Fault> ahead = plan.workload().faults().stream().filter(f -> f.atS() >= joinedS).toList();
+    Narrator say = new Narrator(clock, out::println);
+    try (FaultPlayer _ = new FaultPlayer(ahead, cluster, clock, () -> Target.replica(1), say)) {
+      if (joinedS < 0) {
+        clock.sleepUntil(0);
+        meter.add(cluster.samples());
+        meter.loadBegins();
+      }
+      Thread.sleep(Duration.ofDays(365));
+    }
+  }
+
+  /** The first host makes the election. The others pass its public files down a binary tree. */
+  private void obtainElection(Path election) throws IOException, InterruptedException {
+    int index = plan.nodeHosts().indexOf(host);
+    if (index > 0) {
+      String parent = plan.nodeHosts().get((index - 1) / 2).nodesAddress();
+      out.println("Fetching the election from " + parent);
+      for (Path file : publicFiles()) {
+        exchange.fetch(parent, data, file);
+      }
+      for (NodeSpec node : host.nodes()) {
+        exchange.fetchFromSetUp(data, keyFile(node));
+      }
+    } else if (!Files.exists(election)) {
+      Path unfinished = data.resolve(plan.election() + ".part");
+      Folders.delete(unfinished);
+      Workload workload = plan.workload();
+      plan.layout()
+          .createElection(workload, workload.questionTexts(), unfinished, Progress.to(out));
+      Files.move(unfinished, election);
+    }
+  }
+
+  private List<Path> publicFiles() {
+    return ElectionFolder.fileNames(Workload.AUTHORITIES).stream()
+        .map(exchange.election().electionDir()::resolve)
+        .toList();
+  }
+
+  private Path keyFile(NodeSpec node) {
+    return node.owner().isAuthority()
+        ? exchange.election().authorityKeyFile(node.owner().number())
+        : exchange.election().replicaKeyFile(node.owner().number());
+  }
+
+  private Notice notice() {
+    Cluster cluster = running;
+    meter.add(cluster == null ? List.of() : cluster.samples());
+    return new Notice.Nodes(
+        plan.run(),
+        ProcessHandle.current().pid(),
+        meter.usage(),
+        cluster == null ? List.of() : cluster.crashes());
+  }
+}

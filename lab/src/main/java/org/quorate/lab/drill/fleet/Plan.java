@@ -1,0 +1,44 @@
+package org.quorate.lab.drill.fleet;
+
+import java.util.List;
+import org.quorate.lab.drill.cluster.Layout;
+import org.quorate.lab.drill.workload.Workload;
+
+/**
+ * The configuration of a drill on separate machines; every machine has the same.
+ *
+ * @param run names this run's data, so that a new plan starts with an empty board
+ * @param election names the set-up's files, which a later plan for the same hosts, members and
+ *     questions uses again
+ */
+public record Plan(int version, String run, String election, Workload workload, List<Host> hosts) {
+
+  static final int VERSION = 2;
+
+  public Plan {
+    if (version != VERSION) {
+      throw new IllegalArgumentException("the plan is from another version; make it again");
+    }
+  }
+
+  Host host(String name) {
+    return hosts.stream()
+        .filter(host -> host.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the plan has no host named " + name));
+  }
+
+  /** The hosts that run nodes. The first makes the election. */
+  public List<Host> nodeHosts() {
+    return hosts.stream().filter(host -> !host.nodes().isEmpty()).toList();
+  }
+
+  /** The hosts that make load. The first announces the start. */
+  public List<Host> loadHosts() {
+    return hosts.stream().filter(host -> host.loadShare() > 0).toList();
+  }
+
+  public Layout layout() {
+    return new Layout(hosts.stream().flatMap(host -> host.nodes().stream()).toList());
+  }
+}

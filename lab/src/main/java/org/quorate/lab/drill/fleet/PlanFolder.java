@@ -1,0 +1,108 @@
+package org.quorate.lab.drill.fleet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.quorate.base.Json;
+import org.quorate.lab.drill.DrillJson;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Target;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.net.TlsIdentity;
+import org.quorate.tlog.Merkle;
+
+/**
+ * The small folder that is copied to every machine: plan.json, a start script for each host, and
+ * the TLS key by which the drill's own processes know each other.
+ */
+public record PlanFolder(Plan plan, TlsIdentity key) {
+  private static final String PLAN = "plan.json";
+  private static final String KEY = "drill.key";
+  private static final int NAME_DIGITS = 8;
+
+  public static PlanFolder read(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(PLAN))) {
+      throw new IOException(folder + " holds no plan; make one with `quorate drill plan`");
+    }
+    return new PlanFolder(DrillJson.read(folder.resolve(PLAN), Plan.class), readKey(folder));
+  }
+
+  /** Writes a plan for a new run. It keeps the folder's key, if there is one. */
+  public static Plan write(Path folder, Workload workload, List<Host> hosts) throws IOException {
+    if (workload.deadline() != null) {
+      throw new IllegalArgumentException("a workload with a deadline runs on one machine only");
+    }
+    Files.createDirectories(folder.resolve("start"));
+    if (!Files.exists(folder.resolve(KEY))) {
+      var ownerOnly = PosixFilePermissions.fromString("rw-------");
+      Files.createFile(folder.resolve(KEY), PosixFilePermissions.asFileAttribute(ownerOnly));
+      Files.write(folder.resolve(KEY), TlsIdentity.generate().encode());
+    }
+    byte[] setUp =
+        Json.MAPPER.writeValueAsBytes(
+            List.of(
+                readKey(folder).pin().bytes(),
+                workload.members(),
+                workload.amendShare(),
+                workload.layout().rules(),
+                hosts.stream().flatMap(host -> host.nodes().stream()).toList()));
+    Plan plan =
+        new Plan(
+            Plan.VERSION,
+            "run-" + UUID.randomUUID().toString().substring(0, NAME_DIGITS),
+            "election-" + Merkle.leaf(setUp).hex().substring(0, NAME_DIGITS),
+            withNamedLeaders(workload),
+            hosts);
+    Files.writeString(folder.resolve(PLAN), DrillJson.pretty(plan));
+    for (Host host : hosts) {
+      Files.writeString(folder.resolve("start").resolve(host.name() + ".sh"), script(host));
+    }
+    return plan;
+  }
+
+  private static TlsIdentity readKey(Path folder) throws IOException {
+    return TlsIdentity.decode(Files.readAllBytes(folder.resolve(KEY)));
+  }
+
+  /**
+   * The lead passes to the next replica with every round, many times a second, so hosts could not
+   * agree on who has it at one instant. Each such fault gets a replica of its own beforehand.
+   */
+  private static Workload withNamedLeaders(Workload workload) {
+    List<Fault> faults = new ArrayList<>();
+    int named = 0;
+    for (Fault fault : workload.faults()) {
+      Target target =
+          fault.target().equals(Target.LEADER)
+              ? Target.replica(named++ % workload.replicas() + 1)
+              : fault.target();
+      faults.add(fault.happened(target, fault.atS(), fault.forS()));
+    }
+    return workload.withFaults(faults, workload.closeAtS());
+  }
+
+  /** Host names hold only letters, digits, dots, hyphens and a colon, so they need no quoting. */
+  private static String script(Host host) {
+    String run = "\"$quorate\" drill %s \"$plan\" --name " + host.name() + " --data \"$data\"";
+    String nodes =
+        "JAVA_OPTS=\"-Xmx512m -XX:+UseSerialGC ${JAVA_OPTS:-}\" " + run.formatted("host");
+    return """
+        #!/bin/sh
+        # Runs this host's part of the drill until it is stopped.
+        # Usage: sh THIS_FILE PATH_TO_QUORATE DATA_FOLDER [--start-at TIME]
+        set -eu
+        quorate=$1 data=$2 plan=$(dirname "$0")/.. started=
+        shift 2
+        trap 'kill $started' INT TERM
+        """
+        + (host.nodes().isEmpty() ? "" : nodes + " &\nstarted=$!\n")
+        + (host.loadShare() == 0
+            ? ""
+            : run.formatted("load") + " \"$@\" &\nstarted=\"$started $!\"\n")
+        + "wait\n";
+  }
+}

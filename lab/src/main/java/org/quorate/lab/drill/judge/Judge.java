@@ -1,0 +1,216 @@
+package org.quorate.lab.drill.judge;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.quorate.audit.Mirror;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.Progress;
+import org.quorate.group.SigningKey;
+import org.quorate.lab.drill.Background;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.lab.drill.check.Checker;
+import org.quorate.lab.drill.check.Observations;
+import org.quorate.lab.drill.check.RecordFacts;
+import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.HistoryFile;
+import org.quorate.lab.drill.history.SeenHead;
+import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.report.Report;
+import org.quorate.lab.drill.report.Reports;
+import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.net.Network;
+import org.quorate.protocol.Manifest;
+
+/** Watches a drill, closes its election, takes and audits the record, and writes the report. */
+public record Judge(
+    Workload workload,
+    Manifest manifest,
+    SigningKey officerKey,
+    Network network,
+    LoadClock clock,
+    Consumer<String> say) {
+
+  /** The count is given up once no node's state has changed for this long. */
+  private static final int PATIENCE_MS = 60_000;
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Returns when the drill is over and its files are in {@code out}. The notes join the report. */
+  public Report run(Stage stage, Path out, List<String> notes)
+      throws IOException, InterruptedException {
+    Officer officer = new Officer(manifest, officerKey, network, clock);
+    Watcher watcher =
+        new Watcher(
+            manifest,
+            network,
+            out.resolve("evidence"),
+            () -> officer.orderedMs() <= clock.millis(),
+            say);
+    List<Fault> faults;
+    Map<Integer, List<Long>> published;
+    try (watcher;
+        Background<Boolean> _ = new Background<>("officer", () -> close(stage, officer))) {
+      stage.awaitVoters();
+      faults = stage.awaitFaults();
+      clock.sleepUntil(workload.closesS());
+      published = awaitCount(officer, Checker.dueToOpen(faults));
+    }
+    List<Usage> usage = new ArrayList<>(stage.usage());
+    List<LoadSummary> loads = new ArrayList<>();
+    List<Attempt> history = new ArrayList<>();
+    Set<SeenHead> heads = new HashSet<>(watcher.heads());
+    for (LoadSummary.WithHistory load : stage.histories()) {
+      loads.add(load.summary());
+      history.addAll(load.history());
+      heads.addAll(load.summary().heads());
+      usage.add(load.summary().usage());
+    }
+    history.sort(Comparator.comparingInt(Attempt::arrivedMs));
+    HistoryFile.write(out.resolve("history.jsonl"), history);
+    writeReceipts(loads, out.resolve("receipts"));
+    RecordFacts record = takeRecord(stage, out.resolve("board"), heads);
+    Observations seen =
+        new Observations(
+            history,
+            loads.stream().mapToLong(LoadSummary::scheduled).sum(),
+            heads,
+            faults,
+            officer.orderedMs(),
+            watcher.openedEarly(),
+            published,
+            watcher.accused(),
+            stage.crashes());
+    Report report =
+        Reports.make(
+            workload,
+            seen,
+            record,
+            usage,
+            officer.closeToTallyS(),
+            counters(loads),
+            notes(loads, notes));
+    Reports.write(report, out);
+    return report;
+  }
+
+  private boolean close(Stage stage, Officer officer) throws IOException, InterruptedException {
+    if (workload.deadline() != null) {
+      officer.awaitDeadlineAndTally(workload.closesS(), say);
+      return true;
+    }
+    Double closeAtS = workload.closeAtS();
+    if (closeAtS == null) {
+      stage.awaitVoters();
+    } else {
+      clock.sleepUntil(closeAtS);
+    }
+    officer.closeAndAwaitTally(say);
+    return true;
+  }
+
+  /**
+   * Waits until the board is closed, every authority that is due has opened, and those that answer
+   * have read all the openings. Returns the tallies that they publish.
+   */
+  private Map<Integer, List<Long>> awaitCount(Officer officer, Set<Integer> due)
+      throws InterruptedException {
+    Probe probe = new Probe(manifest, network);
+    Map<String, Long> sizes = new TreeMap<>();
+    int changedMs = clock.millis();
+    while (clock.millis() < changedMs + PATIENCE_MS) {
+      var replicas = probe.replicas();
+      var authorities = probe.authorities();
+      Map<String, Long> before = Map.copyOf(sizes);
+      replicas.forEach((r, status) -> sizes.put("replica " + r, status.size()));
+      authorities.forEach((j, status) -> sizes.put("authority " + j, status.size()));
+      changedMs = before.equals(sizes) ? changedMs : clock.millis();
+      List<Long> complete =
+          replicas.values().stream()
+              .filter(s -> s.ready() && s.closed() && s.openings().containsAll(due))
+              .map(s -> s.size())
+              .sorted()
+              .toList();
+      if (complete.size() > workload.tolerated()
+          && authorities.values().stream().allMatch(s -> s.size() >= complete.getFirst())) {
+        Map<Integer, List<Long>> published = tallies(probe.results());
+        if (published.isEmpty() || officer.closeToTallyS() != null) {
+          return published;
+        }
+      }
+      Thread.sleep(POLL);
+    }
+    say.accept("gave up waiting for the close and the openings of " + new TreeSet<>(due));
+    return tallies(probe.results());
+  }
+
+  private static Map<Integer, List<Long>> tallies(Map<Integer, Outcome> results) {
+    Map<Integer, List<Long>> tallies = new TreeMap<>();
+    results.forEach(
+        (j, result) -> Optional.ofNullable(result.yes()).ifPresent(yes -> tallies.put(j, yes)));
+    return tallies;
+  }
+
+  private RecordFacts takeRecord(Stage stage, Path board, Set<SeenHead> heads) {
+    try {
+      say.accept("copying the public record");
+      try (PublicRecord replicas = PublicRecord.replicas(manifest.definition(), network)) {
+        Mirror.copy(replicas, board, Optional.of(manifest.idHex()), Progress.NONE);
+      } finally {
+        stage.release();
+      }
+      say.accept("auditing it");
+      Set<Long> sizes = heads.stream().map(SeenHead::size).collect(Collectors.toSet());
+      RecordFacts facts = RecordReader.read(board, manifest, sizes);
+      say.accept("audited");
+      return facts;
+    } catch (IOException | IllegalArgumentException e) {
+      return RecordFacts.missing("the record could not be read: " + e.getMessage());
+    }
+  }
+
+  private static void writeReceipts(List<LoadSummary> loads, Path folder) throws IOException {
+    Files.createDirectories(folder);
+    for (LoadSummary load : loads) {
+      for (var receipt : load.receipts().entrySet()) {
+        Files.writeString(folder.resolve(receipt.getKey() + ".tlog-proof"), receipt.getValue());
+      }
+    }
+  }
+
+  private static Map<String, Long> counters(List<LoadSummary> loads) {
+    Map<String, Long> counters = new TreeMap<>();
+    for (LoadSummary load : loads) {
+      load.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
+      counters.merge("generator_max_lag_ms", (long) load.maxLagMs(), Math::max);
+    }
+    return counters;
+  }
+
+  private List<String> notes(List<LoadSummary> loads, List<String> given) {
+    List<String> notes = new ArrayList<>();
+    notes.add(
+        switch (workload.voters()) {
+          case BOOTH -> "Voters shared their booth's open connections.";
+          case HOME -> "Each voter was at home, with her own TLS connections and nothing shared.";
+        });
+    notes.addAll(given);
+    loads.forEach(load -> notes.addAll(load.shortages()));
+    return notes;
+  }
+}

@@ -1,0 +1,90 @@
+package org.quorate.lab.drill.judge;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.ClosingOrder;
+import org.quorate.client.reading.Outcome;
+import org.quorate.group.SigningKey;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.net.Network;
+import org.quorate.protocol.Manifest;
+
+/** Closes the election by the officer's order, and times the tally. */
+final class Officer {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** Also the precision of the time from close to tally. */
+  private static final long RESULT_POLL_MS = 50;
+
+  private final Manifest manifest;
+  private final ClosingOrder order;
+  private final Network network;
+  private final LoadClock clock;
+  private final CompletableFuture<Integer> talliedMs = new CompletableFuture<>();
+  private volatile int orderedMs = Integer.MAX_VALUE;
+
+  Officer(Manifest manifest, SigningKey key, Network network, LoadClock clock) {
+    this.manifest = manifest;
+    this.order = new ClosingOrder(manifest, key, network);
+    this.network = network;
+    this.clock = clock;
+  }
+
+  /** Posts the order until it is on the board, and then asks until there is a tally. */
+  void closeAndAwaitTally(Consumer<String> say) throws InterruptedException {
+    orderedMs = clock.millis();
+    while (!isClosed(say)) {
+      Thread.sleep(RESULT_POLL_MS);
+    }
+    say.accept("closed");
+    awaitTally(say);
+  }
+
+  /** Orders nothing, and takes the deadline as the moment from which the election may close. */
+  void awaitDeadlineAndTally(double deadlineS, Consumer<String> say) throws InterruptedException {
+    orderedMs = (int) (deadlineS * 1000) - 1;
+    clock.sleepUntil(deadlineS);
+    say.accept("the deadline has come");
+    awaitTally(say);
+  }
+
+  private void awaitTally(Consumer<String> say) throws InterruptedException {
+    Probe probe = new Probe(manifest, network);
+    while (!talliedMs.isDone()) {
+      for (var question : probe.askResults().values()) {
+        Futures.then(
+            question,
+            (answer, _) -> {
+              if (answer != null && answer.map(Outcome::yes).isPresent()) {
+                talliedMs.complete(clock.millis());
+              }
+            });
+      }
+      Thread.sleep(RESULT_POLL_MS);
+    }
+    say.accept("the tally is published");
+  }
+
+  private boolean isClosed(Consumer<String> say) {
+    try {
+      order.post(PATIENCE);
+      return true;
+    } catch (IOException e) {
+      say.accept("not closed yet: " + e.getMessage());
+      return false;
+    }
+  }
+
+  /** When the order was first sent; the largest int before that. */
+  int orderedMs() {
+    return orderedMs;
+  }
+
+  @Nullable Double closeToTallyS() {
+    return talliedMs.isDone() ? (talliedMs.join() - orderedMs) / 1000.0 : null;
+  }
+}

@@ -1,0 +1,28 @@
+package org.quorate.lab.drill.judge;
+
+import java.io.IOException;
+import java.util.List;
+import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.workload.Fault;
+
+/** Where a drill plays: on this machine, or on separate ones. */
+public interface Stage {
+  /** Blocks until every voter has finished. It may be called again, and from any thread. */
+  void awaitVoters() throws IOException, InterruptedException;
+
+  /** What each load generator saw. Call it after {@link #awaitVoters}. */
+  List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException;
+
+  /** Blocks until every fault has had its turn, and returns them as they happened. */
+  List<Fault> awaitFaults() throws IOException, InterruptedException;
+
+  /** What the nodes have used since the load began. */
+  List<Usage> usage();
+
+  /** A line for each node that stopped although no fault stopped it. */
+  List<String> crashes();
+
+  /** Says that the nodes are no longer needed. */
+  void release() throws IOException;
+}

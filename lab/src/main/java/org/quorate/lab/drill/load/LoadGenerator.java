@@ -1,0 +1,255 @@
+package org.quorate.lab.drill.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.quorate.base.Futures;
+import org.quorate.client.casting.Route;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.group.Group;
+import org.quorate.lab.drill.Background;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.lab.drill.cluster.Sample;
+import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.workload.Arrival;
+import org.quorate.lab.drill.workload.Arrival.Behaviour;
+import org.quorate.lab.drill.workload.Schedule;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.net.ClientScope;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+
+/** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
+public final class LoadGenerator implements AutoCloseable {
+  /** Voters count as lost once the schedule is over and nobody has got an answer for this long. */
+  private static final int PATIENCE_MS = 60_000;
+
+  private static final int PROGRESS_EVERY_MS = 5000;
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Workload workload;
+  private final Manifest manifest;
+  private final IntFunction<Credential> credentials;
+  private final int share;
+  private final List<Arrival> arrivals;
+  private final HttpNetwork network;
+  private final VotingClient client;
+  private final List<Network> booths;
+  private final LongAdder connections = new LongAdder();
+  private Duration roundTrip = Duration.ZERO;
+  private volatile LongSupplier receipts = () -> 0;
+
+  /** Prepares to play one of several equal shares, counted from 1. */
+  public LoadGenerator(
+      Workload workload,
+      Manifest manifest,
+      IntFunction<Credential> credentials,
+      int share,
+      int shares) {
+    this.workload = workload;
+    this.manifest = manifest;
+    this.credentials = credentials;
+    this.share = share;
+    int cores = Runtime.getRuntime().availableProcessors();
+    arrivals = Schedule.draw(workload, share, shares);
+    network =
+        HttpNetwork.client(
+            atHome() ? Math.min(cores, 16) : Math.clamp(cores / 4, Math.min(2, cores), 8));
+    client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
+    booths =
+        Stream.<Network>generate(network::withOwnConnections)
+            .limit(atHome() ? 0 : Schedule.booths(workload))
+            .toList();
+  }
+
+  /** Gets the code compiled. Nothing that it computes is of use to any voter. */
+  public void warmUp() {
+    Group.warmUp();
+    WarmUp.run(manifest.parameters());
+  }
+
+  /**
+   * Opens the booths' connections, as booths would have before the voters come, or times the link.
+   */
+  public void connect() {
+    if (atHome()) {
+      roundTrip = measureRoundTrip();
+    }
+    Definition definition = manifest.definition();
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (int j = 1; j <= Workload.AUTHORITIES; j++) {
+      endpoints.addAll(Endpoints.servers(definition, j));
+    }
+    for (int r = 1; r <= workload.replicas(); r++) {
+      endpoints.addAll(Endpoints.workers(definition, r));
+    }
+    for (Network booth : booths) {
+      CompletableFuture.allOf(
+              endpoints.stream()
+                  .map(to -> askHealth(booth, to))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    }
+  }
+
+  /** Plays the share and returns when every voter has finished, or has been given up as lost. */
+  public LoadSummary.WithHistory run(LoadClock clock, Consumer<String> say)
+      throws InterruptedException {
+    clock.sleepUntil(-1);
+    Shortages shortages = new Shortages("load-" + share);
+    try (Background<Boolean> _ = new Background<>("shortages", shortages::watch)) {
+      return play(clock, say, shortages);
+    }
+  }
+
+  private LoadSummary.WithHistory play(LoadClock clock, Consumer<String> say, Shortages shortages)
+      throws InterruptedException {
+    long scheduled =
+        arrivals.stream()
+            .mapToLong(
+                a -> a.behaviour() == Behaviour.RACE || a.behaviour() == Behaviour.AMEND ? 2 : 1)
+            .sum();
+    Recorder recorder = new Recorder(manifest.policy(), clock, scheduled);
+    receipts = recorder::receiptCount;
+    var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
+    Visitors visitors =
+        new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
+    List<VotingClient> boothClients = booths.stream().map(client::over).toList();
+    Ticker ticker = new Ticker(clock, recorder, say);
+    clock.sleepUntil(0);
+    Sample before = sample();
+    int maxLagMs = 0;
+    for (Arrival arrival : arrivals) {
+      clock.sleepUntil(arrival.atMicros() / 1e6);
+      maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
+      if (atHome()) {
+        visitFromHome(visitors, arrival);
+      } else {
+        var _ = visitors.visit(arrival, boothClients.get(arrival.booth()));
+      }
+      ticker.tick();
+    }
+    long lastCastMs = arrivals.stream().mapToLong(Arrival::castMicros).max().orElse(0) / 1000;
+    long overMs =
+        Math.max(Math.max(clock.millis(), lastCastMs), (long) (workload.lastEventS() * 1000));
+    while (recorder.waiting() > 0
+        && clock.millis() < Math.max(overMs, recorder.lastEndedMs()) + PATIENCE_MS) {
+      Thread.sleep(POLL);
+      ticker.tick();
+    }
+    List<Attempt> history = recorder.finish();
+    Sample after = sample();
+    Usage usage =
+        new Usage(
+            after.role(),
+            after.process(),
+            after.cpuSeconds() - before.cpuSeconds(),
+            after.peakBytes());
+    return new LoadSummary.WithHistory(
+        new LoadSummary(
+            scheduled + visitors.newCodes(),
+            recorder.heads(),
+            recorder.receipts(),
+            counters(),
+            usage,
+            maxLagMs,
+            shortages.found()),
+        history);
+  }
+
+  private void visitFromHome(Visitors visitors, Arrival arrival) {
+    ClientScope own = network.withOwnConnections();
+    VotingClient hers =
+        client.atHome(own, workload.direct() ? Route.DIRECT : Route.RELAY, roundTrip);
+    Futures.then(
+        visitors.visit(arrival, hers).thenCompose(_ -> hers.quiet()),
+        (_, _) -> {
+          connections.add(own.connectionsMade());
+          own.close();
+        });
+  }
+
+  /** The median time of a request to the authorities, which a page learns while it loads. */
+  private Duration measureRoundTrip() {
+    List<Duration> times = new ArrayList<>();
+    try (Network own = network.withOwnConnections()) {
+      for (int j = 1; j <= Workload.AUTHORITIES; j++) {
+        Endpoint server = Endpoints.servers(manifest.definition(), j).getFirst();
+        askHealth(own, server).join();
+        long began = System.nanoTime();
+        askHealth(own, server).join();
+        times.add(Duration.ofNanos(System.nanoTime() - began));
+      }
+    }
+    Collections.sort(times);
+    return times.get(times.size() / 2);
+  }
+
+  private static CompletableFuture<Boolean> askHealth(Network over, Endpoint node) {
+    return over.send(node, Request.get("/health"), CONNECT_TIMEOUT).handle((_, _) -> true);
+  }
+
+  private Map<String, Long> counters() {
+    Map<String, Long> counters = new HashMap<>(client.counters());
+    counters.put("home_connections", connections.sum());
+    counters.put("connections_short_of_files_or_ports", network.shortages());
+    return counters;
+  }
+
+  /** How many receipts its voters hold so far. */
+  public long receipts() {
+    return receipts.getAsLong();
+  }
+
+  private boolean atHome() {
+    return workload.voters() == Workload.Voters.HOME;
+  }
+
+  private Sample sample() {
+    return Sample.of("voters", "load-" + share, ProcessHandle.current());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    network.close();
+  }
+
+  private static final class Ticker {
+    private final LoadClock clock;
+    private final Recorder recorder;
+    private final Consumer<String> say;
+    private int nextMs = PROGRESS_EVERY_MS;
+
+    Ticker(LoadClock clock, Recorder recorder, Consumer<String> say) {
+      this.clock = clock;
+      this.recorder = recorder;
+      this.say = say;
+    }
+
+    void tick() {
+      if (clock.millis() >= nextMs) {
+        nextMs = (clock.millis() / PROGRESS_EVERY_MS + 1) * PROGRESS_EVERY_MS;
+        say.accept(recorder.receiptCount() + " receipts, " + recorder.waiting() + " waiting");
+      }
+    }
+  }
+}

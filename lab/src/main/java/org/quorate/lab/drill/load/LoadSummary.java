@@ -1,0 +1,31 @@
+package org.quorate.lab.drill.load;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.SeenHead;
+import org.quorate.lab.drill.report.Usage;
+
+/**
+ * What one load generator has to tell besides its history.
+ *
+ * @param scheduled how many attempts its share of the workload called for
+ * @param heads the certified heads in its voters' receipts
+ * @param receipts some of the receipts as the voters got them, by position
+ * @param counters the client's own counts of sessions, retries and the like
+ * @param maxLagMs the most by which it started a voter late; that time counts as her wait
+ * @param shortages what it ran short of, in words; its figures then say little about the servers
+ */
+public record LoadSummary(
+    long scheduled,
+    Set<SeenHead> heads,
+    Map<Long, String> receipts,
+    Map<String, Long> counters,
+    Usage usage,
+    int maxLagMs,
+    List<String> shortages) {
+
+  /** All that one load generator saw. */
+  public record WithHistory(LoadSummary summary, List<Attempt> history) {}
+}

@@ -1,0 +1,34 @@
+package org.quorate.lab.drill.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.group.Scalar;
+import org.quorate.lab.drill.workload.Arrival.Behaviour;
+import org.quorate.protocol.Ballot;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Responses;
+
+/** Makes a ballot that decodes but does not verify. A bad proof or share is properly signed. */
+final class Spoiler {
+  private Spoiler() {}
+
+  static byte[] spoil(Manifest manifest, Credential credential, byte[] entry, Behaviour how) {
+    if (how == Behaviour.BAD_SIGNATURE) {
+      byte[] spoiled = entry.clone();
+      spoiled[spoiled.length - Scalar.BYTES] ^= 1;
+      return spoiled;
+    }
+    Ballot ballot = Ballot.decode(manifest.parameters(), entry);
+    MemberKey key = MemberKey.derive(manifest.definition(), List.of(credential)).getFirst();
+    if (how == Behaviour.BAD_PROOF) {
+      Responses r = ballot.responses();
+      Responses wrong = new Responses(r.f(), r.z1().add(Scalar.ONE), r.z2());
+      return ballot.withResponses(wrong).sign(manifest, key);
+    }
+    List<Scalar> shares = new ArrayList<>(ballot.shares());
+    shares.set(0, shares.getFirst().add(Scalar.ONE));
+    return ballot.withShares(shares).sign(manifest, key);
+  }
+}

@@ -1,0 +1,260 @@
+package org.quorate.lab.drill.load;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.quorate.client.casting.Observer;
+import org.quorate.client.casting.Prepared;
+import org.quorate.client.casting.Verdict;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.lab.drill.LoadClock;
+import org.quorate.lab.drill.history.Attempt.Kind;
+import org.quorate.lab.drill.history.Attempt.Outcome;
+import org.quorate.lab.drill.load.Recorder.Pending;
+import org.quorate.lab.drill.workload.Amending;
+import org.quorate.lab.drill.workload.Arrival;
+import org.quorate.lab.drill.workload.Arrival.Behaviour;
+import org.quorate.lab.drill.workload.Schedule;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+
+/** What each kind of visitor does with the real client. */
+final class Visitors {
+  /**
+   * A member has one live session per sealer, so one who repeats many times a second cannot make a
+   * new ballot each time. Within this long of making one, she posts that one again.
+   */
+  private static final int REPEAT_BALLOT_MS = 1000;
+
+  /** She looks over her answers for this long before Cast, or a quarter of her time if less. */
+  private static final long REVIEW_MICROS = 5_000_000;
+
+  private record RepeatBallot(int madeMs, CompletableFuture<Prepared> ballot) {}
+
+  private final Workload workload;
+  private final Manifest manifest;
+  private final IntFunction<Credential> credentials;
+  private final AmendingRegistrar registrar;
+  private final LongAdder newCodes = new LongAdder();
+  private final Recorder recorder;
+  private final LoadClock clock;
+
+  /** For each member who will repeat, the end of her first visit. Only read after construction. */
+  private final Map<Integer, CompletableFuture<Boolean>> firstVisits = new HashMap<>();
+
+  private final Map<Integer, RepeatBallot> repeatBallots = new ConcurrentHashMap<>();
+
+  Visitors(
+      Workload workload,
+      Manifest manifest,
+      IntFunction<Credential> credentials,
+      AmendingRegistrar registrar,
+      List<Arrival> arrivals,
+      Recorder recorder,
+      LoadClock clock) {
+    this.workload = workload;
+    this.manifest = manifest;
+    this.credentials = credentials;
+    this.registrar = registrar;
+    this.recorder = recorder;
+    this.clock = clock;
+    arrivals.stream()
+        .filter(arrival -> arrival.behaviour() == Behaviour.REPEAT)
+        .forEach(arrival -> firstVisits.putIfAbsent(arrival.member(), new CompletableFuture<>()));
+  }
+
+  /** Starts a visit without blocking. The future completes when its attempts are recorded. */
+  CompletableFuture<Void> visit(Arrival arrival, VotingClient client) {
+    Visit visit = new Visit(arrival, client);
+    return switch (arrival.behaviour()) {
+      case VOTE -> firstVisit(arrival, visit.vote());
+      case LOSE_REPLY -> firstVisit(arrival, visit.loseReply());
+      case RACE -> firstVisit(arrival, visit.race());
+      case AMEND -> firstVisit(arrival, visit.amend());
+      case ABANDON -> visit.abandon();
+      case REPEAT -> visit.repeat();
+      case BAD_PROOF, BAD_SHARE, BAD_SIGNATURE -> visit.postMalformed();
+    };
+  }
+
+  /**
+   * The attempts with spare credentials so far. The schedule cannot know how many there will be.
+   */
+  long newCodes() {
+    return newCodes.sum();
+  }
+
+  private CompletableFuture<Void> firstVisit(Arrival arrival, CompletableFuture<Void> visit) {
+    CompletableFuture<Boolean> awaited = firstVisits.get(arrival.member());
+    return awaited == null ? visit : visit.thenRun(() -> awaited.complete(true));
+  }
+
+  private static CompletableFuture<Verdict> unlessRefused(
+      Prepared prepared, Function<byte[], CompletableFuture<Verdict>> post) {
+    return switch (prepared) {
+      case Prepared.Ballot ballot -> post.apply(ballot.bytes());
+      case Prepared.Refused refused -> CompletableFuture.completedFuture(refused.verdict());
+    };
+  }
+
+  private static boolean[] bits(String answers) {
+    boolean[] bits = new boolean[answers.length()];
+    for (int q = 0; q < bits.length; q++) {
+      bits[q] = answers.charAt(q) == '1';
+    }
+    return bits;
+  }
+
+  private final class Visit {
+    private final Arrival arrival;
+    private final VotingClient client;
+    private final int member;
+    private final Credential credential;
+    private final String answers;
+    private final int replica;
+
+    Visit(Arrival arrival, VotingClient client) {
+      this.arrival = arrival;
+      this.client = client;
+      member = arrival.member();
+      credential = credentials.apply(member);
+      answers = Schedule.answers(workload, member);
+      replica =
+          workload.voters() == Workload.Voters.HOME
+              ? client.anyReplica()
+              : arrival.booth() % workload.replicas() + 1;
+    }
+
+    CompletableFuture<Void> vote() {
+      if (workload.readingS() == 0) {
+        return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
+      }
+      return begin(Kind.FIRST, answers).endWith(readAndCast().thenCompose(b -> post(b, replica)));
+    }
+
+    CompletableFuture<Void> loseReply() {
+      Function<byte[], CompletableFuture<Verdict>> post =
+          ballot -> client.postLosingFirstReply(member, ballot, replica);
+      return begin(Kind.FIRST, answers)
+          .endWith(readAndCast().thenCompose(ballot -> unlessRefused(ballot, post)));
+    }
+
+    /** Makes two ballots, one after the other, and then posts both at once. */
+    CompletableFuture<Void> race() {
+      String other = Schedule.secondAnswers(workload, member);
+      Pending first = begin(Kind.RACE, answers);
+      Pending second = begin(Kind.RACE, other);
+      CompletableFuture<List<Prepared>> both =
+          prepare(answers)
+              .thenCompose(a -> prepare(other).thenApply(b -> List.of(a, b)))
+              .thenCombine(clock.at(arrival.castMicros()), (ballots, _) -> ballots);
+      int otherReplica = replica % workload.replicas() + 1;
+      return CompletableFuture.allOf(
+          first.endWith(both.thenCompose(ballots -> post(ballots.get(0), replica))),
+          second.endWith(both.thenCompose(ballots -> post(ballots.get(1), otherReplica))));
+    }
+
+    /** The registrar posts as she does. A new code votes once it is logged, or at once if added. */
+    CompletableFuture<Void> amend() {
+      Amendment amendment = Amending.of(workload, member);
+      Pending change = begin(Kind.AMENDMENT, answers);
+      CompletableFuture<Prepared> ballot = readAndCast();
+      CompletableFuture<Boolean> logged = ballot.thenCompose(_ -> registrar.post(amendment));
+      CompletableFuture<Void> spare =
+          logged.thenCompose(
+              done -> {
+                // Begun first, so that the generator never finds that nobody is waiting.
+                CompletableFuture<Void> vote =
+                    done
+                            && amendment.revoke() != Amendment.NONE
+                            && amendment.activate() != Amendment.NONE
+                        ? voteWith(amendment.activate())
+                        : CompletableFuture.completedFuture(null);
+                change.end(done ? Outcome.LOGGED : Outcome.REFUSED, null);
+                return vote;
+              });
+      return CompletableFuture.allOf(
+          begin(Kind.FIRST, answers).endWith(ballot.thenCompose(b -> post(b, replica))),
+          amendment.revoke() == Amendment.NONE ? voteWith(amendment.activate()) : spare,
+          spare);
+    }
+
+    private CompletableFuture<Void> voteWith(int spare) {
+      newCodes.increment();
+      long now = clock.millis() * 1000L;
+      String other = Schedule.secondAnswers(workload, member);
+      return recorder
+          .begin(
+              new Arrival(now, now, Behaviour.VOTE, spare, arrival.booth()), Kind.NEW_CODE, other)
+          .endWith(client.vote(credentials.apply(spare), bits(other), replica));
+    }
+
+    CompletableFuture<Void> abandon() {
+      Pending attempt = begin(Kind.ABANDON, answers);
+      return client.abandon(credential).thenRun(() -> attempt.end(Outcome.ABANDONED, null));
+    }
+
+    CompletableFuture<Void> repeat() {
+      String other = Schedule.secondAnswers(workload, member);
+      return begin(Kind.REPEAT, other)
+          .endWith(
+              firstVisits
+                  .getOrDefault(member, CompletableFuture.completedFuture(true))
+                  .thenCompose(_ -> repeatBallot(other))
+                  .thenCompose(ballot -> post(ballot, replica)));
+    }
+
+    private CompletableFuture<Prepared> repeatBallot(String other) {
+      int now = clock.millis();
+      return repeatBallots
+          .compute(
+              member,
+              (_, last) ->
+                  last != null
+                          && (!last.ballot().isDone() || now < last.madeMs() + REPEAT_BALLOT_MS)
+                      ? last
+                      : new RepeatBallot(now, prepare(other)))
+          .ballot();
+    }
+
+    CompletableFuture<Void> postMalformed() {
+      Function<byte[], CompletableFuture<Verdict>> post =
+          ballot -> {
+            byte[] spoiled = Spoiler.spoil(manifest, credential, ballot, arrival.behaviour());
+            return client.post(member, spoiled, replica);
+          };
+      return begin(Kind.MALFORMED, answers)
+          .endWith(prepare(answers).thenComposeAsync(ballot -> unlessRefused(ballot, post)));
+    }
+
+    /** Begins her session as she arrives, and has her ballot once she has pressed Cast. */
+    private CompletableFuture<Prepared> readAndCast() {
+      var visit = client.arrive(credential, Observer.NONE);
+      long reading = arrival.castMicros() - arrival.atMicros();
+      if (reading > 0) {
+        long review = arrival.castMicros() - Math.min(REVIEW_MICROS, reading / 4);
+        var _ = clock.at(review).thenRun(() -> visit.review(bits(answers)));
+      }
+      return clock.at(arrival.castMicros()).thenCompose(_ -> visit.seal(bits(answers)));
+    }
+
+    private Pending begin(Kind kind, String chosen) {
+      return recorder.begin(arrival, kind, chosen);
+    }
+
+    private CompletableFuture<Prepared> prepare(String chosen) {
+      return client.prepare(credential, bits(chosen));
+    }
+
+    private CompletableFuture<Verdict> post(Prepared prepared, int to) {
+      return unlessRefused(prepared, ballot -> client.post(member, ballot, to));
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package org.quorate.lab.drill.node;
+
+import java.util.List;
+import org.quorate.lab.drill.workload.Lie;
+
+/**
+ * What a drill's node is to do from now on: one line of JSON on its standard input.
+ *
+ * @param election the set-up folder of the election to serve
+ * @param data its data folder for that election
+ * @param clockAheadMs how far its clock is ahead of the machine's
+ * @param delayMs how late all that it sends is
+ */
+public record Conduct(
+    String election,
+    String data,
+    boolean isolated,
+    int delayMs,
+    List<Lie> lies,
+    long clockAheadMs) {}

@@ -1,0 +1,85 @@
+package org.quorate.lab.drill.node;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.quorate.net.Handler;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MaskIssuer;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.MaskRequest;
+import org.quorate.protocol.OpenReply;
+import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.RelayFrame;
+
+/** Puts notes of a liar's making in place of an authority's own, wherever they travel. */
+final class ForgedNotes implements Meddler {
+  private final Parameters parameters;
+  private final int authority;
+  private final MaskIssuer issuer;
+  private final Function<MaskReply, MaskNote> forge;
+
+  ForgedNotes(
+      Manifest manifest,
+      int authority,
+      AuthoritySecrets secrets,
+      Function<MaskReply, MaskNote> forge) {
+    this.parameters = manifest.parameters();
+    this.authority = authority;
+    this.issuer = new MaskIssuer(manifest, authority, secrets);
+    this.forge = forge;
+  }
+
+  /** The last part of a path, which names the step. */
+  static String step(Request request) {
+    return request.path().substring(request.path().lastIndexOf('/') + 1);
+  }
+
+  @Override
+  public CompletableFuture<Response> incoming(Request request, Handler honest) {
+    CompletableFuture<Response> reply = honest.handle(request);
+    return switch (step(request)) {
+      case "relay" -> reply.thenApply(real -> real.status() == 200 ? frame(request) : real);
+      case "open", "mask" ->
+          reply.thenApply(real -> real.status() == 200 ? delivery(request, real) : real);
+      default -> reply;
+    };
+  }
+
+  private Response frame(Request request) {
+    return Response.ok(
+        RelayFrame.encodeReply(notes(RelayFrame.decode(parameters, request.body()).jobs())));
+  }
+
+  private Response delivery(Request http, Response real) {
+    BoothRequest request = BoothRequest.decode(parameters, http.body());
+    Delivery delivery = Delivery.decode(parameters, request.step(), real.body());
+    MaskJob job =
+        request.step() == BoothRequest.Step.MASK
+            ? MaskRequest.of(parameters, request).job(request)
+            : new MaskJob(
+                request.member(),
+                authority,
+                OpenReply.decode(parameters, delivery.openReply()).session(),
+                OpenRequest.of(parameters, request).order().key());
+    SortedMap<Integer, byte[]> notes = new TreeMap<>(delivery.notes());
+    notes.computeIfPresent(authority, (_, _) -> notes(List.of(job)).getFirst());
+    return Response.ok(delivery.withNotes(notes).encode());
+  }
+
+  private List<byte[]> notes(List<MaskJob> jobs) {
+    return issuer.issue(jobs, (_, mask) -> forge.apply(mask)).stream()
+        .map(note -> note.ok() ? note.value() : new byte[0])
+        .toList();
+  }
+}

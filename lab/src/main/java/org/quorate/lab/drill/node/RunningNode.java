@@ -1,0 +1,116 @@
+package org.quorate.lab.drill.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.quorate.authority.AuthorityNode;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.workload.Lie;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.TlsIdentity;
+import org.quorate.protocol.Definition;
+import org.quorate.replica.worker.LateStart;
+import org.quorate.replica.worker.ReplicaNode;
+
+/**
+ * The same authority or replica as operators run, behind a network that can be cut, slowed or made
+ * to lie.
+ */
+public final class RunningNode {
+  private final Supplier<Conduct> conduct;
+  private final Deque<AutoCloseable> running = new ArrayDeque<>();
+
+  /** Serves the election that {@code first} names, and asks {@code conduct} how to behave. */
+  public RunningNode(NodeSpec spec, Conduct first, Supplier<Conduct> conduct) throws IOException {
+    this.conduct = conduct;
+    LocalElection election = LocalElection.open(Path.of(first.election()));
+    Path data = Path.of(first.data());
+    int number = spec.owner().number();
+    running.push(
+        spec.owner().isAuthority()
+            ? startAuthority(election.folder(), election.authorityKeys(number), data, spec)
+            : startReplica(election.folder(), election.replicaKeys(number), data, spec));
+  }
+
+  public void stop() throws Exception {
+    while (!running.isEmpty()) {
+      running.pop().close();
+    }
+  }
+
+  private AuthorityNode startAuthority(
+      ElectionFolder folder, AuthorityKeyring keys, Path data, NodeSpec spec) throws IOException {
+    org.quorate.authority.Part part =
+        switch (spec.part()) {
+          case COUNTER -> new org.quorate.authority.Part.Counter();
+          case SHARD -> new org.quorate.authority.Part.Shard(spec.address());
+          default -> new org.quorate.authority.Part.Server(spec.index());
+        };
+    return AuthorityNode.start(
+        AuthorityNode.Config.of(folder, keys, data)
+            .withPart(part)
+            .withShards(spec.shards())
+            .withClock(clock()),
+        network(keys.tls(), AuthorityLies.of(folder.manifest(), keys.secrets())));
+  }
+
+  private ReplicaNode startReplica(
+      ElectionFolder folder, ReplicaKeyring keys, Path data, NodeSpec spec) throws IOException {
+    org.quorate.replica.worker.Part part =
+        spec.part() == NodeSpec.Part.SEQUENCER
+            ? org.quorate.replica.worker.Part.SEQUENCER
+            : org.quorate.replica.worker.Part.worker(spec.index() + 1);
+    Network network = network(keys.tls(), ReplicaLies.of(folder.manifest(), keys));
+    ReplicaNode node =
+        ReplicaNode.start(new ReplicaNode.Config(folder, keys, data, part, clock(), null), network);
+    Definition.Replica own = folder.definition().replica(spec.owner().number());
+    boolean sequences =
+        spec.part() == NodeSpec.Part.SEQUENCER
+            || own.workers().get(spec.index()).peerAddress().equals(own.sequencer());
+    // A drill's election is open before its nodes run. The mark outlasts a wiped data folder.
+    Path startedOnce = Path.of(data + ".started");
+    if (sequences && !Files.exists(startedOnce)) {
+      new LateStart(folder.manifest(), spec.owner().number(), network).grant();
+      Files.createFile(startedOnce);
+    }
+    return node;
+  }
+
+  private Clock clock() {
+    InstantSource source = () -> Instant.now().plusMillis(conduct.get().clockAheadMs());
+    return source.withZone(ZoneOffset.UTC);
+  }
+
+  private Network network(TlsIdentity identity, Map<Lie, Meddler> lies) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    Network network =
+        new IsolatedNetwork(HttpNetwork.node(identity, cores), () -> conduct.get().isolated());
+    network =
+        new MeddledNetwork(
+            network,
+            new Delay(network, () -> Duration.ofMillis(conduct.get().delayMs())),
+            () -> conduct.get().delayMs() > 0);
+    for (var lie : new TreeMap<>(lies).entrySet()) {
+      network =
+          new MeddledNetwork(
+              network, lie.getValue(), () -> conduct.get().lies().contains(lie.getKey()));
+    }
+    running.push(network);
+    return network;
+  }
+}

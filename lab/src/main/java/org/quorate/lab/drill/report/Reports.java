@@ -1,0 +1,198 @@
+package org.quorate.lab.drill.report;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.lab.drill.DrillJson;
+import org.quorate.lab.drill.check.Checker;
+import org.quorate.lab.drill.check.Observations;
+import org.quorate.lab.drill.check.RecordFacts;
+import org.quorate.lab.drill.check.Verdict;
+import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.Attempt.Kind;
+import org.quorate.lab.drill.report.Report.FaultEffect;
+import org.quorate.lab.drill.report.Report.Outage;
+import org.quorate.lab.drill.report.Report.RoleUsage;
+import org.quorate.lab.drill.report.Report.Second;
+import org.quorate.lab.drill.report.Timeline.Period;
+import org.quorate.lab.drill.report.Timeline.Span;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Workload;
+
+/** Checks a finished drill and works out its figures. */
+public final class Reports {
+  /** The peak rate is the best mean over this many seconds, which smooths out chance. */
+  private static final int PEAK_WINDOW_S = 5;
+
+  private Reports() {}
+
+  public static Report make(
+      Workload workload,
+      Observations seen,
+      RecordFacts record,
+      List<Usage> usage,
+      @Nullable Double closeToTallyS,
+      Map<String, Long> clientCounters,
+      List<String> notes) {
+    List<Verdict> verdicts = Checker.check(workload, seen, record);
+    List<Attempt> voters =
+        seen.history().stream()
+            .filter(a -> a.kind() == Kind.FIRST || a.kind() == Kind.RACE)
+            .toList();
+    long ballots = Arrays.stream(record.memberAt()).filter(member -> member >= 0).count();
+    Timeline timeline = new Timeline(seen.faults(), workload.tolerated());
+    List<Second> seconds = seconds(voters);
+    long receipts = voters.stream().filter(Attempt::hasReceipt).count();
+    int lastMs =
+        voters.stream().filter(Attempt::hasReceipt).mapToInt(Attempt::endedMs).max().orElse(0);
+    return new Report(
+        Report.VERSION,
+        workload.name(),
+        verdicts.stream().allMatch(Verdict::held),
+        verdicts,
+        ballots,
+        record.yes(),
+        Checker.expectedYes(workload.layout().answers(), seen.history()),
+        record.excluded().stream().sorted().toList(),
+        outcomes(seen.history()),
+        round(receipts * 1000.0 / Math.max(1, lastMs)),
+        round(peakRate(seconds)),
+        waits(voters, timeline),
+        seen.faults().stream().map(fault -> effect(fault, voters)).toList(),
+        timeline.outages().stream().map(span -> outage(span, voters)).toList(),
+        roles(usage, receipts),
+        usage,
+        seen.closeOrderedMs() / 1000.0,
+        closeToTallyS == null ? null : round(closeToTallyS),
+        seen.accused().stream().sorted().toList(),
+        clientCounters,
+        notes,
+        seconds);
+  }
+
+  /** Writes report.json and report.html. */
+  public static void write(Report report, Path folder) throws IOException {
+    Files.writeString(folder.resolve("report.json"), DrillJson.pretty(report));
+    Files.writeString(folder.resolve("report.html"), HtmlReport.render(report));
+  }
+
+  private static Map<String, Map<String, Long>> outcomes(List<Attempt> history) {
+    Map<String, Map<String, Long>> counts = new LinkedHashMap<>();
+    history.stream()
+        .collect(groupingBy(Attempt::kind, TreeMap::new, groupingBy(Attempt::outcome, counting())))
+        .forEach(
+            (kind, outcomes) -> {
+              Map<String, Long> named = new LinkedHashMap<>();
+              new TreeMap<>(outcomes).forEach((outcome, n) -> named.put(outcome.toString(), n));
+              counts.put(kind.toString(), named);
+            });
+    return counts;
+  }
+
+  private static Map<String, Waits> waits(List<Attempt> voters, Timeline timeline) {
+    Map<String, Waits> waits = new LinkedHashMap<>();
+    waits.put("all", Waits.of(voters.stream()));
+    for (Period period : Period.values()) {
+      waits.put(
+          period.name().toLowerCase(Locale.ROOT),
+          Waits.of(voters.stream().filter(a -> timeline.isIn(period, a.castMs() / 1000.0))));
+    }
+    return waits;
+  }
+
+  private static FaultEffect effect(Fault fault, List<Attempt> voters) {
+    return new FaultEffect(
+        fault,
+        waitsAfter(fault.atS(), voters),
+        waitsIn(new Span(fault.atS() + Timeline.NOTICED_S, fault.endS()), voters),
+        fault.forS() == null ? null : waitsAfter(fault.endS(), voters));
+  }
+
+  private static Waits waitsAfter(double seconds, List<Attempt> voters) {
+    return waitsIn(new Span(seconds, seconds + Timeline.AFTER_FAULT_S), voters);
+  }
+
+  private static Waits waitsIn(Span span, List<Attempt> voters) {
+    return Waits.of(voters.stream().filter(a -> span.contains(a.castMs() / 1000.0)));
+  }
+
+  private static Outage outage(Span span, List<Attempt> voters) {
+    if (Double.isInfinite(span.toS())) {
+      return new Outage(span.fromS(), null, 0, null, null);
+    }
+    double backMs = span.toS() * 1000;
+    List<Attempt> later = voters.stream().filter(a -> a.endedMs() >= backMs).toList();
+    List<Attempt> backlog = later.stream().filter(a -> a.castMs() < backMs).toList();
+    // Only those who came after it began: an earlier ballot may have been on the board already.
+    Stream<Attempt> served =
+        later.stream().filter(a -> a.hasReceipt() && a.castMs() >= span.fromS() * 1000);
+    return new Outage(
+        round(span.fromS()),
+        round(span.toS()),
+        backlog.size(),
+        since(backMs, served.mapToInt(Attempt::endedMs).min()),
+        since(backMs, backlog.stream().mapToInt(Attempt::endedMs).max()));
+  }
+
+  private static @Nullable Double since(double fromMs, OptionalInt atMs) {
+    return atMs.isPresent() ? round((atMs.getAsInt() - fromMs) / 1000) : null;
+  }
+
+  private static Map<String, RoleUsage> roles(List<Usage> usage, long ballots) {
+    Map<String, RoleUsage> roles = new TreeMap<>();
+    usage.stream()
+        .collect(groupingBy(Usage::role))
+        .forEach(
+            (role, processes) -> {
+              double cpu = processes.stream().mapToDouble(Usage::cpuSeconds).sum();
+              long peak = processes.stream().mapToLong(Usage::peakMemoryBytes).max().orElse(0);
+              long perBallot = ballots == 0 ? 0 : Math.round(cpu * 1e6 / ballots);
+              roles.put(role, new RoleUsage(processes.size(), round(cpu), perBallot, peak >> 20));
+            });
+    return roles;
+  }
+
+  private static List<Second> seconds(List<Attempt> voters) {
+    int length =
+        voters.stream().mapToInt(a -> Math.max(a.castMs(), a.endedMs()) / 1000 + 1).max().orElse(0);
+    int[] receipts = new int[length];
+    voters.stream().filter(Attempt::hasReceipt).forEach(a -> receipts[a.endedMs() / 1000]++);
+    Map<Integer, List<Attempt>> arrivals =
+        voters.stream().collect(groupingBy(a -> a.castMs() / 1000, toList()));
+    List<Second> seconds = new ArrayList<>();
+    for (int s = 0; s < length; s++) {
+      List<Attempt> arrived = arrivals.getOrDefault(s, List.of());
+      Waits waits = Waits.of(arrived.stream());
+      seconds.add(new Second(arrived.size(), receipts[s], waits.p50Ms(), waits.p99Ms()));
+    }
+    return seconds;
+  }
+
+  private static double peakRate(List<Second> seconds) {
+    int window = Math.min(PEAK_WINDOW_S, seconds.size());
+    double peak = 0;
+    for (int s = 0; window > 0 && s + window <= seconds.size(); s++) {
+      int sum = seconds.subList(s, s + window).stream().mapToInt(Second::receipts).sum();
+      peak = Math.max(peak, (double) sum / window);
+    }
+    return peak;
+  }
+
+  private static double round(double value) {
+    return Math.round(value * 1000) / 1000.0;
+  }
+}

@@ -1,0 +1,179 @@
+package org.quorate.lab.drill.workload;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.quorate.lab.drill.workload.Arrival.Behaviour;
+import org.quorate.lab.drill.workload.Workload.Phase;
+import org.quorate.lab.fixture.memory.Answers;
+
+/**
+ * Who arrives when, and what she answers: a pure function of the workload. Every load generator
+ * draws the whole schedule and keeps the members of its share, so the shares together are exactly
+ * the schedule of a single generator.
+ */
+public final class Schedule {
+  private static final int BOOTHS_PER_REPLICA = 2;
+
+  /** A malformed ballot comes this long before its member's real one, which must still count. */
+  private static final long MALFORMED_LEAD_MICROS = 2_000_000;
+
+  /** A repeat comes from a member who arrived at least this long before. */
+  private static final long REPEAT_LAG_MICROS = 500_000;
+
+  private static final double READING_SIGMA = 0.5;
+
+  private static final List<Behaviour> SPOILS =
+      List.of(Behaviour.BAD_PROOF, Behaviour.BAD_SHARE, Behaviour.BAD_SIGNATURE);
+
+  private Schedule() {}
+
+  /** How many booths there are. Booth b, from 0, prefers replica {@code b mod replicas + 1}. */
+  public static int booths(Workload workload) {
+    return workload.replicas() * BOOTHS_PER_REPLICA;
+  }
+
+  /** The arrivals of share {@code share} (from 1) of {@code shares}, in order of time. */
+  public static List<Arrival> draw(Workload workload, int share, int shares) {
+    SplittableRandom random = new SplittableRandom(workload.seed());
+    long[] times = times(workload, random.split());
+    int[] roll = IntStream.range(0, workload.members()).toArray();
+    int booths = booths(workload);
+    Zipf boothSkew = new Zipf(booths, workload.boothZipf());
+    Zipf repeatSkew = new Zipf(times.length, workload.repeatZipf());
+    int[] casters = new int[times.length];
+    int casterCount = 0;
+    int settled = 0;
+    List<Arrival> kept = new ArrayList<>();
+    List<Arrival> drawn = new ArrayList<>();
+    for (int i = 0; i < times.length; i++) {
+      long at = times[i];
+      int pick = random.nextInt(i, roll.length);
+      int member = roll[pick];
+      roll[pick] = roll[i];
+      roll[i] = member;
+      int booth = boothSkew.draw(random, booths);
+      Behaviour behaviour = behaviour(workload, random.nextDouble());
+      if (behaviour == Behaviour.VOTE && member < Amending.spares(workload)) {
+        behaviour = Behaviour.AMEND;
+      }
+      drawn.add(new Arrival(at, at + readingMicros(workload, member), behaviour, member, booth));
+      if (behaviour != Behaviour.ABANDON) {
+        casters[casterCount++] = i;
+      }
+      for (int n = count(workload.malformedShare(), random); n > 0; n--) {
+        long early = at - Math.min(MALFORMED_LEAD_MICROS, at / 2);
+        drawn.add(
+            new Arrival(early, early, SPOILS.get(random.nextInt(SPOILS.size())), member, booth));
+      }
+      while (settled < casterCount && times[casters[settled]] <= at - REPEAT_LAG_MICROS) {
+        settled++;
+      }
+      for (int n = count(workload.repeatShare(), random); n > 0 && settled > 0; n--) {
+        int repeater = roll[casters[repeatSkew.draw(random, settled)]];
+        drawn.add(new Arrival(at, at, Behaviour.REPEAT, repeater, boothSkew.draw(random, booths)));
+      }
+      for (Arrival arrival : drawn) {
+        if (shareOf(arrival.member(), shares) == share) {
+          kept.add(arrival);
+        }
+      }
+      drawn.clear();
+    }
+    kept.sort(Comparator.comparingLong(Arrival::atMicros));
+    return kept;
+  }
+
+  /** A member's answers, one character {@code 0} or {@code 1} for each counted bit. */
+  public static String answers(Workload workload, int member) {
+    return digits(workload, drawBoxes(workload, member, 1));
+  }
+
+  /** The answers of her racing or repeated ballot. They differ, so a mix-up shows in the tally. */
+  public static String secondAnswers(Workload workload, int member) {
+    List<List<Integer>> first = drawBoxes(workload, member, 1);
+    List<List<Integer>> second = drawBoxes(workload, member, 2);
+    for (int q = 0; q < second.size() && second.equals(first); q++) {
+      double share = workload.yesShare().get(q);
+      if (share > 0 && share < 1) {
+        second.set(q, workload.kind(q).otherThan(second.get(q)));
+      }
+    }
+    return digits(workload, second);
+  }
+
+  /** Mixed, because servers are chosen by member index and a share should use all of them. */
+  private static int shareOf(int member, int shares) {
+    return (int) (((member * 0x9E3779B97F4A7C15L) >>> 33) % shares) + 1;
+  }
+
+  /** Log-normal, with the workload's reading time as its median. */
+  private static long readingMicros(Workload workload, int member) {
+    if (workload.readingS() == 0) {
+      return 0;
+    }
+    double factor = StrictMath.exp(READING_SIGMA * drawsOf(workload, member, 3).nextGaussian());
+    return Math.round(workload.readingS() * factor * 1e6);
+  }
+
+  /** One of a member's own streams of random numbers, which no other draw disturbs. */
+  private static SplittableRandom drawsOf(Workload workload, int member, long stream) {
+    long base = new SplittableRandom(workload.seed()).nextLong();
+    return new SplittableRandom(base + (stream << 32) + member).split();
+  }
+
+  private static List<List<Integer>> drawBoxes(Workload workload, int member, long ballot) {
+    SplittableRandom random = drawsOf(workload, member, ballot);
+    List<List<Integer>> boxes = new ArrayList<>();
+    for (double share : workload.yesShare()) {
+      boxes.add(workload.kind(boxes.size()).draw(share, random));
+    }
+    return boxes;
+  }
+
+  private static String digits(Workload workload, List<List<Integer>> boxes) {
+    return Answers.format(workload.layout().mark(boxes));
+  }
+
+  /** Poisson times, by inverting each phase's cumulative rate. They stop if the roll runs out. */
+  private static long[] times(Workload workload, SplittableRandom random) {
+    LongStream.Builder times = LongStream.builder();
+    double start = 0;
+    for (Phase phase : workload.phases()) {
+      double from = phase.fromPerS();
+      double slope = (phase.toPerS() - from) / phase.seconds();
+      for (double due = gap(random); due < phase.expectedVoters(); due += gap(random)) {
+        double rate = Math.sqrt(Math.max(0, from * from + 2 * slope * due));
+        times.add(Math.round((start + 2 * due / (from + rate)) * 1e6));
+      }
+      start += phase.seconds();
+    }
+    long[] all = times.build().toArray();
+    return Arrays.copyOf(all, Math.min(all.length, workload.members()));
+  }
+
+  private static double gap(SplittableRandom random) {
+    return -StrictMath.log(1 - random.nextDouble());
+  }
+
+  private static int count(double mean, SplittableRandom random) {
+    return (int) (mean + random.nextDouble());
+  }
+
+  private static Behaviour behaviour(Workload workload, double draw) {
+    if (draw < workload.raceShare()) {
+      return Behaviour.RACE;
+    }
+    if (draw < workload.raceShare() + workload.abandonShare()) {
+      return Behaviour.ABANDON;
+    }
+    if (draw < workload.raceShare() + workload.abandonShare() + workload.lostReplyShare()) {
+      return Behaviour.LOSE_REPLY;
+    }
+    return Behaviour.VOTE;
+  }
+}

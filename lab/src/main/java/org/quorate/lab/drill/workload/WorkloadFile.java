@@ -1,0 +1,184 @@
+package org.quorate.lab.drill.workload;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.quorate.base.Json;
+import org.quorate.lab.drill.Words;
+import org.quorate.lab.drill.workload.Workload.Phase;
+import org.quorate.lab.drill.workload.Workload.Voters;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Reads workloads and fault lists. Every field is checked, and an unknown one is refused. */
+public final class WorkloadFile {
+  /** Bytes; thousands of faults fit. */
+  private static final int MAX_FILE_BYTES = 1 << 20;
+
+  /** A schedule holds a few arrays of this length in memory. */
+  private static final int MAX_MEMBERS = 100_000_000;
+
+  /** Each replica of a local drill is a JVM. */
+  private static final int MAX_REPLICAS = 31;
+
+  private static final int DEFAULT_REPLICAS = 7;
+
+  /** The longest of a workload's lists. */
+  private static final int MAX_ITEMS = 10_000;
+
+  /** One day; histories hold times as 32-bit milliseconds. */
+  private static final double MAX_SECONDS = 86_400;
+
+  private static final double MAX_PER_SECOND = 10_000_000;
+
+  /** Extra attempts for each first-time voter; more than 1 makes a flood. */
+  private static final double MAX_EXTRA_SHARE = 100;
+
+  /** Past this exponent the first rank takes everything anyway. */
+  private static final double MAX_ZIPF = 100;
+
+  /** With the draw's long tail, a reader still finishes within a session's life. */
+  private static final double MAX_READING_S = 600;
+
+  private static final int MAX_DELAY_MS = 60_000;
+
+  private static final int MAX_PROCESSES = 255;
+
+  private WorkloadFile() {}
+
+  public static Workload read(Path file) throws IOException {
+    return read(file, WorkloadFile::parse);
+  }
+
+  /** Reads {@code {"faults": [...]}}: what was done to a cluster on separate machines. */
+  public static List<Fault> readFaults(Path file, int replicas) throws IOException {
+    return read(file, bytes -> Fields.read(tree(bytes), fields -> faults(fields, replicas)));
+  }
+
+  /** Parses a workload, or throws IllegalArgumentException naming the field at fault. */
+  public static Workload parse(byte[] json) {
+    Workload workload = Fields.read(tree(json), WorkloadFile::workload);
+    if (workload.raceShare() + workload.abandonShare() + workload.lostReplyShare() > 1 + 1e-9) {
+      throw new IllegalArgumentException(
+          "race_share, abandon_share and lost_reply_share add up to more than 1");
+    }
+    if (workload.deadline() != null && workload.closeAtS() != null) {
+      throw new IllegalArgumentException("give deadline or close_at_s, not both");
+    }
+    var _ = workload.layout();
+    if (workload.seconds() > MAX_SECONDS) {
+      throw new IllegalArgumentException("the phases last more than a day");
+    }
+    if (Math.round(workload.expectedVoters()) > workload.members()) {
+      throw new IllegalArgumentException(
+          "the phases bring about %d voters, but members is %d; raise members or lower the rates"
+              .formatted(Math.round(workload.expectedVoters()), workload.members()));
+    }
+    return workload;
+  }
+
+  /** The workload that has these fields, such as a map of them, with defaults for the rest. */
+  public static Workload of(Object fields) {
+    return parse(Json.MAPPER.writeValueAsBytes(fields));
+  }
+
+  public static void checkReplicas(int replicas) {
+    if (replicas < 4 || replicas > MAX_REPLICAS || replicas % 3 != 1) {
+      throw new IllegalArgumentException(
+          "replicas must be 3f + 1, such as 4, 7 or 10, and at most " + MAX_REPLICAS);
+    }
+  }
+
+  private static <T> T read(Path file, Function<byte[], T> parser) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IOException(file + " is not a file; examples are in workloads/");
+    }
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new IOException(file + " is larger than 1 MiB, too large for a workload");
+    }
+    try {
+      return parser.apply(Files.readAllBytes(file));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static JsonNode tree(byte[] json) {
+    try {
+      return Json.MAPPER.readTree(json);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : " on line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException("bad JSON" + line + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static Workload workload(Fields f) {
+    int replicas =
+        f.has("replicas") ? (int) f.integer("replicas", 4, MAX_REPLICAS) : DEFAULT_REPLICAS;
+    checkReplicas(replicas);
+    return new Workload(
+        f.has("name") ? f.text("name") : "drill",
+        f.has("seed") ? f.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 0,
+        (int) f.integer("members", 1, MAX_MEMBERS),
+        replicas,
+        f.list("yes_share", 1, MAX_ITEMS, node -> Fields.number(node, "a share", 0, 1)),
+        f.has("question_kinds")
+            ? f.list("question_kinds", 1, MAX_ITEMS, node -> Fields.read(node, QuestionKind::read))
+            : List.of(QuestionKind.PLAIN),
+        f.list("phases", 1, MAX_ITEMS, node -> Fields.read(node, WorkloadFile::phase)),
+        f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
+        f.numberOrZero("reading_s", MAX_READING_S),
+        f.has("direct") && f.flag("direct"),
+        f.numberOrZero("booth_zipf", MAX_ZIPF),
+        f.numberOrZero("repeat_share", MAX_EXTRA_SHARE),
+        f.numberOrZero("repeat_zipf", MAX_ZIPF),
+        f.numberOrZero("race_share", 1),
+        f.numberOrZero("malformed_share", MAX_EXTRA_SHARE),
+        f.numberOrZero("abandon_share", 1),
+        f.numberOrZero("lost_reply_share", 1),
+        f.numberOrZero("amend_share", 1),
+        f.optionalNumber("close_at_s", MAX_SECONDS),
+        f.has("deadline") ? f.object("deadline", WorkloadFile::deadline) : null,
+        faults(f, replicas));
+  }
+
+  private static PlannedDeadline deadline(Fields f) {
+    return new PlannedDeadline(
+        f.number("at_s", 0, MAX_SECONDS),
+        f.optionalNumber("extend_at_s", MAX_SECONDS),
+        f.optionalNumber("extend_to_s", MAX_SECONDS));
+  }
+
+  private static Phase phase(Fields f) {
+    return new Phase(
+        f.number("seconds", 0, MAX_SECONDS),
+        f.number("from_per_s", 0, MAX_PER_SECOND),
+        f.number("to_per_s", 0, MAX_PER_SECOND));
+  }
+
+  private static List<Fault> faults(Fields f, int replicas) {
+    return f.has("faults")
+        ? f.list("faults", 0, MAX_ITEMS, node -> Fields.read(node, g -> fault(g, replicas)))
+        : List.of();
+  }
+
+  private static Fault fault(Fields f, int replicas) {
+    Target target = Target.parse(f.text("target"));
+    int count = target.isAuthority() ? Workload.AUTHORITIES : replicas;
+    if (target.number() > count) {
+      throw new IllegalArgumentException(
+          "there is no " + target + "; the last is " + new Target(target.role(), count));
+    }
+    return new Fault(
+        f.number("at_s", 0, MAX_SECONDS),
+        Words.parse(Fault.Kind.values(), "kind", f.text("kind")),
+        target,
+        f.has("process") ? (int) f.integer("process", 1, MAX_PROCESSES) : null,
+        f.has("how") ? Words.parse(Lie.values(), "how", f.text("how")) : null,
+        f.optionalNumber("age_s", MAX_SECONDS),
+        f.has("delay_ms") ? (int) f.integer("delay_ms", 1, MAX_DELAY_MS) : null,
+        f.optionalNumber("for_s", MAX_SECONDS));
+  }
+}

@@ -1,0 +1,219 @@
+package org.quorate.lab.independent;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.quorate.lab.independent.Recording.Outcome.ALREADY_VOTED;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.quorate.client.casting.Observer;
+import org.quorate.client.casting.Prepared;
+import org.quorate.client.casting.Verdict;
+import org.quorate.client.casting.Visit;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.lab.independent.Recording.Outcome;
+import org.quorate.lab.independent.Recording.Vote;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+
+/**
+ * Members who arrive at a steady rate, half at home and half in booths, and use the real client.
+ */
+final class Electorate implements AutoCloseable {
+  record Holder(String person, Credential code) {}
+
+  private static final int PER_SECOND = 80;
+  private static final int BOOTHS = 4;
+  private static final byte[] NONE = {};
+
+  private final Recording recording;
+  private final HttpNetwork network;
+  private final VotingClient client;
+  private final List<VotingClient> booths = new ArrayList<>();
+  private final Queue<Holder> waiting = new ConcurrentLinkedQueue<>();
+  private final ExecutorService visits = Executors.newVirtualThreadPerTaskExecutor();
+  private final ScheduledExecutorService door = Executors.newSingleThreadScheduledExecutor();
+  private final AtomicInteger inside = new AtomicInteger();
+  private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+  private volatile boolean arriving;
+
+  Electorate(Manifest manifest, Map<String, String> codes, HttpNetwork network, Recording seen) {
+    this.network = network;
+    recording = seen;
+    client = new VotingClient(manifest, new Tap(network, seen), 3);
+    for (int i = 0; i < BOOTHS; i++) {
+      booths.add(client.over(new Tap(network.withOwnConnections(), seen)));
+    }
+    codes.forEach((id, code) -> waiting.add(new Holder(id, Credential.parse(manifest, code))));
+    var _ = door.scheduleAtFixedRate(this::admit, 0, 1_000_000 / PER_SECOND, MICROSECONDS);
+  }
+
+  void arriving(boolean now) {
+    arriving = now;
+  }
+
+  /** Members who will not arrive by themselves. */
+  List<Holder> reserve(int count) {
+    return Stream.generate(waiting::remove).limit(count).toList();
+  }
+
+  int inside() {
+    return inside.get();
+  }
+
+  Collection<Throwable> failures() {
+    return failures;
+  }
+
+  /** Runs a visit on its own thread. */
+  void visit(Callable<?> visit) {
+    inside.incrementAndGet();
+    visits.execute(
+        () -> {
+          try {
+            visit.call();
+          } catch (Exception e) {
+            failures.add(e);
+          } finally {
+            inside.decrementAndGet();
+          }
+        });
+  }
+
+  private void admit() {
+    Holder next = arriving ? waiting.poll() : null;
+    if (next != null) {
+      visit(() -> behave(next));
+    }
+  }
+
+  private Verdict behave(Holder her) throws Exception {
+    int kind = random().nextInt(100);
+    if (kind < 4) {
+      Callable<Verdict> rival = prepare(her, false);
+      Callable<Verdict> own = prepare(her, false);
+      visit(rival);
+      return own.call();
+    }
+    if (kind < 7) {
+      prepare(her, true).call();
+    }
+    Verdict verdict = random().nextBoolean() ? atHome(her) : inBooth(her);
+    if (kind >= 95) {
+      return random().nextBoolean() ? atHome(her) : inBooth(her);
+    }
+    if (kind >= 90 && verdict instanceof Verdict.Receipt first) {
+      Verdict again = booth().post(her.code.member(), first.ballot(), client.anyReplica()).get();
+      ProofCheck.require(
+          again instanceof Verdict.Receipt same && same.position() == first.position(),
+          her.person + " posted her ballot again, and got " + again);
+    }
+    return verdict;
+  }
+
+  /** She reads for up to 3 s. One in ten changes her mind after the review. */
+  Verdict atHome(Holder her) throws Exception {
+    try (Network own = new Tap(network.withOwnConnections(), recording)) {
+      VotingClient hers = client.atHome(own);
+      long began = System.currentTimeMillis();
+      Visit visit = hers.arrive(her.code, Observer.NONE);
+      boolean[] reviewed = recording.paper.draw(random());
+      boolean[] answers = random().nextInt(10) == 0 ? recording.paper.draw(random()) : reviewed;
+      Thread.sleep(random().nextInt(500, 2500));
+      visit.review(reviewed);
+      Thread.sleep(500);
+      Verdict verdict = note(her, answers, began, NONE, visit.cast(answers));
+      hers.quiet().get();
+      return verdict;
+    }
+  }
+
+  private Verdict inBooth(Holder her) throws Exception {
+    boolean[] answers = recording.paper.draw(random());
+    long began = System.currentTimeMillis();
+    return note(her, answers, began, NONE, booth().vote(her.code, answers, client.anyReplica()));
+  }
+
+  /** Makes a ballot now, and returns the step that posts it. */
+  Callable<Verdict> prepare(Holder her, boolean spoil) throws Exception {
+    boolean[] answers = recording.paper.draw(random());
+    long began = System.currentTimeMillis();
+    return switch (booth().prepare(her.code, answers).get()) {
+      case Prepared.Refused(Verdict verdict) ->
+          () -> note(her, answers, began, NONE, CompletableFuture.completedFuture(verdict));
+      case Prepared.Ballot(byte[] ballot) -> {
+        if (spoil) {
+          ballot[random().nextInt(6, ballot.length)] ^= 1;
+        }
+        int index = her.code.member();
+        byte[] spoiled = spoil ? ballot : NONE;
+        yield () ->
+            note(her, answers, began, spoiled, booth().post(index, ballot, client.anyReplica()));
+      }
+    };
+  }
+
+  private Verdict note(
+      Holder her, boolean[] answers, long began, byte[] spoiled, Future<Verdict> pending)
+      throws InterruptedException, ExecutionException {
+    record End(Outcome outcome, long position, byte[] ballot, byte[] receipt) {}
+    End end = new End(Outcome.NONE, -1, spoiled, NONE);
+    try {
+      Verdict verdict = pending.get();
+      end =
+          switch (verdict) {
+            case Verdict.Receipt r -> new End(Outcome.RECEIPT, r.position(), r.ballot(), r.proof());
+            case Verdict.AlreadyVoted v -> new End(ALREADY_VOTED, v.position(), spoiled, NONE);
+            case Verdict.Revoked r -> new End(Outcome.REVOKED, r.position(), spoiled, NONE);
+            case Verdict.Closed c -> new End(Outcome.CLOSED, c.position(), spoiled, NONE);
+            case Verdict.Invalid _ -> new End(Outcome.INVALID, -1, spoiled, NONE);
+          };
+      return verdict;
+    } finally {
+      recording.votes.add(
+          new Vote(
+              her.person,
+              her.code.member(),
+              answers,
+              spoiled.length > 0,
+              began,
+              end.outcome,
+              end.position,
+              end.ballot,
+              end.receipt));
+    }
+  }
+
+  private VotingClient booth() {
+    return booths.get(random().nextInt(BOOTHS));
+  }
+
+  private static RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  /** Those who still have no answer are recorded as such. */
+  @Override
+  public void close() {
+    door.close();
+    visits.shutdownNow();
+    visits.close();
+    client.close();
+  }
+}

@@ -1,0 +1,190 @@
+package org.quorate.lab.independent;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.quorate.lab.independent.Launcher.Ran;
+import org.quorate.lab.independent.Recording.NoQuorum;
+import org.quorate.lab.independent.Recording.Outcome;
+import org.quorate.net.HttpNetwork;
+import org.quorate.protocol.Manifest;
+
+/** A running election, with the steps and expectations that scenarios are written in. */
+final class LiveElection {
+  /** The longest that anything which must happen may take. It allows for a busy machine. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final int FRESH_RECEIPTS = 60;
+
+  interface Step {
+    void on(Machine machine) throws Exception;
+  }
+
+  interface Interlude {
+    void run() throws Exception;
+  }
+
+  final Path dir;
+  final Launcher launcher;
+  final List<Machine> machines;
+  final Manifest manifest;
+  final Recording seen;
+  final Electorate voters;
+  final Onlooker onlooker;
+
+  /** What went otherwise than the documents say. The recording shows the rest. */
+  final List<String> faults = new ArrayList<>();
+
+  LiveElection(
+      Path dir, Launcher launcher, List<Machine> machines, Recording seen, HttpNetwork network)
+      throws IOException {
+    this.dir = dir;
+    this.launcher = launcher;
+    this.machines = machines;
+    this.seen = seen;
+    manifest = Manifest.decode(seen.manifest);
+    voters =
+        new Electorate(manifest, Preparation.readCodes(dir.resolve("codes.csv")), network, seen);
+    onlooker =
+        new Onlooker(manifest.definition(), machines, new Tap(network.withOwnConnections(), seen));
+  }
+
+  /** Those with these numbers, or all if none is given. */
+  List<Machine> replicas(Integer... numbers) {
+    return pick("replica", List.of(numbers));
+  }
+
+  List<Machine> authorities(Integer... numbers) {
+    return pick("authority", List.of(numbers));
+  }
+
+  private List<Machine> pick(String role, List<Integer> numbers) {
+    return machines.stream()
+        .filter(m -> m.role.equals(role) && (numbers.isEmpty() || numbers.contains(m.number)))
+        .toList();
+  }
+
+  static List<Machine> both(List<Machine> some, List<Machine> others) {
+    return Stream.concat(some.stream(), others.stream()).toList();
+  }
+
+  void each(List<Machine> some, Step step) throws Exception {
+    for (Machine machine : some) {
+      step.on(machine);
+    }
+  }
+
+  void kill(List<Machine> some) throws Exception {
+    note("killing " + some);
+    requireAlive();
+    each(some, Machine::kill);
+  }
+
+  void start(List<Machine> some) throws Exception {
+    note("starting " + some);
+    each(some, Machine::start);
+  }
+
+  /** No ballot that is first posted during this may get a receipt during it. */
+  void withoutQuorum(Interlude interlude) throws Exception {
+    Thread.sleep(200);
+    long from = System.currentTimeMillis();
+    interlude.run();
+    seen.outages.add(new NoQuorum(from, System.currentTimeMillis()));
+  }
+
+  void awaitHealthy(List<Machine> some) throws Exception {
+    for (Machine machine : some) {
+      await(machine + " is healthy", () -> onlooker.get(machine, "/health").status() == 200);
+    }
+  }
+
+  /** Members who arrive from now on must get receipts. */
+  void awaitReceipts(String when) throws Exception {
+    long from = System.currentTimeMillis();
+    await("members get receipts " + when, () -> receiptsSince(from) >= FRESH_RECEIPTS);
+  }
+
+  void awaitVoters() throws Exception {
+    voters.arriving(false);
+    await("every member has a final answer", () -> voters.inside() == 0);
+  }
+
+  long receiptsSince(long began) {
+    return seen.votes.stream()
+        .filter(vote -> vote.began() >= began && vote.outcome() == Outcome.RECEIPT)
+        .count();
+  }
+
+  /** Ends the scenario if it does not come true. */
+  void await(String what, Callable<Boolean> condition) throws Exception {
+    long from = System.currentTimeMillis();
+    while (!condition.call()) {
+      requireAlive();
+      if (System.currentTimeMillis() - from > PATIENCE.toMillis()) {
+        run("status --election election");
+        throw new IllegalStateException(
+            "waited %d s until %s".formatted(PATIENCE.toSeconds(), what));
+      }
+      Thread.sleep(100);
+    }
+    note("%s, after %d ms".formatted(what, System.currentTimeMillis() - from));
+  }
+
+  void requireAlive() {
+    List<Machine> dead = machines.stream().filter(Machine::hasDied).toList();
+    if (!dead.isEmpty()) {
+      throw new IllegalStateException("these nodes stopped by themselves: " + dead);
+    }
+  }
+
+  void expect(boolean holds, String otherwise) {
+    if (!holds) {
+      faults.add(otherwise);
+    }
+  }
+
+  Ran run(String words) throws IOException, InterruptedException {
+    return launcher.run(dir, words);
+  }
+
+  void require(String... commands) throws InterruptedException {
+    launcher.require(dir, List.of(commands));
+  }
+
+  /** The command must fail, and give a reason with these words. */
+  void expectRefusal(String words, String reason) throws Exception {
+    Ran ran = run(words);
+    expect(
+        ran.status() != 0 && Pattern.compile(reason).matcher(ran.output()).find(),
+        "`%s` was not refused for \"%s\": %s".formatted(words, reason, ran));
+  }
+
+  void awaitMinimumTurnout() throws Exception {
+    await("the minimum has voted", () -> receiptsSince(0) > Scenario.MINIMUM_TURNOUT + 50);
+  }
+
+  /** The officer closes while members are still arriving. */
+  void close() throws Exception {
+    awaitMinimumTurnout();
+    seen.mayClose = System.currentTimeMillis();
+    require(Closings.ORDER);
+    note("closed");
+    Thread.sleep(1000);
+  }
+
+  void note(String what) throws IOException {
+    long now = System.currentTimeMillis();
+    String line = "%tT %d %s%n".formatted(now, now, what);
+    Files.writeString(dir.resolve("steps.log"), line, CREATE, APPEND);
+  }
+}

@@ -1,0 +1,134 @@
+package org.quorate.lab.independent;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One operator's machine: a folder with keys, the election and data, and the node's process. */
+final class Machine {
+  private static final List<String> FAKETIME_FOLDERS =
+      List.of("/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64", "/usr/lib");
+
+  final String role;
+  final int number;
+  final int port;
+  final Path dir;
+
+  private final Launcher launcher;
+  private final Map<String, String> environment = new HashMap<>(Map.of("QUORATE_NODES", "32"));
+  private @Nullable Process process;
+
+  Machine(String role, int number, int port, Path scenarioDir, Launcher launcher) {
+    this.role = role;
+    this.number = number;
+    this.port = port;
+    this.launcher = launcher;
+    dir = scenarioDir.resolve(role + "-" + number);
+  }
+
+  /** The options that name its own folder and keys, for a command run in the scenario's folder. */
+  String own() {
+    return " --election %s/election --keys %s/secret.key".formatted(this, this);
+  }
+
+  String address() {
+    return "127.0.0.1:" + port;
+  }
+
+  Path data() {
+    return dir.resolve("data");
+  }
+
+  void start() throws IOException {
+    String words = role + " run --election election --keys secret.key --data data";
+    process = launcher.start(dir, words, environment, dir.resolveSibling(this + ".log"));
+  }
+
+  void kill() {
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+      process = null;
+    }
+  }
+
+  boolean isStarted() {
+    return process != null;
+  }
+
+  boolean hasDied() {
+    return process != null && !process.isAlive();
+  }
+
+  void pause() throws IOException {
+    signal("STOP");
+  }
+
+  void resume() throws IOException {
+    signal("CONT");
+  }
+
+  private void signal(String name) throws IOException {
+    long pid = Objects.requireNonNull(process).pid();
+    new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().onExit().join();
+  }
+
+  /** Puts the data folder under another name, so that the next start finds none. */
+  void moveDataTo(String name) throws IOException {
+    Files.move(data(), dir.resolve(name));
+  }
+
+  void takeDataFrom(String name) throws IOException {
+    moveDataTo("before-" + name);
+    Files.move(dir.resolve(name), data());
+  }
+
+  /** Copies the running node's data folder as it is at one moment. */
+  void copyDataTo(String name) throws IOException, InterruptedException {
+    pause();
+    Thread.sleep(300);
+    Disks.copy(data(), dir.resolve(name));
+    resume();
+  }
+
+  /** From its next start, the node tells the time through libfaketime. */
+  void useFalseClock() throws IOException {
+    Path library =
+        Stream.concat(
+                Stream.ofNullable(System.getenv("FAKETIME_LIBRARY")),
+                FAKETIME_FOLDERS.stream().map(lib -> lib + "/faketime/libfaketime.so.1"))
+            .map(Path::of)
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "libfaketime is missing, so no clock can be moved. Install it (Debian:"
+                            + " libfaketime), or name libfaketime.so.1 in FAKETIME_LIBRARY."));
+    setClock(Duration.ZERO);
+    environment.put("LD_PRELOAD", library.toString());
+    environment.put("FAKETIME_TIMESTAMP_FILE", dir.resolve("clock").toString());
+    environment.put("FAKETIME_CACHE_DURATION", "1");
+    environment.put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+    environment.put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+  }
+
+  /** The node notices within two seconds. */
+  void setClock(Duration ahead) throws IOException {
+    Path next = Files.writeString(dir.resolve("clock.new"), "%+d\n".formatted(ahead.toSeconds()));
+    Files.move(next, dir.resolve("clock"), ATOMIC_MOVE);
+  }
+
+  @Override
+  public String toString() {
+    return role + "-" + number;
+  }
+}

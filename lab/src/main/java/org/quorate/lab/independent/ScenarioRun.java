@@ -1,0 +1,141 @@
+package org.quorate.lab.independent;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.quorate.lab.independent.Preparation.REGISTRAR;
+import static org.quorate.lab.independent.Preparation.SITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.quorate.lab.independent.Recording.Vote;
+import org.quorate.net.HttpNetwork;
+
+/** Takes one scenario from set-up to the judgement. */
+final class ScenarioRun {
+  /** It passed if there are no faults. */
+  record Ending(String figures, List<String> faults) {}
+
+  private final Scenario scenario;
+  private final Path dir;
+  private final Launcher launcher;
+  private final List<Machine> machines = new ArrayList<>();
+
+  ScenarioRun(Scenario scenario, Path dir, int firstPort, Launcher launcher) {
+    this.scenario = scenario;
+    this.dir = dir;
+    this.launcher = launcher;
+    for (int r = 1; r <= scenario.replicas(); r++) {
+      machines.add(new Machine("replica", r, firstPort + 8 + 2 * r, dir, launcher));
+    }
+    for (int j = 1; j <= Scenario.AUTHORITIES; j++) {
+      machines.add(new Machine("authority", j, firstPort + j, dir, launcher));
+    }
+  }
+
+  Ending run() {
+    try (HttpNetwork network = HttpNetwork.client(2)) {
+      Preparation.run(scenario, dir, machines, launcher);
+      for (Machine machine : machines) {
+        if (scenario.falseClocks()) {
+          machine.useFalseClock();
+        }
+        machine.start();
+      }
+      launcher.require(dir, List.of("roll issue members.csv --out codes.csv" + REGISTRAR + SITE));
+      Recording seen =
+          new Recording(Files.readAllBytes(dir.resolve("election/manifest")), scenario.paper());
+      return judge(seen, play(new LiveElection(dir, launcher, machines, seen, network)));
+    } catch (Exception e) {
+      return new Ending("not run", List.of(e.toString()));
+    } finally {
+      machines.forEach(Machine::kill);
+    }
+  }
+
+  private List<String> play(LiveElection e) {
+    try (Onlooker _ = e.onlooker;
+        Electorate _ = e.voters) {
+      try {
+        open(e);
+        scenario.script().play(e);
+        finish(e);
+      } catch (Exception stopped) {
+        e.faults.add("the scenario did not finish: " + stopped);
+        e.replicas().forEach(replica -> copyLog(e, replica));
+      }
+      e.voters.failures().forEach(failure -> e.faults.add("a member's client failed: " + failure));
+    }
+    machines.forEach(Machine::kill);
+    return e.faults;
+  }
+
+  /** If the machine was too busy to start the nodes in time, the operators start the board late. */
+  private static void open(LiveElection e) throws Exception {
+    for (Machine machine : e.machines) {
+      e.await(machine + " answers", () -> e.onlooker.get(machine, "/status").status() != 0);
+    }
+    Duration left = Duration.between(Instant.now(), e.manifest.definition().opens());
+    if (left.isPositive()) {
+      Thread.sleep(left);
+    } else {
+      for (Machine replica : e.replicas()) {
+        e.run("replica start-late --yes" + replica.own());
+      }
+    }
+    e.awaitHealthy(e.machines);
+    e.voters.arriving(true);
+    e.awaitReceipts("at the start");
+  }
+
+  private static void finish(LiveElection e) throws Exception {
+    e.awaitVoters();
+    for (Machine authority : e.authorities().stream().filter(Machine::isStarted).toList()) {
+      e.await(
+          authority + " has opened and has the result",
+          () ->
+              e.onlooker.field(authority, "/result", "state").equals("final")
+                  && e.onlooker.field(authority, "/status", "opened").equals("true"));
+    }
+    int size = e.machines.stream().mapToInt(e.onlooker::size).max().orElseThrow();
+    for (Machine replica : e.replicas()) {
+      e.await(
+          replica + " serves the whole log",
+          () -> e.onlooker.size(replica) >= size && copyLog(e, replica));
+    }
+    e.require("mirror election --replicas --out record");
+    String id = " --id " + HexFormat.of().formatHex(HashTree.sha256(e.seen.manifest));
+    e.require("audit record" + id, "result record --out result" + id);
+    e.seen.report = Files.readAllBytes(e.dir.resolve("result/result.json"));
+    e.requireAlive();
+  }
+
+  private static boolean copyLog(LiveElection e, Machine replica) {
+    Optional<List<byte[]>> log = e.onlooker.log(replica);
+    log.ifPresent(entries -> e.seen.logs.put(replica.address(), entries));
+    return log.isPresent();
+  }
+
+  /** Keeps the recording and the nodes' disks only if something went wrong. */
+  private Ending judge(Recording seen, List<String> unexpected) throws IOException {
+    List<String> faults = new ArrayList<>(unexpected);
+    PromiseCheck.of(seen).forEach(breach -> faults.add(breach.promise() + ": " + breach.what()));
+    if (faults.isEmpty()) {
+      for (Machine machine : machines) {
+        Disks.delete(machine.dir);
+      }
+    } else {
+      seen.write(dir.resolve("recording.jsonl"));
+      Files.write(dir.resolve("faults.txt"), faults);
+    }
+    var outcomes = seen.votes.stream().collect(groupingBy(Vote::outcome, TreeMap::new, counting()));
+    return new Ending(seen.calls.size() + " requests, " + outcomes, faults);
+  }
+}

@@ -1,0 +1,118 @@
+package org.quorate.lab;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.GeneralCodingRules;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Which module may use which. Maven alone would allow anything that comes in transitively. */
+class ModuleRulesTest {
+  private static final String ELECTION = "base group tlog net protocol election";
+  private static final String CLIENT = ELECTION + " client";
+  private static final String ROLES = CLIENT + " replica authority audit organiser";
+
+  /** No role uses another's insides, and nothing uses the lab. */
+  private static final Map<String, String> MAY_USE =
+      Map.ofEntries(
+          Map.entry("base", ""),
+          Map.entry("group", "base"),
+          Map.entry("tlog", "base group"),
+          Map.entry("consensus", "base"),
+          Map.entry("net", "base"),
+          Map.entry("protocol", "base group tlog"),
+          Map.entry("election", ELECTION),
+          Map.entry("client", ELECTION),
+          Map.entry("replica", CLIENT + " consensus"),
+          Map.entry("authority", CLIENT),
+          Map.entry("audit", CLIENT),
+          Map.entry("organiser", CLIENT + " audit"),
+          Map.entry("cli", ROLES),
+          Map.entry("lab", ROLES + " consensus cli"));
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.quorate");
+
+  static Set<String> modules() {
+    return MAY_USE.keySet();
+  }
+
+  private static String[] packages(String modules) {
+    return Arrays.stream(modules.strip().split(" ", -1))
+        .map(module -> "org.quorate." + module + "..")
+        .toArray(String[]::new);
+  }
+
+  @Test
+  void everyModuleHasARule() {
+    assertEquals(
+        modules(),
+        CLASSES.stream()
+            .map(c -> c.getPackageName().split("\\.", -1)[2])
+            .collect(Collectors.toSet()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("modules")
+  void dependenciesPointOneWay(String module) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(module))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("org.quorate..")
+                .and(
+                    DescribedPredicate.not(
+                        resideInAnyPackage(packages(module + " " + MAY_USE.get(module))))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void theMathematicsAndTheConsensusCoreDoNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("group protocol consensus"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..", "java.nio.file..", "java.nio.channels..", "javax.net..", "org.slf4j..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.(File.*|RandomAccessFile|Console)")
+        .orShould(GeneralCodingRules.ACCESS_STANDARD_STREAMS)
+        .check(CLASSES);
+  }
+
+  @Test
+  void theConsensusCoreReadsNoClockAndStartsNoThread() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("consensus"))
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Clock.class, Thread.class)
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,75 @@
+package org.quorate.lab.command;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.cli.support.Cli.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The bench, coercion and secrecy commands. */
+class LabCommandsTest {
+  private static final String REAL = "111111111000000000";
+  private static final String CLAIMED = "000000000111111111";
+
+  @TempDir Path dir;
+
+  @Test
+  void benchPrintsOneObjectWithItsFiveFigures() {
+    String json = run(0, "bench", "--json", "--seconds", 0, "--batch", 4, "--spoiled", 1);
+    assertEquals(
+        "{\"ballot_bytes\": 2206, \"voter_us\": N, \"mask_us\": N, \"seal_us\": N, \"verify_us\": N}",
+        json.strip().replaceAll("[0-9]+\\.[0-9]", "N"));
+    assertTrue(run(1, "bench", "--answers-per-lane", 19).contains("answers per lane"));
+  }
+
+  @Test
+  void aForgedTranscriptPassesUntilTheSealerLeaks() throws IOException {
+    Path real = dir.resolve("real");
+    Path lie = dir.resolve("lie");
+    Path k = dir.resolve("k");
+    run(0, "coercion", "record", real, "--answers", REAL, "--absent", "2,5,6", "--leak", k);
+    run(0, "coercion", "forge", real, lie, "--answers", CLAIMED);
+    assertTrue(run(0, "coercion", "check", real).contains(REAL));
+    assertTrue(run(0, "coercion", "check", lie).contains(CLAIMED));
+    assertTrue(run(0, "coercion", "check", real, "--leak", k).contains(REAL));
+    assertTrue(run(1, "coercion", "check", lie, "--leak", k).contains("[1, 3, 4, 7]"));
+    assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(real)));
+  }
+
+  @Test
+  void aProgramThatSignsAHashMustBeDeceivedDuringTheSession() {
+    Path real = dir.resolve("real");
+    Path lie = dir.resolve("lie");
+    String program = "--program=hash-in-signature";
+    run(0, "coercion", "record", real, "--answers", REAL, program);
+    assertTrue(run(1, "coercion", "forge", real, lie, "--answers", CLAIMED).contains("--claim"));
+    run(0, "coercion", "record", lie, "--answers", REAL, "--claim", CLAIMED, program);
+    assertTrue(run(0, "coercion", "check", lie).contains(CLAIMED));
+  }
+
+  @Test
+  void badInputGetsItsCause() throws IOException {
+    Path file = dir.resolve("file");
+    assertTrue(run(1, "coercion", "record", file, "--answers", "10").contains("has 18 questions"));
+    assertTrue(
+        run(1, "coercion", "record", file, "--answers", REAL, "--absent", "2,3,4,5")
+            .contains("too few"));
+    Files.writeString(file, "a letter");
+    assertTrue(run(1, "coercion", "check", file).contains("not a transcript"));
+    assertTrue(run(1, "coercion", "record", file, "--answers", REAL).contains("exists already"));
+    assertTrue(run(1, "secrecy", "--colluders", 8).contains("from 1 to 7"));
+  }
+
+  @Test
+  void threeColludersCanExplainAnyAnswersAndFourReadTheBallot() {
+    assertTrue(run(0, "secrecy", "--claim", CLAIMED).contains(CLAIMED + "  fits"));
+    assertTrue(
+        run(0, "secrecy", "--second-ballot").contains("Version 2: one authority reads nothing"));
+    assertTrue(run(1, "secrecy", "--colluders", "1,3,5,7").contains("They read the ballot"));
+  }
+}

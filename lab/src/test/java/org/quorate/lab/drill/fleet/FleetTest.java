@@ -1,0 +1,87 @@
+package org.quorate.lab.drill.fleet;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.lab.drill.Background;
+import org.quorate.lab.drill.Workloads;
+import org.quorate.lab.drill.report.Report;
+import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.lab.fixture.PortBlock;
+
+/** The commands for separate machines, with each host a range of loopback ports and a folder. */
+@Timeout(600)
+class FleetTest {
+  private static final PrintStream QUIET = new PrintStream(OutputStream.nullOutputStream());
+
+  @Test
+  void sharesOfTheLoadMergeIntoOneCheck(@TempDir Path folder) throws Exception {
+    Workload workload =
+        Workloads.steady(
+            4,
+            20,
+            "'faults': [{'at_s': 1, 'for_s': 1, 'kind': 'pause', 'target': 'replica:leader'}]");
+    List<Background<Boolean>> running = new ArrayList<>();
+    try (PortBlock ports = PortBlock.reserve()) {
+      StringBuilder hosts = new StringBuilder();
+      for (String roles :
+          List.of(
+              "replica replica replica replica authority authority authority load",
+              "authority authority authority authority replica:1 sequencer:1",
+              "authority:2 counter:2 shard:2",
+              "load")) {
+        hosts.append(ports.nextAddress()).append(' ').append(roles).append('\n');
+        roles.chars().filter(c -> c == ' ').forEach(_ -> ports.nextAddress());
+        ports.nextAddress();
+      }
+      PlanFolder.write(
+          folder.resolve("plan"),
+          workload.with("voters", "home"),
+          HostList.parse(hosts.toString(), 4));
+      PlanFolder plan = PlanFolder.read(folder.resolve("plan"));
+      for (Host host : plan.plan().nodeHosts()) {
+        running.add(new Background<>("nodes", () -> runNodes(plan, host, folder)));
+      }
+      for (Host host : plan.plan().loadHosts()) {
+        running.add(new Background<>("load", () -> runLoad(plan, host, folder)));
+      }
+
+      Report report = FleetCheck.run(plan, folder.resolve("out"), null, QUIET);
+
+      assertTrue(report.ok(), Summary.render(report));
+      assertNotNull(report.yes());
+      assertEquals(report.attempts().get("first").get("receipt"), report.ballots());
+      assertEquals(2, report.roles().get("voters").processes());
+      assertEquals(
+          Set.of("authority", "counter", "replica", "sequencer", "shard", "voters"),
+          report.roles().keySet());
+    } finally {
+      running.forEach(Background::close);
+    }
+  }
+
+  private static boolean runNodes(PlanFolder plan, Host host, Path folder) throws Exception {
+    NodeHost.run(plan, host.name(), dataOf(host, folder), QUIET);
+    return true;
+  }
+
+  private static boolean runLoad(PlanFolder plan, Host host, Path folder) throws Exception {
+    LoadHost.run(plan, host.name(), dataOf(host, folder), null, QUIET);
+    return true;
+  }
+
+  private static Path dataOf(Host host, Path folder) {
+    return folder.resolve(host.name().replace(':', '-'));
+  }
+}

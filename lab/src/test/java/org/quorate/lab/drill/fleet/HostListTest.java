@@ -1,0 +1,66 @@
+package org.quorate.lab.drill.fleet;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.lab.drill.cluster.NodeSpec;
+
+class HostListTest {
+  private static final String COMPLETE =
+      "a" + " replica".repeat(4) + "\nb" + " authority".repeat(7) + "\nc load # voters\n\n";
+
+  @Test
+  void rolesBecomeProcessesWithTheirOwnPorts() {
+    List<Host> hosts = HostList.parse(COMPLETE + "a:9000 replica:2 counter:3 shard:3 load", 4);
+    Host last = hosts.getLast();
+    assertEquals(
+        List.of("replica-2-worker-2", "authority-3-counter-1", "authority-3-shard-1"),
+        last.nodes().stream().map(NodeSpec::name).toList());
+    assertEquals(List.of("a:9006"), last.nodes().get(1).shards());
+    assertEquals(List.of(0, 0, 1, 2), hosts.stream().map(Host::loadShare).toList());
+  }
+
+  @Test
+  void withoutRolesEveryHostGetsWork() {
+    for (int count : new int[] {1, 2, 5, 30, 200}) {
+      String text =
+          IntStream.range(0, count).mapToObj(i -> "h" + i).collect(Collectors.joining("\n"));
+      for (Host host : HostList.parse(text, 10)) {
+        assertTrue(host.loadShare() > 0 || !host.nodes().isEmpty());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          d;reboot load             | must start with HOST
+          a load                    | needs port 7100
+          d replica:5               | no replica:5
+          d worker                  | the role "worker"
+          d counter:1 counter:1     | has a counter already
+          """)
+  void aBadLineIsNamed(String line, String expected) {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> HostList.parse(COMPLETE + line, 4))
+            .getMessage();
+    assertTrue(message.contains(expected), message);
+  }
+
+  @Test
+  void aMissingOrganisationIsNamed() {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> HostList.parse(COMPLETE, 7))
+            .getMessage();
+    assertTrue(message.contains("replica:5"), message);
+  }
+}

@@ -1,0 +1,15 @@
+package org.quorate.net;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a request came from.
+ *
+ * @param connection distinguishes the connections that this process has accepted
+ * @param pin the caller's proven TLS key. On a port for peers it is always one of theirs. On a
+ *     public port nodes have one, and so may anyone, so compare it with the definition
+ */
+public record Caller(long connection, @Nullable Pin pin) {
+  /** The caller of a request that has not been sent yet. */
+  public static final Caller NONE = new Caller(0, null);
+}

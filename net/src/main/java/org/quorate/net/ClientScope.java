@@ -1,0 +1,111 @@
+package org.quorate.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * A client with connections of its own, which shares only threads with the rest of its network. It
+ * is cheap enough to make one for each voter. Closing it closes its connections and nothing else.
+ */
+public final class ClientScope implements Network {
+  private record Lane(EventLoop loop, Map<Endpoint, Link> links) {}
+
+  private final HttpNetwork network;
+  private final Dialer dialer;
+  private final List<Lane> lanes;
+  private final boolean oneOfMany;
+  private final AtomicInteger made = new AtomicInteger();
+  private volatile boolean closed;
+
+  ClientScope(HttpNetwork network, Dialer dialer, List<EventLoop> loops, boolean oneOfMany) {
+    this.network = network;
+    this.dialer = dialer;
+    this.oneOfMany = oneOfMany;
+    lanes = loops.stream().map(loop -> new Lane(loop, new ConcurrentHashMap<>())).toList();
+  }
+
+  /** How many TLS connections it has made. */
+  public int connectionsMade() {
+    return made.get();
+  }
+
+  /** Starts to connect, so that a request that follows need not wait for the handshake. */
+  public void connect(Endpoint to) {
+    Link link = link(nearest(to.address().hashCode()), to);
+    EventLoops.run(link.loop, link::connect);
+  }
+
+  /** The caller's own loop if it is on one, which saves a hand-over; else one by server. */
+  private Lane nearest(int spread) {
+    for (Lane lane : lanes) {
+      if (lane.loop().inEventLoop()) {
+        return lane;
+      }
+    }
+    return lanes.get(Math.floorMod(spread + Thread.currentThread().threadId(), lanes.size()));
+  }
+
+  private Link link(Lane lane, Endpoint to) {
+    Link link = lane.links().get(to);
+    return link != null
+        ? link
+        : lane.links().computeIfAbsent(to, _ -> new Link(this, lane.loop(), to));
+  }
+
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    return link(nearest(to.address().hashCode()), to).send(request, timeout);
+  }
+
+  @Override
+  public void tell(Endpoint to, Request request) {
+    if (dialer.hasKey() && OneWay.fits(request)) {
+      // Always by the same connection, which keeps them in order.
+      link(lanes.get(Math.floorMod(to.address().hashCode(), lanes.size())), to).tell(request);
+    } else {
+      Network.super.tell(to, request);
+    }
+  }
+
+  @Override
+  public Cancel after(Duration delay, Runnable task) {
+    return EventLoops.after(nearest(0).loop(), delay, task);
+  }
+
+  @Override
+  public Listener listen(ListenOptions options, Handler handler) {
+    return network.listen(options, handler);
+  }
+
+  void dial(
+      EventLoop loop, Endpoint to, Consumer<Channel> connected, Consumer<Unreachable> failed) {
+    dialer.dial(
+        loop,
+        to,
+        oneOfMany,
+        channel -> {
+          made.incrementAndGet();
+          connected.accept(channel);
+        },
+        failed);
+  }
+
+  boolean isClosed() {
+    return closed || network.isClosed();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    for (Lane lane : lanes) {
+      EventLoops.run(lane.loop(), () -> lane.links().values().forEach(Link::close));
+    }
+  }
+}

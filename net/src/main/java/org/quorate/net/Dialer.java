@@ -1,0 +1,203 @@
+package org.quorate.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a network's outgoing connections: it finds the addresses, connects and checks the key. */
+final class Dialer {
+  private static final int CONNECT_TIMEOUT_MS = 1500;
+  private static final int LOOPBACK_SOURCES = 250;
+  private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
+
+  /** Finds all of a host name's addresses. It may block. */
+  interface Resolver {
+    InetAddress[] resolve(String host) throws UnknownHostException;
+  }
+
+  final AtomicLong shortages = new AtomicLong();
+  private final @Nullable TlsIdentity identity;
+  private final Resolver resolver;
+  private final Map<Pin, SslContext> contexts = new ConcurrentHashMap<>();
+
+  /** For each name, the address that last worked, which is tried first. */
+  private final Map<String, InetAddress> working = new ConcurrentHashMap<>();
+
+  private final AtomicInteger sources = new AtomicInteger();
+
+  Dialer(@Nullable TlsIdentity identity, Resolver resolver) {
+    this.identity = identity;
+    this.resolver = resolver;
+  }
+
+  boolean hasKey() {
+    return identity != null;
+  }
+
+  /**
+   * Gives a channel whose handshake is done, or why the last address failed, on the loop.
+   *
+   * @param spread whether to vary the source address on loopback, where one has too few ports
+   */
+  void dial(
+      EventLoop loop,
+      Endpoint to,
+      boolean spread,
+      Consumer<Channel> made,
+      Consumer<Unreachable> failed) {
+    Attempt attempt = new Attempt(loop, to, spread, made, failed);
+    try {
+      var address = Addresses.parse(to.address());
+      InetAddress literal = address.literal();
+      if (literal != null) {
+        attempt.connect(List.of(literal), address.port());
+      } else {
+        EventLoops.BLOCKING.execute(() -> attempt.resolve(address));
+      }
+    } catch (RuntimeException e) {
+      attempt.fail(e);
+    }
+  }
+
+  private final class Attempt {
+    private final EventLoop loop;
+    private final Endpoint to;
+    private final boolean spread;
+    private final Consumer<Channel> made;
+    private final Consumer<Unreachable> failed;
+
+    Attempt(
+        EventLoop loop,
+        Endpoint to,
+        boolean spread,
+        Consumer<Channel> made,
+        Consumer<Unreachable> failed) {
+      this.loop = loop;
+      this.to = to;
+      this.spread = spread;
+      this.made = made;
+      this.failed = failed;
+    }
+
+    void resolve(Addresses.HostAndPort address) {
+      try {
+        List<InetAddress> all = new ArrayList<>(List.of(resolver.resolve(address.host())));
+        InetAddress last = working.get(to.address());
+        if (last != null && all.remove(last)) {
+          all.addFirst(last);
+        }
+        EventLoops.run(loop, () -> connect(all, address.port()));
+      } catch (UnknownHostException e) {
+        EventLoops.run(loop, () -> fail(e));
+      }
+    }
+
+    void connect(List<InetAddress> addresses, int port) {
+      InetAddress address = addresses.getFirst();
+      Consumer<Throwable> next =
+          failure -> {
+            if (addresses.size() > 1) {
+              connect(addresses.subList(1, addresses.size()), port);
+            } else {
+              fail(failure);
+            }
+          };
+      Channel channel;
+      try {
+        channel = EventLoops.newSocket();
+      } catch (ChannelException e) {
+        fail(e);
+        return;
+      }
+      channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
+      var _ = loop.register(channel);
+      channel
+          .connect(new InetSocketAddress(address, port), source(channel, address))
+          .addListener(
+              connected -> {
+                if (connected.isSuccess()) {
+                  shakeHands(channel, address, port, next);
+                } else {
+                  var _ = channel.close();
+                  next.accept(connected.cause());
+                }
+              });
+    }
+
+    private @Nullable InetSocketAddress source(Channel channel, InetAddress address) {
+      if (!spread
+          || !EventLoops.EPOLL
+          || !(address instanceof Inet4Address)
+          || !address.isLoopbackAddress()) {
+        return null;
+      }
+      channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
+      String source = "127.0.1." + (1 + Math.floorMod(sources.getAndIncrement(), LOOPBACK_SOURCES));
+      return new InetSocketAddress(InetAddress.ofLiteral(source), 0);
+    }
+
+    private void shakeHands(
+        Channel channel, InetAddress address, int port, Consumer<Throwable> next) {
+      SslHandler tls =
+          contexts
+              .computeIfAbsent(to.pin(), pin -> Tls.client(pin, identity))
+              .newHandler(channel.alloc(), hasKey() ? Tls.PEER_NAME : Tls.PINNED_NAME, port);
+      ChannelHandler quiet = new Quiet();
+      tls.handshakeFuture()
+          .addListener(
+              done -> {
+                if (done.isSuccess()) {
+                  working.put(to.address(), address);
+                  channel.pipeline().remove(quiet);
+                  made.accept(channel);
+                } else {
+                  EventLoops.cut(channel);
+                  next.accept(done.cause());
+                }
+              });
+      channel.pipeline().addLast(quiet).addFirst("tls", tls);
+    }
+
+    void fail(Throwable cause) {
+      Unreachable failure = Unreachable.of(to, cause);
+      if (failure.local() && shortages.getAndIncrement() == 0) {
+        LOG.warn("this process has run out of files or ports: {}", failure.getMessage());
+      }
+      failed.accept(failure);
+    }
+  }
+
+  /** A failed handshake is reported by its future, so Netty need not log it too. */
+  private static final class Quiet extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      EventLoops.cut(context.channel());
+    }
+  }
+
+  /** Call it once the loops have stopped. */
+  void release() {
+    contexts.keySet().forEach(pin -> ReferenceCountUtil.release(contexts.remove(pin)));
+  }
+}

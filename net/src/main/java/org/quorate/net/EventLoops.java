@@ -1,0 +1,113 @@
+package org.quorate.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Some network threads, on epoll where Netty has it and on the JDK's selectors elsewhere. */
+final class EventLoops {
+  static {
+    // Its stack traces cost more than a small exchange. The property turns it on for a hunt.
+    if (System.getProperty("io.netty.leakDetection.level") == null) {
+      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+  }
+
+  static final boolean EPOLL = Epoll.isAvailable();
+
+  /** For what may block: looking up a name, or reading a file. */
+  static final Executor BLOCKING = task -> Thread.ofVirtual().name("net-blocking").start(task);
+
+  private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
+
+  private final EventLoopGroup group;
+  private final List<EventLoop> loops = new ArrayList<>();
+
+  EventLoops(String name, int threads) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory(name),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group.forEach(loop -> loops.add((EventLoop) loop));
+  }
+
+  List<EventLoop> all() {
+    return loops;
+  }
+
+  static Channel newSocket() {
+    return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static ServerChannel newServerSocket() {
+    return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /** Runs a task later, on the loop. False if the loop has shut down. */
+  static boolean run(EventLoop loop, Runnable task) {
+    try {
+      loop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Never fires once the loop has shut down. */
+  static Cancel after(EventLoop loop, Duration delay, Runnable task) {
+    Runnable logged =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            LOG.error("a network task failed", e);
+          }
+        };
+    try {
+      var timer = loop.schedule(logged, TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException e) {
+      return () -> {};
+    }
+  }
+
+  /** Closes at once and drops what is unsent, where a polite close would wait for the reader. */
+  static void cut(Channel channel) {
+    ChannelHandlerContext lowest = channel.pipeline().firstContext();
+    var _ = lowest == null ? channel.close() : lowest.close();
+  }
+
+  /** Waits a while for something to end, unless that would hold up an event loop. */
+  static void await(Future<?> done) {
+    if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
+      done.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+
+  Future<?> shutDown() {
+    return group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+  }
+}

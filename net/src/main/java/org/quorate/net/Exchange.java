@@ -1,0 +1,189 @@
+package org.quorate.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request at a server: it is read within its limits, handed to the handler and answered. The
+ * two versions of HTTP supply the writing. All but {@link #reply} is confined to the connection's
+ * loop.
+ */
+abstract class Exchange {
+  /** A body must arrive whole this soon after its headers. */
+  static final Duration BODY_TIMEOUT = Duration.ofSeconds(10);
+
+  final ServerConnection connection;
+  private final Exchanges port;
+  private final Connections.Account account;
+  private final String method;
+  private final String path;
+  private final @Nullable String range;
+  private final long startedAt = System.nanoTime();
+  private @Nullable Body body = new Body();
+  private long heldForRequest;
+  private boolean arriving;
+  private boolean closed;
+
+  Exchange(ServerConnection connection, String method, String target, @Nullable String range) {
+    this.connection = connection;
+    this.port = connection.exchanges();
+    this.account = connection.account;
+    this.method = method;
+    this.path = target.indexOf('?') < 0 ? target : target.substring(0, target.indexOf('?'));
+    this.range = range;
+    connection.open++;
+    connection.touch();
+  }
+
+  abstract void writeHead(Response response, long length);
+
+  /** The future completes once the socket has taken the bytes. */
+  abstract ChannelFuture writeBody(ByteBuf piece, boolean last);
+
+  abstract void reset();
+
+  /** The headers have come, and a body is to follow. */
+  void expectBody() {
+    arriving = true;
+    connection.arriving++;
+    holdForRequest(Exchanges.STREAM_BYTES);
+  }
+
+  private void holdForRequest(long bytes) {
+    heldForRequest += bytes;
+    account.hold(bytes);
+  }
+
+  void add(ByteBuf chunk, boolean last) {
+    if (body != null) {
+      int length = chunk.readableBytes();
+      boolean wholeAtOnce = last && body.length() == 0 && length <= Exchanges.SMALL_BYTES;
+      body.add(chunk);
+      long total = port.arriving.addAndGet(length);
+      if (body.length() > connection.maxBodyBytes()) {
+        refuse(Response.text(413, "the body is over " + connection.maxBodyBytes() + " bytes"));
+      } else if (!wholeAtOnce && Exchanges.tooMuch(account, total)) {
+        refuse(Response.busy(Exchanges.RETRY));
+      } else if (!last) {
+        holdForRequest((long) Exchanges.CHUNK_BYTES + length);
+      }
+    }
+    if (last) {
+      dispatch();
+    }
+  }
+
+  /** A refused client gets as long again to read the answer. */
+  void expire(long now) {
+    if (arriving && now - startedAt > 2 * BODY_TIMEOUT.toNanos()) {
+      reset();
+    } else if (arriving && now - startedAt > BODY_TIMEOUT.toNanos()) {
+      refuse(Response.text(408, "the request took too long to arrive"));
+    }
+  }
+
+  /** Answers before the body has ended. It still counts, until it ends or is reset. */
+  void refuse(Response response) {
+    if (stopReading() != null) {
+      reply(response);
+    }
+  }
+
+  private @Nullable Body stopReading() {
+    Body read = body;
+    body = null;
+    if (read != null && read.length() > 0) {
+      port.arriving.addAndGet(-read.length());
+    }
+    return read;
+  }
+
+  private @Nullable Body requestOver() {
+    if (arriving) {
+      arriving = false;
+      connection.arriving--;
+      account.release(heldForRequest);
+    }
+    return stopReading();
+  }
+
+  /** The request has arrived whole. */
+  void dispatch() {
+    Body read = requestOver();
+    if (read != null && !account.closed()) {
+      Map<String, String> headers = range == null ? Map.of() : Map.of("range", range);
+      port.handle(
+          new Request(method, path, read.bytes(), headers, connection.caller()), this::reply);
+    }
+  }
+
+  /** It has been answered, reset, or lost with its connection. */
+  void close() {
+    if (!closed) {
+      closed = true;
+      requestOver();
+      connection.open--;
+      connection.touch();
+    }
+  }
+
+  boolean isClosed() {
+    return closed || account.closed();
+  }
+
+  /** A large answer counts from here, on its maker's thread, since the loop may be far behind. */
+  private void reply(Response response) {
+    if (account.closed()) {
+      return;
+    }
+    int large = response.body().length > Exchanges.SMALL_BYTES ? response.body().length : 0;
+    if (large > 0 && Exchanges.tooMuch(account, port.leaving.get())) {
+      reply(Response.busy(Exchanges.RETRY));
+      return;
+    }
+    if (large > 0) {
+      port.leaving.addAndGet(large);
+      account.hold(large);
+    }
+    EventLoop loop = connection.channel.eventLoop();
+    if (loop.inEventLoop()) {
+      write(response, large);
+    } else {
+      EventLoops.run(loop, () -> write(response, large));
+    }
+  }
+
+  private void write(Response response, int large) {
+    if (isClosed() || method.equals("HEAD")) {
+      releaseLarge(large);
+      writeWhole(new Response(response.status(), response.type(), new byte[0], response.headers()));
+    } else if (response.file() != null) {
+      Download.ofFile(this, response, response.file(), range);
+    } else if (large > 0) {
+      Download.ofBytes(this, response, () -> releaseLarge(large));
+    } else {
+      writeWhole(response);
+    }
+  }
+
+  private void releaseLarge(int bytes) {
+    port.leaving.addAndGet(-bytes);
+    account.release(bytes);
+  }
+
+  void writeWhole(Response response) {
+    if (!isClosed()) {
+      int held = Exchanges.STREAM_BYTES + response.body().length;
+      writeHead(response, response.body().length);
+      account.hold(held);
+      writeBody(Unpooled.wrappedBuffer(response.body()), true)
+          .addListener(_ -> account.release(held));
+      connection.flushSoon();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.quorate.net;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.base.Overloaded;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the requests of one port share: its handler, and its limits on memory. */
+final class Exchanges {
+  /** Bodies that are still arriving, and responses not yet taken, may hold this much in all. */
+  static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+  /** A message of this size or less is never refused for that reason, so that voters get by. */
+  static final int SMALL_BYTES = 16 << 10;
+
+  /** Nor is one of a connection that holds less than this, so that none can shut others out. */
+  private static final int SHARE_BYTES = 1 << 20;
+
+  /** What one request counts for, and one more piece of its body. */
+  static final int STREAM_BYTES = 4 << 10;
+
+  static final int CHUNK_BYTES = 128;
+
+  /** The most that a file counts for while it is being sent. */
+  static final int DOWNLOAD_BYTES = 256 << 10;
+
+  static final Duration RETRY = Duration.ofMillis(200);
+
+  private static final String ALLOW_ORIGIN = "access-control-allow-origin";
+  private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
+  private static final Response PREFLIGHT =
+      Response.bytes(204, new byte[0])
+          .withHeader("access-control-allow-methods", "GET, POST")
+          .withHeader("access-control-allow-headers", "content-type, range")
+          .withHeader("access-control-max-age", "7200");
+
+  final ListenOptions options;
+  final Connections connections = new Connections();
+  final AtomicLong arriving = new AtomicLong();
+  final AtomicLong leaving = new AtomicLong();
+  private final Handler handler;
+
+  Exchanges(ListenOptions options, Handler handler) {
+    this.options = options;
+    this.handler = handler;
+  }
+
+  static boolean tooMuch(Connections.Account account, long buffered) {
+    return buffered
+        > (account.held() < SHARE_BYTES ? Connections.MAX_HELD_BYTES : MAX_BUFFERED_BYTES);
+  }
+
+  /** Gives the handler's answer, or a refusal in place of its failure, on any thread. */
+  void handle(Request request, Consumer<Response> reply) {
+    CompletableFuture<Response> answer;
+    try {
+      answer = request.method().equals("OPTIONS") ? PREFLIGHT.now() : handler.handle(request);
+    } catch (RuntimeException e) {
+      answer = CompletableFuture.failedFuture(e);
+    }
+    Futures.then(
+        answer,
+        (response, failure) -> reply.accept(response == null ? refusal(failure) : response));
+  }
+
+  private static Response refusal(@Nullable Throwable failure) {
+    return switch (failure) {
+      case Overloaded full -> Response.busy(RETRY, String.valueOf(full.getMessage()));
+      case IllegalArgumentException bad -> Response.text(400, String.valueOf(bad.getMessage()));
+      case null, default -> {
+        LOG.error("a request handler failed", failure);
+        yield Response.text(500, "internal error");
+      }
+    };
+  }
+
+  /** Gives each header of a response but its length. */
+  void headers(Response response, BiConsumer<String, String> header) {
+    header.accept("content-type", response.type());
+    response
+        .headers()
+        .forEach(
+            (name, value) -> {
+              // A response that was itself received has these among its headers.
+              if (!name.equals("content-type")
+                  && !name.equals("content-length")
+                  && !ALLOW_ORIGIN.equals(name)) {
+                header.accept(name, value);
+              }
+            });
+    if (options.peers() == null) {
+      header.accept(ALLOW_ORIGIN, "*");
+      if (response.status() != 200 || !response.headers().isEmpty()) {
+        header.accept("access-control-expose-headers", "*");
+      }
+      if (response.status() != 200) {
+        header.accept("x-content-type-options", "nosniff");
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.quorate.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A bound port. It deals its connections out to all its event loops in turn. */
+final class HttpListener implements Listener {
+  private static final int BACKLOG = 8192;
+  private static final int ACCEPTS_PER_TURN = 128;
+  private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
+  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
+
+  private final ServerChannel socket = EventLoops.newServerSocket();
+  private final ConnectionLimit limit;
+  private final ServerKeys keys;
+  private final List<PortLoop> loops;
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private int port;
+
+  private HttpListener(
+      List<EventLoop> threads, ListenOptions options, Handler handler, ConnectionLimit limit) {
+    this.limit = limit;
+    keys = new ServerKeys(options);
+    Exchanges exchanges = new Exchanges(options, handler);
+    loops = threads.stream().map(loop -> new PortLoop(loop, exchanges, keys, limit)).toList();
+  }
+
+  static HttpListener bind(
+      List<EventLoop> threads, ListenOptions options, Handler handler, ConnectionLimit limit) {
+    InetSocketAddress local = local(options);
+    HttpListener listener = new HttpListener(threads, options, handler, limit);
+    ServerChannel socket = listener.socket;
+    socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+    socket.pipeline().addLast(listener.new Acceptor());
+    threads.getFirst().register(socket).syncUninterruptibly();
+    Throwable failure = socket.bind(local).awaitUninterruptibly().cause();
+    if (failure != null) {
+      listener.close();
+      throw new IllegalStateException(
+          "cannot listen on %s: %s"
+              .formatted(
+                  Objects.requireNonNullElse(options.local(), options.address()),
+                  failure.getMessage()),
+          failure);
+    }
+    listener.port = ((InetSocketAddress) socket.localAddress()).getPort();
+    if (options.publicCertificate() != null) {
+      listener.watchCertificate();
+    }
+    return listener;
+  }
+
+  private static InetSocketAddress local(ListenOptions options) {
+    var address = Addresses.parse(Objects.requireNonNullElse(options.local(), options.address()));
+    InetAddress literal = address.literal();
+    boolean loopback =
+        literal == null ? address.host().equals("localhost") : literal.isLoopbackAddress();
+    return loopback || options.local() != null
+        ? new InetSocketAddress(address.host(), address.port())
+        : new InetSocketAddress(address.port());
+  }
+
+  private void watchCertificate() {
+    if (!closed.get()) {
+      EventLoops.BLOCKING.execute(keys::refresh);
+      EventLoops.after(socket.eventLoop(), RENEWAL_CHECK, this::watchCertificate);
+    }
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private int next;
+    private boolean warned;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      Channel channel = (Channel) accepted;
+      if (!limit.tryOpen()) {
+        HandshakeQueue.SHED.increment();
+        context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
+        return;
+      }
+      next = (next + 1) % loops.size();
+      PortLoop taker = loops.get(next);
+      if (!EventLoops.run(taker.loop, () -> taker.adopt(channel))) {
+        limit.closed();
+        context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
+      }
+    }
+
+    /** Most likely the process is out of files. The kernel keeps the callers meanwhile. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!warned) {
+        warned = true;
+        LOG.warn("cannot accept a connection on port {}: {}", port, cause.getMessage());
+      }
+      socket.config().setAutoRead(false);
+      EventLoops.after(socket.eventLoop(), ACCEPT_PAUSE, () -> socket.config().setAutoRead(true));
+    }
+  }
+
+  @Override
+  public int port() {
+    return port;
+  }
+
+  @Override
+  public void close() {
+    if (closed.getAndSet(true) || socket.eventLoop().isShuttingDown()) {
+      return;
+    }
+    EventLoops.await(socket.close());
+    AtomicInteger left = new AtomicInteger(loops.size());
+    for (PortLoop each : loops) {
+      Runnable close =
+          () -> {
+            each.close();
+            if (left.decrementAndGet() == 0) {
+              keys.release();
+            }
+          };
+      EventLoops.await(each.loop.submit(close));
+    }
+  }
+}

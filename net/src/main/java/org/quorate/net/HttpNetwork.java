@@ -1,0 +1,100 @@
+package org.quorate.net;
+
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The real network: HTTP/2 over pinned TLS, with one connection per event loop and server. */
+public final class HttpNetwork implements Network {
+  /** Cores for each thread that talks to peers: their messages are few and large. */
+  private static final int CORES_PER_PEER_LOOP = 4;
+
+  private final EventLoops loops;
+  private final @Nullable EventLoops publicLoops;
+  private final Dialer dialer;
+  private final ClientScope shared;
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger scopes = new AtomicInteger();
+  private volatile boolean closed;
+
+  HttpNetwork(Dialer dialer, int threads, int publicThreads) {
+    this.dialer = dialer;
+    loops = new EventLoops("net", threads);
+    publicLoops = publicThreads == 0 ? null : new EventLoops("net-public", publicThreads);
+    shared = new ClientScope(this, dialer, loops.all(), false);
+  }
+
+  /** For a client, which presents no key. */
+  public static HttpNetwork client(int threads) {
+    return new HttpNetwork(new Dialer(null, InetAddress::getAllByName), threads, 0);
+  }
+
+  /**
+   * For a node, which proves its key to every server. Its public ports get a thread for each core.
+   * Its peer ports and its own requests have other threads, so that a crowd cannot hold them up.
+   */
+  public static HttpNetwork node(TlsIdentity identity, int cores) {
+    Dialer dialer = new Dialer(identity, InetAddress::getAllByName);
+    return new HttpNetwork(dialer, Math.ceilDiv(cores, CORES_PER_PEER_LOOP), cores);
+  }
+
+  /** A client that shares one of these threads, and no connection. */
+  public ClientScope withOwnConnections() {
+    int turn = Math.floorMod(scopes.getAndIncrement(), loops.all().size());
+    return new ClientScope(this, dialer, List.of(loops.all().get(turn)), true);
+  }
+
+  /** How many connections were not made because this machine ran out of files or ports. */
+  public long shortages() {
+    return dialer.shortages.get();
+  }
+
+  @Override
+  public Listener listen(ListenOptions options, Handler handler) {
+    return listen(
+        options,
+        handler,
+        options.peers() == null ? ConnectionLimit.PUBLIC : ConnectionLimit.forPeers());
+  }
+
+  Listener listen(ListenOptions options, Handler handler, ConnectionLimit limit) {
+    EventLoops serving = options.peers() == null && publicLoops != null ? publicLoops : loops;
+    Listener listener = HttpListener.bind(serving.all(), options, handler, limit);
+    listeners.add(listener);
+    return listener;
+  }
+
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    return shared.send(to, request, timeout);
+  }
+
+  @Override
+  public void tell(Endpoint to, Request request) {
+    shared.tell(to, request);
+  }
+
+  @Override
+  public Cancel after(Duration delay, Runnable task) {
+    return shared.after(delay, task);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    listeners.forEach(Listener::close);
+    shared.close();
+    if (publicLoops != null) {
+      EventLoops.await(publicLoops.shutDown());
+    }
+    EventLoops.await(loops.shutDown().addListener(_ -> dialer.release()));
+  }
+}

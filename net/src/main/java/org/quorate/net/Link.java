@@ -1,0 +1,239 @@
+package org.quorate.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+
+/** One event loop's connection to one server, made again when lost. Its state is that loop's. */
+final class Link {
+  /** After a failed attempt to connect, requests fail at once for this long. */
+  private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
+
+  /** A connection that has been silent for this long is pinged, by the next request. */
+  private static final Duration QUIET = Duration.ofSeconds(1);
+
+  /**
+   * It is replaced if it stays silent this much longer: TCP's own back-off outlasts a partition.
+   */
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Half of a server's limit on streams, so that it refuses none. */
+  static final int MAX_UNANSWERED = Http2Codec.MAX_STREAMS / 2;
+
+  /** One-way messages are dropped while this much of them waits for a stalled peer. */
+  static final int MAX_UNTOLD_BYTES = 16 << 20;
+
+  private static final int MESSAGE_BYTES = 256;
+
+  final EventLoop loop;
+  final Endpoint to;
+  private final ClientScope scope;
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private final AtomicLong untoldBytes = new AtomicLong();
+  private final Set<Call> unsent = new LinkedHashSet<>();
+  private final List<Request> untold = new ArrayList<>();
+  private final Set<Call> patient = new HashSet<>();
+
+  /** Those that are open: the current one, and any that the server is closing. */
+  private final List<Http2Client> connections = new ArrayList<>(1);
+
+  private @Nullable Http2Client current;
+  private @Nullable Unreachable refusal;
+  private long refusedAt;
+  private boolean connecting;
+  private boolean pinging;
+
+  Link(ClientScope scope, EventLoop loop, Endpoint to) {
+    this.scope = scope;
+    this.loop = loop;
+    this.to = to;
+  }
+
+  CompletableFuture<Response> send(Request request, Duration timeout) {
+    if (unanswered.get() >= MAX_UNANSWERED) {
+      return CompletableFuture.failedFuture(
+          new Unreachable(to + ": too many requests are unanswered", true));
+    }
+    unanswered.incrementAndGet();
+    Call call = new Call(this, request, timeout);
+    return EventLoops.run(loop, () -> start(call))
+        ? call.result
+        : CompletableFuture.failedFuture(closed());
+  }
+
+  private static Unreachable closed() {
+    return new Unreachable("the network is closed", false);
+  }
+
+  private void start(Call call) {
+    if (call.request.patient()) {
+      patient.add(call);
+      Futures.then(
+          call.result,
+          (_, _) -> {
+            if (call.result.isCancelled()) {
+              EventLoops.run(loop, () -> call.fail("it was cancelled", false));
+            }
+          });
+    }
+    call.watchTime();
+    if (call.result.isDone()) {
+      call.fail("it was cancelled", false);
+    } else {
+      dispatch(call);
+    }
+  }
+
+  void dispatch(Call call) {
+    Http2Client open = usable();
+    if (open != null) {
+      open.send(call);
+    } else {
+      unsent.add(call);
+      connect();
+    }
+  }
+
+  void tell(Request request) {
+    if (untoldBytes.get() < MAX_UNTOLD_BYTES) {
+      untoldBytes.addAndGet(weight(request));
+      EventLoops.run(loop, () -> write(request));
+    }
+  }
+
+  private static long weight(Request request) {
+    return (long) MESSAGE_BYTES + request.body().length;
+  }
+
+  private void write(Request request) {
+    Http2Client open = usable();
+    if (open != null) {
+      long weight = weight(request);
+      open.tell(request).addListener(_ -> untoldBytes.addAndGet(-weight));
+    } else {
+      untold.add(request);
+      connect();
+    }
+  }
+
+  void ended(Call call) {
+    unanswered.decrementAndGet();
+    if (!unsent.isEmpty()) {
+      unsent.remove(call);
+    }
+    if (call.request.patient()) {
+      patient.remove(call);
+    }
+  }
+
+  void progressed(Http2Client connection, int stream, int bytes) {
+    if (!patient.isEmpty()) {
+      for (Call call : patient) {
+        if (connection.equals(call.connection) && call.stream >= stream) {
+          call.progressed(bytes);
+        }
+      }
+    }
+  }
+
+  private @Nullable Http2Client usable() {
+    Http2Client open = current;
+    if (open != null && !pinging && System.nanoTime() - open.heardAt() > QUIET.toNanos()) {
+      ping(open);
+    }
+    return open;
+  }
+
+  private void ping(Http2Client pinged) {
+    pinging = true;
+    long sentAt = System.nanoTime();
+    pinged.ping();
+    EventLoops.after(
+        loop,
+        PING_TIMEOUT,
+        () -> {
+          pinging = false;
+          if (pinged.heardAt() - sentAt < 0) {
+            EventLoops.cut(pinged.channel);
+          }
+        });
+  }
+
+  /** Starts a connection, unless there is one or one is on its way. */
+  void connect() {
+    if (scope.isClosed()) {
+      failUnsent(closed());
+    } else if (refusal != null && System.nanoTime() - refusedAt < RECONNECT_PAUSE.toNanos()) {
+      failUnsent(refusal);
+    } else if (current == null && !connecting) {
+      connecting = true;
+      scope.dial(loop, to, this::connected, this::refused);
+    }
+  }
+
+  private void connected(Channel channel) {
+    connecting = false;
+    if (scope.isClosed()) {
+      EventLoops.cut(channel);
+      return;
+    }
+    Http2Client made = new Http2Client(this, channel);
+    current = made;
+    connections.add(made);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              forget(made);
+              connections.remove(made);
+            });
+    drain(untold).forEach(this::write);
+    drain(unsent).forEach(this::dispatch);
+    // At once, so that the first requests share a packet with the end of the handshake.
+    made.flush();
+  }
+
+  private void refused(Unreachable failure) {
+    connecting = false;
+    refusal = failure;
+    refusedAt = System.nanoTime();
+    failUnsent(failure);
+  }
+
+  private void failUnsent(Unreachable failure) {
+    drain(untold).forEach(request -> untoldBytes.addAndGet(-weight(request)));
+    drain(unsent).forEach(call -> call.fail(failure));
+  }
+
+  private static <T> List<T> drain(Collection<T> waiting) {
+    List<T> all = List.copyOf(waiting);
+    waiting.clear();
+    return all;
+  }
+
+  void forget(Http2Client lost) {
+    if (lost.equals(current)) {
+      current = null;
+    }
+  }
+
+  /** Call it on the loop, once the scope is closed. */
+  void close() {
+    failUnsent(closed());
+    for (Http2Client open : List.copyOf(connections)) {
+      open.flush();
+      EventLoops.cut(open.channel);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.quorate.net;
+
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to listen. A loopback address binds that address alone; any other binds its port on all
+ * interfaces, since a published name is often not a local one.
+ *
+ * @param peers the only TLS keys that may connect, or null to accept anyone
+ */
+public record ListenOptions(
+    String address,
+    TlsIdentity identity,
+    int maxBodyBytes,
+    @Nullable Set<Pin> peers,
+    @Nullable PublicCertificate publicCertificate,
+    Set<Pin> knownPeers,
+    BooleanSupplier crowded,
+    @Nullable String local) {
+  /** The largest body that a known peer may send to a public port. */
+  public static final int PEER_BODY_BYTES = 4 << 20;
+
+  public ListenOptions(
+      String address,
+      TlsIdentity identity,
+      int maxBodyBytes,
+      @Nullable Set<Pin> peers,
+      @Nullable PublicCertificate publicCertificate) {
+    this(address, identity, maxBodyBytes, peers, publicCertificate, Set.of(), () -> false, null);
+  }
+
+  /** HTTPS for anyone, pages of any origin included. */
+  public static ListenOptions open(String address, TlsIdentity identity, int maxBodyBytes) {
+    return new ListenOptions(address, identity, maxBodyBytes, null, null);
+  }
+
+  /** Mutual TLS for the given keys only. */
+  public static ListenOptions peers(
+      String address, TlsIdentity identity, int maxBodyBytes, Set<Pin> allowed) {
+    return new ListenOptions(address, identity, maxBodyBytes, Set.copyOf(allowed), null);
+  }
+
+  /**
+   * Shows this certificate to everyone but Quorate's own clients, which still get the pinned key.
+   */
+  public ListenOptions withPublicCertificate(Path chainPem, Path keyPem) {
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        new PublicCertificate(chainPem, keyPem),
+        knownPeers,
+        crowded,
+        local);
+  }
+
+  /** On a public port, callers who prove these keys keep their connections, whatever the load. */
+  public ListenOptions withKnownPeers(Set<Pin> pins) {
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        Set.copyOf(pins),
+        crowded,
+        local);
+  }
+
+  /** While this is true, strangers' handshakes wait. It is asked often, on event loops. */
+  public ListenOptions withCrowding(BooleanSupplier busy) {
+    return new ListenOptions(
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy, local);
+  }
+
+  public ListenOptions publishedAt(String other) {
+    return new ListenOptions(
+        other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, local);
+  }
+
+  /** Binds exactly this {@code host:port} in place of the published address. */
+  public ListenOptions boundTo(String other) {
+    return new ListenOptions(
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, other);
+  }
+}

@@ -1,0 +1,76 @@
+package org.quorate.net;
+
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The certificate that browsers are shown, from two PEM files. It follows the files, so a renewal
+ * needs no restart. While they do not make a pair, as in the middle of one, the last pair stays.
+ */
+public final class PublicCertificate {
+  private static final Logger LOG = LoggerFactory.getLogger(PublicCertificate.class);
+
+  private final Path chainFile;
+  private final Path keyFile;
+  private volatile CertifiedKey current;
+  private List<Object> versions;
+
+  /** Throws IllegalArgumentException unless the files hold a chain and its key. */
+  public PublicCertificate(Path chainFile, Path keyFile) {
+    this.chainFile = chainFile;
+    this.keyFile = keyFile;
+    versions = versions();
+    current = CertifiedKey.read(chainFile, keyFile);
+  }
+
+  CertifiedKey current() {
+    return current;
+  }
+
+  /** Reads the files again if either has changed. */
+  synchronized void refresh() {
+    List<Object> found = versions();
+    if (!found.equals(versions)) {
+      versions = found;
+      try {
+        current = CertifiedKey.read(chainFile, keyFile);
+        LOG.info("now showing the renewed certificate, which expires at {}", expires());
+      } catch (IllegalArgumentException e) {
+        LOG.warn("keeping the old certificate: {}", e.getMessage());
+      }
+    }
+  }
+
+  private List<Object> versions() {
+    return Stream.of(chainFile.toFile(), keyFile.toFile())
+        .<Object>map(file -> List.of(file.lastModified(), file.length(), file.canRead()))
+        .toList();
+  }
+
+  public Instant expires() {
+    return current.leaf().getNotAfter().toInstant();
+  }
+
+  /** Whether a browser that asks for this {@code host:port} would accept its dates and its name. */
+  public Health health(String address, Instant now) {
+    X509Certificate leaf = current.leaf();
+    String host = Addresses.parse(address).host();
+    if (now.isAfter(expires())) {
+      return bad("expired at " + expires());
+    }
+    if (now.isBefore(leaf.getNotBefore().toInstant())) {
+      return bad("is not valid before " + leaf.getNotBefore().toInstant());
+    }
+    return current.covers(host) ? Health.READY : bad("is for " + current.names() + ", not " + host);
+  }
+
+  private static Health bad(String why) {
+    return new Health(
+        Health.State.BAD_CERTIFICATE, "its certificate " + why + ", so browsers refuse it");
+  }
+}

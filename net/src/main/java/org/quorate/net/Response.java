@@ -1,0 +1,103 @@
+package org.quorate.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+
+/**
+ * An HTTP response. Header names are in lower case.
+ *
+ * @param file on a server, a file to stream in place of the body; a Range header is honoured
+ */
+public record Response(
+    int status, String type, byte[] body, Map<String, String> headers, @Nullable Path file) {
+  public static final String BINARY = "application/octet-stream";
+  public static final String TEXT = "text/plain; charset=utf-8";
+  public static final String JSON = "application/json";
+
+  /** Retry-After counts whole seconds, which is too coarse for shedding load. */
+  static final String RETRY_AFTER_MS = "retry-after-ms";
+
+  private static final String QUEUE = "queue";
+
+  public Response(int status, String type, byte[] body, Map<String, String> headers) {
+    this(status, type, body, headers, null);
+  }
+
+  public static Response ok(byte[] body) {
+    return bytes(200, body);
+  }
+
+  public static Response bytes(int status, byte[] body) {
+    return new Response(status, BINARY, body, Map.of());
+  }
+
+  public static Response text(int status, String message) {
+    return new Response(status, TEXT, message.getBytes(UTF_8), Map.of());
+  }
+
+  public static Response json(Object value) {
+    return new Response(200, JSON, Json.MAPPER.writeValueAsBytes(value), Map.of());
+  }
+
+  public static Response ofFile(Path file) {
+    return new Response(200, BINARY, new byte[0], Map.of(), file);
+  }
+
+  /** 503 with a hint of when to come back. */
+  public static Response busy(Duration retryAfter) {
+    return busy(retryAfter, "busy; try again shortly");
+  }
+
+  public static Response busy(Duration retryAfter, String why) {
+    long millis = retryAfter.toMillis();
+    return text(503, why)
+        .withHeader("retry-after", Long.toString(Math.ceilDiv(millis, 1000)))
+        .withHeader(RETRY_AFTER_MS, Long.toString(millis));
+  }
+
+  /** 503 for a member who must wait her turn. The server is well, and expects her back then. */
+  public static Response queued(Duration wait) {
+    return busy(wait, "you are in a queue; try again shortly").withHeader(QUEUE, "1");
+  }
+
+  public boolean isQueued() {
+    return status == 503 && headers.containsKey(QUEUE);
+  }
+
+  public Response withHeader(String name, String value) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put(name, value);
+    return new Response(status, type, body, more, file);
+  }
+
+  /** The server's retry hint, or zero. It is the server's word: cap it before waiting. */
+  public Duration retryAfter() {
+    try {
+      int millis = Integer.parseInt(headers.getOrDefault(RETRY_AFTER_MS, "0"));
+      return Duration.ofMillis(Math.max(0, millis));
+    } catch (NumberFormatException e) {
+      return Duration.ZERO;
+    }
+  }
+
+  public String text() {
+    return new String(body, UTF_8);
+  }
+
+  /** This response, as a handler returns one that is ready. */
+  public CompletableFuture<Response> now() {
+    return CompletableFuture.completedFuture(this);
+  }
+
+  @Override
+  public String toString() {
+    return "HTTP " + status + " with " + body.length + " bytes";
+  }
+}

@@ -1,0 +1,49 @@
+package org.quorate.net;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A table of routes. Fill it before listening. A path that ends in "/" matches all below it. */
+public final class Routes implements Handler {
+  public static final String ELECTION_HEADER = "quorate-election";
+
+  private final Map<String, Handler> exact = new HashMap<>();
+  private final Map<String, Handler> below = new LinkedHashMap<>();
+
+  public Routes get(String path, Handler handler) {
+    return add("GET " + path, handler);
+  }
+
+  public Routes post(String path, Handler handler) {
+    return add("POST " + path, handler);
+  }
+
+  /** Adds /metrics, and /health, which names the election in a header. */
+  public Routes observed(Metrics metrics, String election, Supplier<Health> health) {
+    get("/metrics", _ -> Response.text(200, metrics.scrape()).now());
+    return get("/health", _ -> health.get().response().withHeader(ELECTION_HEADER, election).now());
+  }
+
+  private Routes add(String key, Handler handler) {
+    (key.endsWith("/") ? below : exact).put(key, handler);
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Response> handle(Request request) {
+    String key = request.method() + " " + request.path();
+    Handler handler = exact.get(key);
+    if (handler != null) {
+      return handler.handle(request);
+    }
+    for (var route : below.entrySet()) {
+      if (key.startsWith(route.getKey())) {
+        return route.getValue().handle(request);
+      }
+    }
+    return Response.text(404, "no such route").now();
+  }
+}

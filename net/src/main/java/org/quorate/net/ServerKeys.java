@@ -1,0 +1,60 @@
+package org.quorate.net;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Which key a port shows to whom, by the server name that the client asks for. */
+final class ServerKeys {
+  private record Shown(CertifiedKey key, SslContext context) {}
+
+  private final @Nullable PublicCertificate certificate;
+  private final SslContext forNodes;
+  private final SslContext pinned;
+  private final List<SslContext> made = new ArrayList<>();
+  private volatile @Nullable Shown shown;
+
+  ServerKeys(ListenOptions options) {
+    certificate = options.publicCertificate();
+    CertifiedKey own = options.identity().certified();
+    Set<Pin> peers = options.peers();
+    forNodes = make(own, peers == null ? _ -> true : peers::contains);
+    pinned = peers == null ? make(own, null) : forNodes;
+    refresh();
+  }
+
+  private SslContext make(CertifiedKey key, @Nullable Predicate<Pin> clients) {
+    made.add(Tls.server(key, clients));
+    return made.getLast();
+  }
+
+  /** Takes up a renewed certificate. It reads files, so keep it off the event loops. */
+  synchronized void refresh() {
+    if (certificate != null && !made.isEmpty()) {
+      certificate.refresh();
+      CertifiedKey key = certificate.current();
+      Shown old = shown;
+      if (old == null || !old.key().equals(key)) {
+        shown = new Shown(key, make(key, null));
+      }
+    }
+  }
+
+  SslContext forName(@Nullable String name) {
+    if (Tls.PEER_NAME.equals(name)) {
+      return forNodes;
+    }
+    Shown forBrowsers = shown;
+    return forBrowsers == null || Tls.PINNED_NAME.equals(name) ? pinned : forBrowsers.context();
+  }
+
+  /** Call it once no handshake can start. Open connections keep what they need. */
+  synchronized void release() {
+    made.forEach(ReferenceCountUtil::release);
+    made.clear();
+  }
+}

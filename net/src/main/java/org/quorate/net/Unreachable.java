@@ -1,0 +1,49 @@
+package org.quorate.net;
+
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A request got no complete response. It has no stack trace, as outages produce thousands. */
+public final class Unreachable extends IOException {
+  /** How the operating system says that it has no file or no port left. */
+  private static final Pattern SHORTAGE =
+      Pattern.compile("Too many open files|assign requested address|Address already in use");
+
+  private final boolean timedOut;
+
+  public Unreachable(String message, boolean timedOut) {
+    super(message);
+    this.timedOut = timedOut;
+  }
+
+  static Unreachable of(Endpoint to, @Nullable Throwable failure) {
+    Throwable root = failure == null ? new IOException("the request was not sent") : failure;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    String why =
+        root instanceof ClosedChannelException
+            ? "the connection was closed"
+            : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
+    return new Unreachable(
+        to + ": " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""), false);
+  }
+
+  /** True if this machine had no file or port for the connection, so the server is not to blame. */
+  public boolean local() {
+    return SHORTAGE.matcher(String.valueOf(getMessage())).find();
+  }
+
+  /** True if the server was silent; false if the connection was refused, lost or not trusted. */
+  public boolean timedOut() {
+    return timedOut;
+  }
+
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+}

@@ -1,0 +1,99 @@
+package org.quorate.net;
+
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+
+/**
+ * An HTTP/2 client that writes frames by hand over the JDK's TLS, and so shares no code with ours.
+ */
+final class RawHttp2 implements AutoCloseable {
+  static final int HEADERS = 1;
+  static final int GOAWAY = 7;
+
+  /** POST, https, / and an authority, from HPACK's static table. */
+  private static final byte[] POST = {(byte) 0x83, (byte) 0x87, (byte) 0x84, 0x01, 1, 'a'};
+
+  private final SSLSocket socket;
+  private final DataOutputStream out;
+  private final DataInputStream in;
+
+  RawHttp2(Endpoint to) throws IOException, GeneralSecurityException {
+    socket = connect(to, "h2");
+    out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    in = new DataInputStream(socket.getInputStream());
+    out.writeBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    write(4, 0, 0, new byte[0]);
+    out.flush();
+    readUntil(4);
+    write(4, 1, 0, new byte[0]);
+  }
+
+  /** Asks by no server name, as a browser does for an IP address. */
+  static SSLSocket connect(Endpoint to, String protocol)
+      throws IOException, GeneralSecurityException {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, new TrustManager[] {Tls.trusting(to.pin()::equals)}, null);
+    SSLSocket socket =
+        (SSLSocket)
+            tls.getSocketFactory()
+                .createSocket(
+                    InetAddress.getLoopbackAddress(), Addresses.parse(to.address()).port());
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {protocol});
+    socket.setSSLParameters(parameters);
+    socket.startHandshake();
+    return socket;
+  }
+
+  void write(int type, int flags, int stream, byte[] payload) throws IOException {
+    out.writeInt(payload.length << 8 | type);
+    out.writeByte(flags);
+    out.writeInt(stream);
+    out.write(payload);
+  }
+
+  void post(int stream, boolean whole) throws IOException {
+    write(HEADERS, whole ? 5 : 4, stream, POST);
+  }
+
+  /** False if the connection ends first. */
+  boolean readUntil(int type) {
+    try {
+      out.flush();
+      while (true) {
+        int head = in.readInt();
+        in.skipNBytes(5L + (head >>> 8));
+        if ((head & 0xff) == type) {
+          return true;
+        }
+      }
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Begins that many requests and waits for the connection's end. True if the end was polite. */
+  boolean leaveUnfinished(int requests) {
+    try (socket) {
+      for (int i = 0; i < requests; i++) {
+        post(2 * i + 1, false);
+      }
+      return readUntil(GOAWAY);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

@@ -1,0 +1,162 @@
+package org.quorate.net;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The CPU and memory that the transport costs a server and a client, each in its own process. Run
+ * it with this module's test class path. It checks every answer.
+ */
+final class TransportBench {
+  private static final Duration PATIENT = Duration.ofSeconds(30);
+  private static final Duration WARM = Duration.ofSeconds(8);
+  private static final Duration TIMED = Duration.ofSeconds(4);
+  private static final Request ECHO = Request.post("/echo", new byte[600]);
+  private static final int IDLE_CONNECTIONS = 6000;
+
+  private final HttpNetwork client = HttpNetwork.client(1);
+  private final HttpNetwork peer = HttpNetwork.node(TlsIdentity.generate(), 1);
+  private final ProcessHandle server;
+  private final Endpoint to;
+
+  private TransportBench(ProcessHandle server, Endpoint to) {
+    this.server = server;
+    this.to = to;
+  }
+
+  public static void main(String[] args) throws Exception {
+    if (args.length > 0) {
+      serve();
+      return;
+    }
+    List<String> command =
+        new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(
+        List.of(
+            "-cp", System.getProperty("java.class.path"), TransportBench.class.getName(), "serve"));
+    Process server =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    try {
+      Endpoint to =
+          new Endpoint(server.inputReader().readLine(), new Pin(server.inputReader().readLine()));
+      new TransportBench(server.toHandle(), to).run();
+    } finally {
+      server.destroy();
+    }
+  }
+
+  private static void serve() {
+    TlsIdentity identity = TlsIdentity.generate();
+    Routes routes =
+        new Routes()
+            .post("/echo", request -> Response.ok(request.body()).now())
+            .get(
+                "/heap",
+                _ -> {
+                  System.gc();
+                  return Response.text(
+                          200,
+                          "" + ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
+                      .now();
+                });
+    Listener listener =
+        HttpNetwork.node(identity, 1)
+            .listen(ListenOptions.open("127.0.0.1:0", identity, 1000), routes);
+    System.out.println("127.0.0.1:" + listener.port() + "\n" + identity.pin().hex());
+  }
+
+  private void run() throws IOException {
+    time(
+        "a connection with one exchange",
+        16,
+        () -> {
+          Network own = client.withOwnConnections();
+          return echo(own).whenComplete((_, _) -> own.close());
+        },
+        1);
+    time("an exchange, alone", 1, () -> echo(client), 1);
+    time("an exchange, 64 at once", 64, () -> echo(client), 1);
+    time(
+        "a one-way message, 63 to an exchange",
+        1,
+        () -> {
+          IntStream.range(0, 63).forEach(_ -> peer.tell(to, ECHO));
+          return echo(peer);
+        },
+        64);
+    long heap = heap();
+    long resident = resident();
+    for (int i = 0; i < IDLE_CONNECTIONS; i += 20) {
+      Stream.generate(() -> echo(client.withOwnConnections()))
+          .limit(20)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    System.out.printf(
+        "an idle connection: %d bytes of heap, %d more resident%n",
+        (heap() - heap) / IDLE_CONNECTIONS, (resident() - resident) / IDLE_CONNECTIONS);
+    client.close();
+    peer.close();
+  }
+
+  private CompletableFuture<Response> echo(Network network) {
+    return network
+        .send(to, ECHO, PATIENT)
+        .thenApply(
+            response -> {
+              if (!Arrays.equals(ECHO.body(), response.body())) {
+                throw new AssertionError(response);
+              }
+              return response;
+            });
+  }
+
+  private long heap() {
+    return Long.parseLong(client.send(to, Request.get("/heap"), PATIENT).join().text());
+  }
+
+  private long resident() throws IOException {
+    return 4096
+        * Long.parseLong(
+            Files.readString(Path.of("/proc/" + server.pid() + "/statm")).split(" ", -1)[1]);
+  }
+
+  private void time(String what, int atOnce, Supplier<CompletableFuture<Response>> step, int each) {
+    repeat(WARM, atOnce, step);
+    long serverCpu = cpu(server);
+    long clientCpu = cpu(ProcessHandle.current());
+    double count = (double) each * repeat(TIMED, atOnce, step);
+    System.out.printf(
+        "%s: %.1f us at the server, %.1f at the client, %.0f a second%n",
+        what,
+        (cpu(server) - serverCpu) / count / 1e3,
+        (cpu(ProcessHandle.current()) - clientCpu) / count / 1e3,
+        count / TIMED.toSeconds());
+  }
+
+  private static long repeat(
+      Duration time, int atOnce, Supplier<CompletableFuture<Response>> step) {
+    long count = 0;
+    for (long end = System.nanoTime() + time.toNanos();
+        System.nanoTime() - end < 0;
+        count += atOnce) {
+      Stream.generate(step).limit(atOnce).toList().forEach(CompletableFuture::join);
+    }
+    return count;
+  }
+
+  private static long cpu(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow().toNanos();
+  }
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.quorate</groupId>
+    <artifactId>quorate</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>quorate-replica</artifactId>
+  <description>A replica of the board: its workers and its sequencer</description>
+  <properties>
+    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
+  </properties>
+  <dependencies>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

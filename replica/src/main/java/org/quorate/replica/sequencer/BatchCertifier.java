@@ -1,0 +1,403 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Signatures;
+import org.quorate.consensus.Timing;
+
+/**
+ * Carries one worker's own batches to certificates, and repeats each step until the log has decided
+ * them. It is deterministic, with no clock, thread or socket, so the simulator runs this very code.
+ *
+ * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too.
+ * Nobody is waited for: once an answer is late, another replica is asked to verify, or another
+ * worker of that replica to store, and later batches are planned without the late one.
+ *
+ * <p>A crash forgets everything. Nobody holds a receipt for these batches, and voters post again.
+ *
+ * @param <B> a batch with its entries
+ */
+public final class BatchCertifier<B> {
+  /** An answer is late after this many times the usual wait for a certificate. */
+  private static final int LATE_FACTOR = 3;
+
+  private static final long LEAST_PATIENCE_MS = 20;
+  private static final long MOST_PATIENCE_MS = 1000;
+
+  /** A worker that failed or refused is asked again after this. */
+  private static final long RETRY_MS = 100;
+
+  private static final long RESUBMIT_MS = 500;
+
+  /** Checks acks on one batch, and says for each whether it is valid. */
+  public interface AckChecker {
+    boolean[] check(Digest batch, List<Ack> acks);
+  }
+
+  /** What the host must do: send these, submit those, and call {@link #tick} by {@code wakeAt}. */
+  public record Actions<B>(
+      List<Ask<B>> asks, List<Certificate> certificates, long wakeAt, OptionalLong certifiedInMs) {}
+
+  /** A request to one worker. The host must report its end to {@link #answered}, once. */
+  public static final class Ask<B> {
+    private final Flight<B> flight;
+    private final int replica;
+    private final int worker;
+    private final boolean verify;
+    private final long sentAt;
+    private boolean late;
+    private long failedAt = Timing.NEVER;
+
+    private Ask(Flight<B> flight, int replica, int worker, boolean verify, long sentAt) {
+      this.flight = flight;
+      this.replica = replica;
+      this.worker = worker;
+      this.verify = verify;
+      this.sentAt = sentAt;
+    }
+
+    public B batch() {
+      return flight.batch;
+    }
+
+    public int replica() {
+      return replica;
+    }
+
+    /** Its place among that replica's workers, from 0. For this replica it has no meaning. */
+    public int worker() {
+      return worker;
+    }
+
+    public boolean verify() {
+      return verify;
+    }
+  }
+
+  private static final class Flight<B> {
+    final B batch;
+    final BatchHeader header;
+    final long startedAt;
+
+    /** All of them, in the order in which to choose this batch's verifiers. */
+    final List<Integer> replicas;
+
+    /** Anything but ballots may rightly be refused for a while, and is judged by everyone. */
+    final boolean ballots;
+
+    /** Those that are unanswered, or failed less than a retry ago. */
+    final List<Ask<B>> asks = new ArrayList<>();
+
+    final @Nullable Ack[] acks;
+    @Nullable Certificate certificate;
+    long wakeAt;
+
+    Flight(B batch, BatchHeader header, List<Integer> replicas, long now) {
+      this.batch = batch;
+      this.header = header;
+      this.replicas = replicas;
+      startedAt = now;
+      ballots = header.items().stream().allMatch(item -> item.kind() == Item.Kind.BALLOT);
+      acks = new Ack[replicas.size() + 1];
+    }
+  }
+
+  private final int self;
+  private final Membership members;
+  private final AckChecker checker;
+  private final List<Integer> firstChoices = new ArrayList<>();
+  private final List<Integer> secondChoices = new ArrayList<>();
+  private final List<List<WorkerRecord>> records = new ArrayList<>();
+  private final Set<Flight<B>> flights = new LinkedHashSet<>();
+  private List<Ask<B>> asks = new ArrayList<>();
+  private List<Certificate> certificates = new ArrayList<>();
+  private OptionalLong certifiedInMs = OptionalLong.empty();
+
+  /** A running median of the wait for a certificate. */
+  private double usualMs = 50;
+
+  /**
+   * Takes how many workers each replica has, replica 1 first.
+   *
+   * @param preferred the replicas to choose as verifiers while they are quick: those whose work
+   *     saves an authority's counter from doing the same
+   */
+  public BatchCertifier(
+      int self, List<Integer> workerCounts, Set<Integer> preferred, AckChecker checker) {
+    this.self = self;
+    this.checker = checker;
+    members = new Membership(workerCounts.size());
+    for (int replica : members.others(self)) {
+      (preferred.contains(replica) ? firstChoices : secondChoices).add(replica);
+    }
+    workerCounts.forEach(_ -> records.add(new ArrayList<>()));
+    resize(workerCounts);
+  }
+
+  /** Takes in workers that replicas have added. */
+  public void resize(List<Integer> workerCounts) {
+    for (int replica = 1; replica <= members.size(); replica++) {
+      List<WorkerRecord> own = records.get(replica - 1);
+      while (own.size() < (replica == self ? 1 : workerCounts.get(replica - 1))) {
+        own.add(new WorkerRecord());
+      }
+    }
+  }
+
+  public double usualMs() {
+    return usualMs;
+  }
+
+  /** Starts on a batch whose entries this worker has verified. */
+  public Actions<B> start(B batch, BatchHeader header, long now) {
+    Collections.rotate(firstChoices, 1);
+    Collections.rotate(secondChoices, 1);
+    List<Integer> replicas = new ArrayList<>(List.of(self));
+    replicas.addAll(firstChoices);
+    replicas.addAll(secondChoices);
+    Flight<B> flight = new Flight<>(batch, header, replicas, now);
+    flights.add(flight);
+    ask(flight, now);
+    for (int replica : members.others(self)) {
+      // A lane's own worker always gets the batch. That keeps its store whole, and tests it.
+      int owner = header.lane() % records.get(replica - 1).size();
+      if (isFree(flight, replica, owner, false)) {
+        send(flight, replica, owner, record(replica, owner).takesTrial(now, patience()), now);
+      }
+    }
+    return actions(flight.wakeAt);
+  }
+
+  /** Takes a signature, unchecked, or null for a refusal, a failure or a time-out. */
+  public Actions<B> answered(Ask<B> ask, byte @Nullable [] signature, long now) {
+    Flight<B> flight = ask.flight;
+    boolean signed = signature != null && signature.length == Signatures.BYTES;
+    if (!signed || now - ask.sentAt > patience()) {
+      blame(ask, now);
+    } else if (ask.verify && now - ask.sentAt > Math.max(LEAST_PATIENCE_MS / 2, 2 * usualMs)) {
+      record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
+    } else if (ask.verify) {
+      record(ask.replica, ask.worker).verifiedPromptly(now);
+    }
+    if (flight.certificate != null || !flights.contains(flight)) {
+      return actions(Timing.NEVER);
+    }
+    if (signature != null && signed) {
+      flight.asks.remove(ask);
+      if (ask.verify || flight.acks[ask.replica] == null) {
+        flight.acks[ask.replica] = new Ack(ask.replica, ask.verify, signature);
+      }
+      certify(flight, now);
+    } else {
+      ask.failedAt = now;
+      ask(flight, now);
+    }
+    return actions(flight.wakeAt);
+  }
+
+  public Actions<B> tick(long now) {
+    long wakeAt = Timing.NEVER;
+    for (Flight<B> flight : flights) {
+      if (now >= flight.wakeAt && flight.certificate != null) {
+        submit(flight, flight.certificate, now);
+      } else if (now >= flight.wakeAt) {
+        ask(flight, now);
+      }
+      wakeAt = Math.min(wakeAt, flight.wakeAt);
+    }
+    return actions(wakeAt);
+  }
+
+  /** Forgets the batches that the log has decided. */
+  public void drop(Predicate<BatchHeader> decided) {
+    flights.removeIf(flight -> decided.test(flight.header));
+  }
+
+  /** When the oldest undecided batch of ballots was started, or {@link Timing#NEVER}. */
+  public long oldestStart() {
+    return flights.stream()
+        .filter(flight -> flight.ballots)
+        .mapToLong(flight -> flight.startedAt)
+        .findFirst()
+        .orElse(Timing.NEVER);
+  }
+
+  private Actions<B> actions(long wakeAt) {
+    Actions<B> actions = new Actions<>(asks, certificates, wakeAt, certifiedInMs);
+    certifiedInMs = OptionalLong.empty();
+    asks = new ArrayList<>();
+    certificates = new ArrayList<>();
+    return actions;
+  }
+
+  private long patience() {
+    return Math.clamp((long) (LATE_FACTOR * usualMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+  }
+
+  /** Asks whoever is needed beside those who have answered, or may still answer in time. */
+  private void ask(Flight<B> flight, long now) {
+    flight.asks.removeIf(ask -> now >= ask.failedAt + RETRY_MS);
+    for (Ask<B> ask : flight.asks) {
+      if (isAwaited(ask) && now - ask.sentAt > patience()) {
+        ask.late = true;
+        blame(ask, now);
+      }
+    }
+    int verifiers = 0;
+    List<Integer> others = new ArrayList<>();
+    for (int replica : flight.replicas) {
+      if (counts(flight, replica, true)) {
+        verifiers++;
+      } else {
+        others.add(replica);
+      }
+    }
+    others.sort(Comparator.comparingInt(replica -> rank(flight, replica)));
+    for (int replica : others) {
+      boolean verify = verifiers <= members.faults() || replica == self || !flight.ballots;
+      int worker = freeWorker(flight, replica, verify);
+      if (worker >= 0 && (verify || !counts(flight, replica, false))) {
+        boolean trial = !verify && record(replica, worker).takesTrial(now, patience());
+        send(flight, replica, worker, verify || trial, now);
+        verifiers += verify ? 1 : 0;
+      }
+    }
+    boolean awaited = flight.asks.stream().anyMatch(BatchCertifier::isAwaited);
+    flight.wakeAt = now + (awaited ? patience() + 1 : RETRY_MS);
+  }
+
+  private static boolean isAwaited(Ask<?> ask) {
+    return !ask.late && ask.failedAt == Timing.NEVER;
+  }
+
+  /** Whether the replica has given such an ack, or may still give it in time. */
+  private boolean counts(Flight<B> flight, int replica, boolean verified) {
+    Ack ack = flight.acks[replica];
+    if (ack != null && (ack.verified() || !verified)) {
+      return true;
+    }
+    for (Ask<B> ask : flight.asks) {
+      if (ask.replica == replica && isAwaited(ask) && (ask.verify || !verified)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Orders would-be verifiers: this replica, those that have stored the batch, the quick. */
+  private int rank(Flight<B> flight, int replica) {
+    if (replica == self) {
+      return -2;
+    }
+    int worker = freeWorker(flight, replica, true);
+    int rank = worker < 0 ? Integer.MAX_VALUE : record(replica, worker).rank();
+    return rank == 0 && flight.acks[replica] != null ? -1 : rank;
+  }
+
+  /** The first quick worker from the lane's own on, else the first that may be asked, else -1. */
+  private int freeWorker(Flight<B> flight, int replica, boolean verify) {
+    int count = records.get(replica - 1).size();
+    int fallback = -1;
+    for (int skip = 0; skip < count; skip++) {
+      int worker = (flight.header.lane() + skip) % count;
+      if (isFree(flight, replica, worker, verify)) {
+        if (record(replica, worker).isQuick()) {
+          return worker;
+        }
+        fallback = fallback < 0 ? worker : fallback;
+      }
+    }
+    return fallback;
+  }
+
+  /** A worker is not asked what it is being asked already, nor anything just after it failed. */
+  private boolean isFree(Flight<B> flight, int replica, int worker, boolean verify) {
+    for (Ask<B> ask : flight.asks) {
+      if (ask.replica == replica
+          && ask.worker == worker
+          && (ask.verify || !verify || !isAwaited(ask))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void send(Flight<B> flight, int replica, int worker, boolean verify, long now) {
+    Ask<B> ask = new Ask<>(flight, replica, worker, verify, now);
+    flight.asks.add(ask);
+    asks.add(ask);
+  }
+
+  private void blame(Ask<B> ask, long now) {
+    if (ask.flight.ballots) {
+      record(ask.replica, ask.worker).failed(ask.sentAt, ask.verify, now);
+    }
+  }
+
+  /** Checks signatures only once they would make a certificate, so that one batched check does. */
+  private void certify(Flight<B> flight, long now) {
+    List<Ack> chosen = new ArrayList<>();
+    for (Ack ack : flight.acks) {
+      if (ack != null) {
+        chosen.add(ack.verified() ? 0 : chosen.size(), ack);
+      }
+    }
+    if (chosen.size() < members.quorum()) {
+      return;
+    }
+    Certificate certificate = new Certificate(flight.header, chosen.subList(0, members.quorum()));
+    if (!certificate.hasEnoughAcks(members)) {
+      return;
+    }
+    boolean[] valid = checker.check(certificate.digest(), certificate.acks());
+    boolean allValid = true;
+    for (int i = 0; i < valid.length; i++) {
+      if (!valid[i]) {
+        allValid = false;
+        disown(flight, chosen.get(i).replica(), now);
+      }
+    }
+    if (allValid) {
+      double step = now - flight.startedAt > usualMs ? 1.125 : 1 / 1.125;
+      usualMs = flight.ballots ? Math.clamp(usualMs * step, 1, MOST_PATIENCE_MS) : usualMs;
+      certifiedInMs = OptionalLong.of(now - flight.startedAt);
+      flight.certificate = certificate;
+      flight.asks.clear();
+      submit(flight, certificate, now);
+    } else {
+      certify(flight, now);
+      if (flight.certificate == null) {
+        ask(flight, now);
+      }
+    }
+  }
+
+  /** A false signature counts as a failure of all that replica's workers. */
+  private void disown(Flight<B> flight, int replica, long now) {
+    flight.acks[replica] = null;
+    for (int worker = 0; worker < records.get(replica - 1).size(); worker++) {
+      Ask<B> failed = new Ask<>(flight, replica, worker, true, flight.startedAt);
+      failed.failedAt = now;
+      flight.asks.add(failed);
+      blame(failed, now);
+    }
+  }
+
+  private void submit(Flight<B> flight, Certificate certificate, long now) {
+    certificates.add(certificate);
+    flight.wakeAt = now + RESUBMIT_MS;
+  }
+
+  private WorkerRecord record(int replica, int worker) {
+    return records.get(replica - 1).get(worker);
+  }
+}

@@ -1,0 +1,96 @@
+package org.quorate.replica.sequencer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Encoder;
+import org.quorate.consensus.Membership;
+
+/** Names the entries of one worker's batch. Immutable; equal headers have equal digests. */
+public final class BatchHeader {
+  /** The most items in a batch: about a megabyte of ballots. */
+  public static final int MAX_ITEMS = 512;
+
+  private static final int VERSION = 1;
+  private static final int MAX_LANE = 0xffff;
+
+  private final int origin;
+  private final int lane;
+  private final List<Item> items;
+  private @Nullable Digest digest;
+
+  /** Describes a batch made by worker {@code lane} of replica {@code origin}. */
+  public BatchHeader(int origin, int lane, List<Item> items) {
+    Decoder.require(origin >= 1 && origin <= Membership.MAX_SIZE, "the origin is not a replica");
+    Decoder.require(lane >= 0 && lane <= MAX_LANE, "the lane is out of range");
+    Decoder.require(!items.isEmpty() && items.size() <= MAX_ITEMS, "a batch has 1 to 512 items");
+    this.origin = origin;
+    this.lane = lane;
+    this.items = List.copyOf(items);
+  }
+
+  public int origin() {
+    return origin;
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  public List<Item> items() {
+    return items;
+  }
+
+  public Digest digest() {
+    Digest known = digest;
+    if (known == null) {
+      known = Digest.hash("quorate/batch/1", encode());
+      digest = known;
+    }
+    return known;
+  }
+
+  public byte[] encode() {
+    Encoder out = new Encoder();
+    write(out);
+    return out.toBytes();
+  }
+
+  /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
+  public static BatchHeader decode(byte[] bytes) {
+    return Decoder.whole(bytes, BatchHeader::read);
+  }
+
+  int encodedBytes() {
+    int bytes = 8;
+    for (Item item : items) {
+      bytes += item.encodedBytes();
+    }
+    return bytes;
+  }
+
+  void write(Encoder out) {
+    out.u8(VERSION).u8(origin).u16(lane).list(items, Item::write);
+  }
+
+  static BatchHeader read(Decoder in) {
+    in.version(VERSION);
+    return new BatchHeader(in.u8(), in.u16(), in.list(MAX_ITEMS, Item::read));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof BatchHeader that && digest().equals(that.digest());
+  }
+
+  @Override
+  public int hashCode() {
+    return digest().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "BatchHeader[origin=" + origin + ", lane=" + lane + ", items=" + items.size() + "]";
+  }
+}

@@ -1,0 +1,248 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Disk;
+import org.quorate.base.RecordLog;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Encoder;
+import org.quorate.consensus.History;
+import org.quorate.consensus.QuorumCertificate;
+
+/**
+ * The committed history on disk, and the ledger that follows from it. The file {@code chain} holds
+ * recent commits whole, with their finalizations. Older ones survive only as {@link Stretch}es.
+ *
+ * <p>Either file may have gaps. Whatever lies beyond a gap waits on disk, and is taken up by {@link
+ * #advance} once peers have filled the gap. One thread writes; any may call {@link #batches} and
+ * {@link #scrub}.
+ */
+final class ChainStore implements AutoCloseable {
+  private static final String NAME = "chain";
+
+  /** A record of 0.2.0 starts with a round instead, and so with a zero. */
+  private static final int VERSION = 2;
+
+  /** Keeps a turn to some tens of milliseconds while history is taken up. */
+  private static final int ENTRIES_PER_ADVANCE = 1 << 17;
+
+  private final Disk disk;
+  private final String title;
+  private final long growthBytes;
+  private final Ledger ledger;
+  private final StretchFile stretches;
+  private final KeptEntries kept;
+  private final RecentCommits recent = new RecentCommits();
+  private volatile RecordLog log;
+  private long syncedThrough;
+  private long compactAt;
+  private boolean tookStretch;
+
+  private volatile BlockId committed = BlockId.GENESIS;
+  private volatile @Nullable QuorumCertificate lastCommit;
+  private volatile @Nullable QuorumCertificate highestStored;
+
+  /** The offset of the first commit beyond a gap, or 0, and then that commit and the rest. */
+  private long firstWaiting;
+
+  private @Nullable History waiting;
+  private RecordLog.@Nullable Cursor rest;
+
+  /** Opens the files and replays them, up to the first gap, into an empty ledger. */
+  ChainStore(Disk disk, String owner, long growthBytes, Ledger ledger) {
+    this.disk = disk;
+    this.title = "quorate/chain/1 " + owner;
+    this.growthBytes = growthBytes;
+    this.ledger = ledger;
+    compactAt = growthBytes;
+    stretches = new StretchFile(disk, owner);
+    kept = new KeptEntries(stretches);
+    try {
+      takeStretches(Long.MAX_VALUE);
+      log = RecordLog.open(disk, NAME, title, this::replay);
+    } catch (RuntimeException e) {
+      stretches.close();
+      throw e;
+    }
+    syncedThrough = log.size();
+    if (firstWaiting > 0) {
+      rest = log.cursor(firstWaiting);
+      takeWaiting(Long.MAX_VALUE);
+    }
+    sync();
+  }
+
+  private void replay(byte[] record, long offset) {
+    History commit = decode(record);
+    QuorumCertificate highest = highestStored;
+    if (highest == null || highest.round() < RecentCommits.roundOf(commit)) {
+      highestStored = commit.finalization();
+    }
+    if (!take(commit) && firstWaiting == 0) {
+      firstWaiting = offset;
+    }
+    takeStretches(Long.MAX_VALUE);
+  }
+
+  /** The last committed block. */
+  BlockId committed() {
+    return committed;
+  }
+
+  /** The finalization of the last commit. A stretch has none, so it may be of an earlier block. */
+  @Nullable QuorumCertificate lastCommit() {
+    return lastCommit;
+  }
+
+  /** The highest finalization that the file held at the start, even beyond a gap. */
+  @Nullable QuorumCertificate highestStored() {
+    return highestStored;
+  }
+
+  StretchFile stretches() {
+    return stretches;
+  }
+
+  /** Applies a commit to the ledger and writes it. It is durable after {@link #sync}. */
+  void append(History commit) {
+    if (!take(commit)) {
+      throw new IllegalStateException("a commit does not follow the committed block");
+    }
+    log.append(encode(commit));
+  }
+
+  /** Takes up stored history that has come to follow the committed block. Tells if any did. */
+  boolean advance() {
+    BlockId before = committed;
+    long limit = ledger.size() + ENTRIES_PER_ADVANCE;
+    takeStretches(limit);
+    takeWaiting(limit);
+    return !committed.equals(before);
+  }
+
+  private void takeStretches(long limit) {
+    for (byte[] next;
+        ledger.size() < limit && (next = stretches.read(kept.wholeStretches())) != null; ) {
+      Stretch stretch = Stretch.decode(next);
+      ledger.replay(kept.adopt(stretch), stretch.tree());
+      committed = stretch.last();
+      recent.stretchEnded(committed.round());
+      tookStretch = true;
+    }
+  }
+
+  private void takeWaiting(long limit) {
+    while (rest != null && ledger.size() < limit && (waiting == null || take(waiting))) {
+      byte[] record = rest.next();
+      waiting = record == null ? null : decode(record);
+      rest = record == null ? null : rest;
+    }
+  }
+
+  /** Applies the blocks that are new. Returns false, having done nothing, if a gap comes first. */
+  private boolean take(History commit) {
+    List<Block> fresh =
+        commit.blocks().stream().filter(block -> block.round() > committed.round()).toList();
+    if (!fresh.isEmpty() && !fresh.getFirst().parent().equals(committed)) {
+      return false;
+    }
+    fresh.forEach(this::apply);
+    recent.add(commit);
+    QuorumCertificate last = lastCommit;
+    if (last == null || last.round() < RecentCommits.roundOf(commit)) {
+      lastCommit = commit.finalization();
+    }
+    return true;
+  }
+
+  private void apply(Block block) {
+    List<Feed.Batch> batches = new ArrayList<>();
+    for (Certificate certificate : Payload.decode(block.payload())) {
+      BatchHeader header = certificate.header();
+      List<Feed.Entry> entries = new ArrayList<>();
+      for (int index = 0; index < header.items().size(); index++) {
+        if (ledger.offer(header.items().get(index))) {
+          entries.add(new Feed.Entry(header.items().get(index), index));
+        }
+      }
+      if (!entries.isEmpty()) {
+        batches.add(new Feed.Batch(header.digest(), header.origin(), header.lane(), entries));
+      }
+    }
+    committed = block.id();
+    Stretch whole = kept.addBlock(block, batches, ledger::frontier);
+    if (whole != null) {
+      stretches.add(whole.encode());
+      recent.stretchEnded(block.round());
+    }
+  }
+
+  /** Makes all that the ledger holds durable. A stretch made here can be made again, and waits. */
+  void sync() {
+    if (tookStretch) {
+      stretches.sync();
+      tookStretch = false;
+    }
+    if (syncedThrough < log.size()) {
+      log.sync();
+      syncedThrough = log.size();
+    }
+  }
+
+  /** Rewrites a large or damaged file from memory, unless it holds what is nowhere else here. */
+  void compactIfDue() {
+    if ((log.size() > compactAt || log.isDamaged()) && rest == null && !stretches.hasLost()) {
+      stretches.sync();
+      log.close();
+      log =
+          RecordLog.rewrite(
+              disk, NAME, title, recent.needed().stream().map(ChainStore::encode).toList());
+      syncedThrough = log.size();
+      compactAt = 2 * log.size() + growthBytes;
+    }
+  }
+
+  /** Reads the recent commits again. {@link #compactIfDue} repairs what it finds. */
+  void scrub() {
+    log.scrub();
+  }
+
+  /** Returns the commits that go past a round, oldest first, if they are recent. */
+  Iterator<History> after(long round) {
+    return recent.after(round);
+  }
+
+  /** Returns the entries from one position up to another, or up to a damaged stretch. */
+  List<Feed.Batch> batches(long from, long to) {
+    return kept.batches(from, to);
+  }
+
+  private static byte[] encode(History commit) {
+    Encoder out = new Encoder().u8(VERSION);
+    commit.write(out);
+    return out.toBytes();
+  }
+
+  private static History decode(byte[] record) {
+    Decoder in = new Decoder(record);
+    if (record[0] == 0) {
+      // The round, two log positions and a bit for each item: all follow from the blocks.
+      in.fixed(3 * Long.BYTES);
+      in.bytes(Integer.MAX_VALUE);
+    } else {
+      in.version(VERSION);
+    }
+    return History.read(in);
+  }
+
+  @Override
+  public void close() {
+    try (stretches) {
+      log.close();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.quorate.replica.sequencer;
+
+import java.util.List;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Encoder;
+
+/**
+ * A stretch of the log, committed and durable, as a sequencer tells it to its workers.
+ *
+ * @param from the position of the first entry
+ * @param size the size of the sequencer's whole log
+ * @param headSize the size of the latest certified head, or 0 if there is none yet
+ * @param head that head's checkpoint note; no bytes if the reader has it already
+ * @param ready whether the sequencer has caught up with a quorum since it started
+ */
+public record Feed(
+    long from, List<Batch> batches, long size, long headSize, byte[] head, boolean ready) {
+  private static final int VERSION = 1;
+  private static final int MAX_NOTE_BYTES = 64 << 10;
+
+  /** Entries that one batch added: at least one. */
+  public record Batch(Digest digest, int origin, int lane, List<Entry> entries) {
+    Batch slice(int from, int to) {
+      return to - from == entries.size()
+          ? this
+          : new Batch(digest, origin, lane, entries.subList(from, to));
+    }
+
+    void write(Encoder out) {
+      out.digest(digest).u8(origin).u16(lane).list(entries, Entry::write);
+    }
+
+    static Batch read(Decoder in) {
+      return new Batch(in.digest(), in.u8(), in.u16(), in.list(BatchHeader.MAX_ITEMS, Entry::read));
+    }
+  }
+
+  /** One log entry, and its index among the items of its batch header. */
+  public record Entry(Item item, int index) {
+    public int key() {
+      return item.key();
+    }
+
+    public byte[] leafHash() {
+      return item.leafHash();
+    }
+
+    private void write(Encoder out) {
+      item.write(out);
+      out.u16(index);
+    }
+
+    private static Entry read(Decoder in) {
+      return new Entry(Item.read(in), in.u16());
+    }
+  }
+
+  /** Returns the position after the last entry: where the next feed starts. */
+  public long next() {
+    return from + batches.stream().mapToLong(batch -> batch.entries().size()).sum();
+  }
+
+  public byte[] encode() {
+    Encoder out = new Encoder().u8(VERSION).u64(from).list(batches, Batch::write);
+    return out.u64(size).u64(headSize).bytes(head).flag(ready).toBytes();
+  }
+
+  /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
+  public static Feed decode(byte[] bytes) {
+    return Decoder.whole(bytes, Feed::read);
+  }
+
+  private static Feed read(Decoder in) {
+    in.version(VERSION);
+    return new Feed(
+        in.u64(),
+        in.list(FeedServer.MAX_ENTRIES, Batch::read),
+        in.u64(),
+        in.u64(),
+        in.bytes(MAX_NOTE_BYTES),
+        in.flag());
+  }
+}

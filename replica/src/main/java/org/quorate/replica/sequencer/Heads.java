@@ -1,0 +1,15 @@
+package org.quorate.replica.sequencer;
+
+import java.util.List;
+import org.quorate.tlog.TreeHead;
+
+/** Signs tree heads as this replica, and turns a quorum of signatures into a checkpoint. */
+public interface Heads {
+  byte[] sign(TreeHead head);
+
+  /** Tells whether untrusted bytes are that replica's signature on the head. */
+  boolean verifies(int replica, TreeHead head, byte[] signature);
+
+  /** Returns the checkpoint note for checked signatures, of which this replica's is the first. */
+  byte[] assemble(TreeHead head, List<byte[]> signatures);
+}

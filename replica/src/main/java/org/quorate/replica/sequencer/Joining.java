@@ -1,0 +1,45 @@
+package org.quorate.replica.sequencer;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import org.quorate.base.Disk;
+
+/**
+ * Whether this replica began with neither a log nor a {@link StartPermit}, and has not been ready
+ * since. All that it holds may then be an old prefix that one liar replayed, so it must not count
+ * towards any peer's readiness. A file keeps that across restarts.
+ */
+final class Joining {
+  private static final String NAME = "joining";
+  private static final byte[] MARK = "quorate/joining/1\n".getBytes(US_ASCII);
+
+  private final Disk disk;
+  private final StartPermit permit;
+  private boolean joining;
+
+  Joining(Disk disk, StartPermit permit) {
+    this.disk = disk;
+    this.permit = permit;
+    try (Disk.File file = disk.open(NAME)) {
+      joining = file.size() > 0;
+    }
+  }
+
+  boolean isJoining() {
+    return joining;
+  }
+
+  /** Whether an operator should be told so. One that is ready may yet lack a first block. */
+  boolean isWaiting(boolean started) {
+    return joining || (!started && !permit.isGranted());
+  }
+
+  /** Call it before the first commit can be written, and after each sync of the chain. */
+  void update(boolean started, boolean ready) {
+    boolean now = !ready && (started ? joining : !permit.isGranted());
+    if (now != joining) {
+      disk.replace(NAME, now ? MARK : new byte[0]);
+      joining = now;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.quorate.base.Disk;
+import org.quorate.base.RecordLog;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Encoder;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.Vote;
+
+/** This replica's votes, with the blocks and certificates behind them, until they are committed. */
+final class Journal implements AutoCloseable {
+  private static final String NAME = "journal";
+
+  private final Disk disk;
+  private final String title;
+  private final long growthBytes;
+  private volatile RecordLog log;
+  private long compactAt;
+
+  /**
+   * Opens the journal and hands its messages to the reader. A vote beyond a gap is left out, since
+   * what it rested on may be in the gap. Blocks and certificates speak for themselves.
+   */
+  Journal(Disk disk, String owner, long growthBytes, Consumer<Message> reader) {
+    this.disk = disk;
+    this.title = "quorate/journal/1 " + owner;
+    this.growthBytes = growthBytes;
+    List<Message> kept = new ArrayList<>();
+    log = RecordLog.open(disk, NAME, title, (record, offset) -> {});
+    RecordLog.Cursor cursor = log.cursor(0);
+    for (byte[] record; (record = cursor.next()) != null; ) {
+      if (cursor.start() > 0) {
+        decode(record).stream()
+            .filter(message -> !(message instanceof Vote && cursor.passedDamage()))
+            .forEach(kept::add);
+      }
+    }
+    if (log.isDamaged()) {
+      rewrite(kept);
+    }
+    kept.forEach(reader);
+    compactAt = growthBytes;
+  }
+
+  /** Appends messages as one record, so a crash keeps all of them or none. */
+  void append(List<Message> messages) {
+    if (!messages.isEmpty()) {
+      log.append(encode(messages));
+    }
+  }
+
+  void sync() {
+    log.sync();
+  }
+
+  /** Replaces a large or damaged journal by a snapshot. Every commit must be durable. */
+  void compactIfLarge(Supplier<List<Message>> snapshot) {
+    if (log.size() > compactAt || log.isDamaged()) {
+      rewrite(snapshot.get());
+      compactAt = 2 * log.size() + growthBytes;
+    }
+  }
+
+  private void rewrite(List<Message> messages) {
+    log.close();
+    log = RecordLog.rewrite(disk, NAME, title, List.of(encode(messages)));
+  }
+
+  /** Reads the file again, from any thread. {@link #compactIfLarge} repairs what it finds. */
+  void scrub() {
+    log.scrub();
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  private static byte[] encode(List<Message> messages) {
+    return new Encoder().list(messages, Message::writeTagged).toBytes();
+  }
+
+  private static List<Message> decode(byte[] record) {
+    return Decoder.whole(record, in -> in.list(Integer.MAX_VALUE, Message::readTagged));
+  }
+}

@@ -1,0 +1,133 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.Block;
+import org.quorate.tlog.Frontier;
+
+/**
+ * The entries that the ledger has kept, by position and grouped by batch: whole {@link Stretch}es
+ * on disk, and the open one in memory. One thread writes; any may call {@link #batches}.
+ */
+final class KeptEntries {
+  private final StretchFile file;
+
+  /** The log's size after each whole stretch. */
+  private final List<Long> ends = new ArrayList<>();
+
+  private final List<Feed.Batch> open = new ArrayList<>();
+  private long size = 1;
+  private int openBlocks;
+
+  /** The last whole stretch, which workers that keep up may still ask for. */
+  private @Nullable Stretch latest;
+
+  KeptEntries(StretchFile file) {
+    this.file = file;
+  }
+
+  synchronized int wholeStretches() {
+    return ends.size();
+  }
+
+  /** Adds what one block gave to the log, and returns the stretch that this completes, if any. */
+  synchronized @Nullable Stretch addBlock(
+      Block block, List<Feed.Batch> batches, Supplier<Frontier> tree) {
+    open.addAll(batches);
+    size += count(batches);
+    if (++openBlocks < Stretch.BLOCKS && size - openStart() < Stretch.ENTRIES) {
+      return null;
+    }
+    Stretch whole = new Stretch(ends.size(), block.id(), tree.get(), List.copyOf(open));
+    endWith(whole);
+    return whole;
+  }
+
+  /**
+   * Takes the next stretch in place of the open one, and returns the entries that are new.
+   *
+   * @throws IllegalStateException if it contradicts the entries here
+   */
+  synchronized List<Item> adopt(Stretch next) {
+    List<Item> known = items(open);
+    List<Item> items = items(next.batches());
+    if (next.start() != openStart()
+        || items.size() < known.size()
+        || !items.subList(0, known.size()).equals(known)) {
+      throw new IllegalStateException(
+          "the other replicas hold another history from entry %d on.".formatted(openStart())
+              + " If the board was restored, keep this data folder and start with a new one.");
+    }
+    endWith(next);
+    return items.subList(known.size(), items.size());
+  }
+
+  private void endWith(Stretch whole) {
+    latest = whole;
+    size = whole.end();
+    ends.add(size);
+    open.clear();
+    openBlocks = 0;
+  }
+
+  private long openStart() {
+    return ends.isEmpty() ? 1 : ends.getLast();
+  }
+
+  /** Returns the entries from one position up to another, or up to a damaged stretch. */
+  List<Feed.Batch> batches(long from, long to) {
+    List<Feed.Batch> found = new ArrayList<>();
+    for (long reached = from; reached < to; ) {
+      int number;
+      Stretch stretch;
+      synchronized (this) {
+        if (reached >= openStart()) {
+          slice(open, size, reached, to, found);
+          break;
+        }
+        int at = Collections.binarySearch(ends, reached);
+        for (number = at < 0 ? -at - 1 : at; ends.get(number) <= reached; ) {
+          number++;
+        }
+        stretch = number == ends.size() - 1 ? latest : null;
+      }
+      if (stretch == null) {
+        byte[] bytes = file.read(number);
+        if (bytes == null) {
+          break;
+        }
+        stretch = Stretch.decode(bytes);
+      }
+      slice(stretch.batches(), stretch.end(), reached, to, found);
+      reached = stretch.end();
+    }
+    return found;
+  }
+
+  /** Walks back from the end, since most readers want only the last few batches. */
+  private static void slice(
+      List<Feed.Batch> batches, long end, long from, long to, List<Feed.Batch> found) {
+    int index = batches.size();
+    long start = end;
+    while (start > from) {
+      start -= batches.get(--index).entries().size();
+    }
+    for (; index < batches.size() && start < to; index++) {
+      Feed.Batch batch = batches.get(index);
+      int count = batch.entries().size();
+      found.add(batch.slice((int) Math.max(0, from - start), (int) Math.min(count, to - start)));
+      start += count;
+    }
+  }
+
+  private static long count(List<Feed.Batch> batches) {
+    return batches.stream().mapToLong(batch -> batch.entries().size()).sum();
+  }
+
+  private static List<Item> items(List<Feed.Batch> batches) {
+    return batches.stream().flatMap(b -> b.entries().stream()).map(Feed.Entry::item).toList();
+  }
+}

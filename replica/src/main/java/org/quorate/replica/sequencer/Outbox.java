@@ -1,0 +1,8 @@
+package org.quorate.replica.sequencer;
+
+/** The way to the other sequencers. It may lose, repeat or reorder messages. */
+@FunctionalInterface
+public interface Outbox {
+  /** Sends without blocking, over a link that proves to the receiver who sent it. */
+  void send(int replica, byte[] message);
+}

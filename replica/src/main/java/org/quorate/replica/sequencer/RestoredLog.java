@@ -1,0 +1,79 @@
+package org.quorate.replica.sequencer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.base.FolderDisk;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Digest;
+import org.quorate.protocol.LogRule;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * Writes a sequencer's folder from a copy of the log, with no blocks. Replicas that are given the
+ * same entries write the same {@link Stretch}es, and go on from the same made-up block.
+ *
+ * <p>That block's round is above any that the board reached before, and grows with the log. So no
+ * vote or certificate from before the restore means anything after it.
+ */
+public final class RestoredLog implements AutoCloseable {
+  /** Rounds that a board may take between two restores, for each entry that it adds. */
+  private static final int ROUND_BITS = 24;
+
+  /** Puts the first restore's round above 2^40, which is centuries of rounds. */
+  private static final int FIRST_ERA = 1 << 16;
+
+  private final Ledger ledger;
+  private final StretchFile file;
+  private final List<Feed.Batch> open = new ArrayList<>();
+  private long openStart = 1;
+  private int number;
+
+  public RestoredLog(Path folder, Hash manifestLeaf, LogRule.Limits limits, int self)
+      throws IOException {
+    ledger = new Ledger(manifestLeaf, limits);
+    file = new StretchFile(new FolderDisk(folder), Core.owner(manifestLeaf, self));
+  }
+
+  /** Adds the next entries. Throws IllegalArgumentException if the log's rule refuses one. */
+  public void add(BatchHeader batch) {
+    List<Feed.Entry> entries = new ArrayList<>();
+    for (Item item : batch.items()) {
+      if (!ledger.offer(item)) {
+        throw new IllegalArgumentException("entry " + ledger.size() + " breaks the log's rule");
+      }
+      entries.add(new Feed.Entry(item, entries.size()));
+    }
+    open.add(new Feed.Batch(batch.digest(), batch.origin(), batch.lane(), entries));
+    if (ledger.size() - openStart >= Stretch.ENTRIES) {
+      endStretch();
+    }
+  }
+
+  private void endStretch() {
+    TreeHead head = ledger.head();
+    BlockId last =
+        new BlockId(
+            (FIRST_ERA + head.size()) << ROUND_BITS,
+            Digest.hash("quorate/restored/1", head.root().bytes()));
+    file.add(new Stretch(number++, last, ledger.frontier(), open).encode());
+    open.clear();
+    openStart = head.size();
+  }
+
+  /** Makes it durable, and returns the head of all that was added. */
+  public TreeHead finish() {
+    if (number == 0 || !open.isEmpty()) {
+      endStretch();
+    }
+    file.sync();
+    return ledger.head();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,292 @@
+package org.quorate.replica.sequencer;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.quorate.base.Chore;
+import org.quorate.base.Disk;
+import org.quorate.base.FolderDisk;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Simplex;
+import org.quorate.consensus.Timing;
+import org.quorate.group.SigningKey;
+import org.quorate.protocol.LogRule;
+import org.quorate.tlog.Hash;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's sequencer: it agrees with the others on the order of certificates, applies the
+ * ledger's rule and certifies tree heads. It knows nothing of ballots or sockets. Every method is
+ * thread-safe, and none but {@link #start} and {@link #close} blocks.
+ */
+public final class Sequencer implements AutoCloseable {
+  /** No message between sequencers is larger, in bytes. */
+  public static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+  /** The log takes no more openings than this from one authority. */
+  public static final int MAX_OPENINGS_PER_AUTHORITY = LogRule.MAX_OPENINGS_PER_AUTHORITY;
+
+  /** The journal and the chain are compacted after this many bytes, so a restart reads little. */
+  private static final long JOURNAL_BYTES = 16 << 20;
+
+  private static final Duration MARK_EVERY = Duration.ofSeconds(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+
+  /** Who this replica is, in which election. {@code key} signs its votes. */
+  public record Config(
+      int self,
+      Committee committee,
+      SigningKey key,
+      byte[] manifestLeafHash,
+      LogRule.Limits limits,
+      StartPermit permit,
+      Heads heads,
+      Timing timing) {
+    public Config {
+      Decoder.require(
+          committee.key(self).equals(key.verifyingKey()), "the key is not this replica's");
+    }
+  }
+
+  /**
+   * The round that this replica is in, its leader, the size of the durable log, and whether it
+   * waits to be shown the log.
+   */
+  public record Status(long round, int leader, long size, boolean ready, boolean joining) {}
+
+  private interface Loop {
+    void run() throws InterruptedException;
+  }
+
+  private final int self;
+  private final Membership members;
+  private final Core core;
+  private final Outbox outbox;
+  private final Consumer<Throwable> onFatal;
+  private final Inbox inbox;
+  private final Inbox stretchInbox;
+  private final FeedServer feeds;
+  private final List<Thread> threads;
+  private final List<Chore> chores;
+  private final long startedAt = System.nanoTime();
+
+  private Sequencer(
+      Config config, Core core, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal) {
+    this.self = config.self();
+    this.members = config.committee().members();
+    this.core = core;
+    this.outbox = outbox;
+    this.onFatal = onFatal;
+    inbox = new Inbox(members.size());
+    stretchInbox = new Inbox(members.size());
+    feeds = new FeedServer(core);
+    chores =
+        List.of(
+            new Chore("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail),
+            Chore.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
+    threads =
+        List.of(
+            thread("sequencer-", this::order),
+            thread("sequencer-feed-", feeds::serve),
+            thread("sequencer-stretches-", () -> exchangeStretches(stretchOutbox)));
+  }
+
+  /**
+   * Replays the data folder, which may be old, torn or empty, and starts.
+   *
+   * @param stretchOutbox for settled history, whose large messages should not hold up votes
+   * @param onFatal told if a write, sync or read fails. The sequencer has then stopped, and has
+   *     confirmed nothing that was not durable
+   * @throws IOException if the folder cannot be used, or is another election's or replica's
+   */
+  public static Sequencer start(
+      Config config, Path dataDir, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
+      throws IOException {
+    return start(config, new FolderDisk(dataDir), outbox, stretchOutbox, onFatal);
+  }
+
+  static Sequencer start(
+      Config config, Disk disk, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
+      throws IOException {
+    Committee committee = config.committee();
+    Simplex.Config consensus =
+        new Simplex.Config(
+            config.self(),
+            committee.members(),
+            committee.votes(config.key()),
+            config.timing(),
+            new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    Hash manifest = Hash.of(config.manifestLeafHash());
+    Core.Setup setup =
+        new Core.Setup(
+            consensus,
+            manifest,
+            config.limits(),
+            config.permit(),
+            committee::verifiesAll,
+            config.heads(),
+            JOURNAL_BYTES);
+    try {
+      Core core = new Core(setup, disk);
+      Sequencer sequencer = new Sequencer(config, core, outbox, stretchOutbox, onFatal);
+      sequencer.threads.forEach(Thread::start);
+      return sequencer;
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Takes a message from a replica whose identity the link has proved. It may be dropped. */
+  public void receive(int fromReplica, byte[] message) {
+    if (members.contains(fromReplica)
+        && fromReplica != self
+        && message.length <= MAX_MESSAGE_BYTES) {
+      inbox.offer(fromReplica, message.length, new Inbox.FromPeer(fromReplica, message));
+    }
+  }
+
+  /** Asks for a certificate to be ordered. It may be dropped; asking again does no harm. */
+  public void submit(Certificate certificate) {
+    inbox.offer(self, certificate.encodedBytes(), new Inbox.FromWorker(certificate));
+  }
+
+  /**
+   * Returns the entries from a position on, as soon as there are any, or there is a certified head
+   * larger than the known one, or readiness changes, or a second has passed.
+   */
+  public CompletableFuture<Feed> feed(long fromPosition, long knownHeadSize) {
+    Decoder.require(fromPosition >= 1, "the feed starts at position 1, after the manifest");
+    return feeds.poll(fromPosition, knownHeadSize);
+  }
+
+  /** The size of the durable log. Unlike the status, it grows before a head is signed. */
+  public long committedSize() {
+    return core.committedSize();
+  }
+
+  public Status status() {
+    Core.View view = feeds.view();
+    return new Status(
+        view.round(), members.leader(view.round()), view.size(), view.ready(), view.joining());
+  }
+
+  /** Whether this replica holds the board's first block. */
+  public boolean hasStarted() {
+    return feeds.view().started();
+  }
+
+  /** As {@link #receive}, for what another replica sent through its {@code stretchOutbox}. */
+  public void receiveStretches(int fromReplica, byte[] message) {
+    if (members.contains(fromReplica) && fromReplica != self) {
+      stretchInbox.offer(fromReplica, message.length, new Inbox.FromPeer(fromReplica, message));
+    }
+  }
+
+  /** Tells whether the disk has lost history that has not yet come back from the peers. */
+  public boolean isDamaged() {
+    return core.isDamaged();
+  }
+
+  /** Stops after the current turn. Feeds that wait then fail. */
+  @Override
+  public void close() {
+    inbox.close();
+    stretchInbox.close();
+    feeds.close();
+    try {
+      for (Thread thread : threads) {
+        if (!thread.equals(Thread.currentThread())) {
+          thread.join();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    chores.forEach(Chore::close);
+    try (core) {
+      core.raiseMark();
+    } catch (UncheckedIOException e) {
+      LOG.debug("stopped without a last mark: {}", e.toString());
+    }
+  }
+
+  private void order() throws InterruptedException {
+    long wakeAt = 0;
+    while (!inbox.isClosed()) {
+      List<Inbox.Letter> letters = inbox.takeAll(wakeAt - now());
+      long now = now();
+      for (Inbox.Letter letter : letters) {
+        switch (letter) {
+          case Inbox.FromWorker(Certificate certificate) -> core.submit(certificate, now);
+          case Inbox.FromPeer(int replica, byte[] message) -> open(replica, message, now);
+        }
+      }
+      wakeAt = core.turn(now, outbox);
+      Core.View view = core.view();
+      if (view.ready() && !feeds.view().ready()) {
+        LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
+      }
+      feeds.publish(view);
+    }
+  }
+
+  private void exchangeStretches(Outbox to) throws InterruptedException {
+    StretchExchange exchange = new StretchExchange(self, members, core.stretches());
+    long wakeAt = 0;
+    while (!stretchInbox.isClosed()) {
+      for (Inbox.Letter letter : stretchInbox.takeAll(wakeAt - now())) {
+        if (letter instanceof Inbox.FromPeer(int replica, byte[] message)) {
+          try {
+            exchange.receive(replica, StretchMessage.decode(message), now());
+          } catch (IllegalArgumentException e) {
+            LOG.debug("Dropped a malformed message from replica {}: {}", replica, e.getMessage());
+          }
+        }
+      }
+      wakeAt = exchange.step(now(), core.isBehind(feeds.view()), to);
+    }
+  }
+
+  private void open(int replica, byte[] message, long now) {
+    Envelope envelope;
+    try {
+      envelope = Envelope.decode(message);
+    } catch (IllegalArgumentException e) {
+      LOG.debug("Dropped a malformed message from replica {}: {}", replica, e.getMessage());
+      return;
+    }
+    core.receive(replica, envelope, now);
+  }
+
+  private void fail(Throwable cause) {
+    inbox.close();
+    stretchInbox.close();
+    feeds.close();
+    onFatal.accept(cause);
+  }
+
+  private long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedAt);
+  }
+
+  private Thread thread(String name, Loop loop) {
+    Runnable guarded =
+        () -> {
+          try {
+            loop.run();
+          } catch (InterruptedException | RuntimeException | Error e) {
+            fail(e);
+          }
+        };
+    return Thread.ofPlatform().name(name + self).daemon().unstarted(guarded);
+  }
+}

@@ -1,0 +1,57 @@
+package org.quorate.replica.sequencer;
+
+import java.util.List;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Encoder;
+import org.quorate.tlog.Frontier;
+
+/**
+ * What a run of committed blocks added to the log, without their signatures. A stretch ends with
+ * the first block that brings it to {@link #ENTRIES} entries or {@link #BLOCKS} blocks, so every
+ * honest replica makes the same ones, byte for byte.
+ *
+ * @param number its place among the stretches, from 0
+ * @param last its last block
+ * @param tree the log's tree after it
+ */
+record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches) {
+  static final int ENTRIES = 1024;
+  static final int BLOCKS = 1024;
+
+  private static final int VERSION = 1;
+
+  long end() {
+    return tree.size();
+  }
+
+  long start() {
+    return end() - batches.stream().mapToLong(batch -> batch.entries().size()).sum();
+  }
+
+  byte[] encode() {
+    Encoder out = new Encoder().u8(VERSION).u32(number).u64(last.round()).digest(last.digest());
+    return out.bytes(tree.encode()).list(batches, Feed.Batch::write).toBytes();
+  }
+
+  /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
+  static Stretch decode(byte[] bytes) {
+    return Decoder.whole(
+        bytes,
+        in -> {
+          in.version(VERSION);
+          return new Stretch(
+              in.u32(),
+              new BlockId(in.u64(), in.digest()),
+              Frontier.decode(in.bytes(Short.MAX_VALUE)),
+              in.list(Integer.MAX_VALUE, Feed.Batch::read));
+        });
+  }
+
+  /** Reads no further than the number. */
+  static int numberOf(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    in.version(VERSION);
+    return in.u32();
+  }
+}

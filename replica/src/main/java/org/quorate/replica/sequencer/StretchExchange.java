@@ -1,0 +1,219 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Timing;
+import org.quorate.replica.sequencer.StretchMessage.Kind;
+
+/**
+ * Moves settled history between sequencers. A replica that is far behind takes the stretches on
+ * whose digests f + 1 peers agree, so an honest one committed them. A replica with a damaged
+ * stretch still knows its digest, and any one good copy will do.
+ *
+ * <p>It is deterministic, and shares only the {@link StretchFile} with {@link Core}. So it runs on
+ * a thread of its own, where no vote waits for its reads.
+ */
+final class StretchExchange {
+  /** An answer stops growing at this size. */
+  private static final int MAX_ANSWER_BYTES = 2 << 20;
+
+  /** Bounds the reading that one peer can cause, at 100 MB a second. */
+  private static final int BYTES_PER_MS = 100_000;
+
+  private static final long LOOK_MS = 100;
+
+  /** A source that answers within this is kept, and asked for more at a time. */
+  private static final long PROMPT_MS = 700;
+
+  private static final long LEAST_TIMEOUT_MS = 1500;
+  private static final long MOST_TIMEOUT_MS = 30_000;
+
+  private final int[] others;
+  private final int faults;
+  private final StretchFile file;
+  private final Map<Integer, StretchMessage> digestsAsked = new TreeMap<>();
+  private final Map<Integer, StretchMessage> stretchesAsked = new TreeMap<>();
+  private final long[] nextAnswerAt;
+
+  /** Each peer's latest digests. */
+  private final Map<Integer, StretchMessage> claims = new TreeMap<>();
+
+  private int next;
+  private int source;
+  private int count = 2;
+  private boolean awaiting;
+  private long askedAt;
+  private long timeout = LEAST_TIMEOUT_MS;
+  private long lookAt = Timing.NEVER;
+  private long repairAt = -Timing.NEVER;
+
+  StretchExchange(int self, Membership members, StretchFile file) {
+    this.others = members.others(self);
+    this.faults = members.faults();
+    this.file = file;
+    nextAnswerAt = new long[members.size() + 1];
+    Arrays.fill(nextAnswerAt, -Timing.NEVER);
+  }
+
+  void receive(int from, StretchMessage message, long now) {
+    switch (message.kind()) {
+      case ASK_DIGESTS -> digestsAsked.put(from, message);
+      case ASK_STRETCHES -> stretchesAsked.put(from, message);
+      case DIGESTS -> claims.put(from, message);
+      case STRETCHES -> take(from, message, now);
+    }
+  }
+
+  /**
+   * Answers and asks.
+   *
+   * @param behind whether peers may hold stretches that this replica lacks
+   * @return when to run again at the latest
+   */
+  long step(long now, boolean behind, Outbox outbox) {
+    long answerAt = answer(now, outbox);
+    next = file.firstAbsent(next);
+    if (awaiting && now >= askedAt + timeout) {
+      timeout = Math.min(2 * timeout, MOST_TIMEOUT_MS);
+      moveOn();
+    }
+    if (!awaiting) {
+      ask(now, outbox);
+    }
+    lookAt = behind ? Math.min(lookAt, now + LOOK_MS) : Timing.NEVER;
+    if (!awaiting && now >= lookAt) {
+      lookAt = now + LOOK_MS;
+      byte[] question =
+          new StretchMessage(Kind.ASK_DIGESTS, next, StretchMessage.MAX_COUNT, List.of()).encode();
+      Arrays.stream(others).forEach(peer -> outbox.send(peer, question));
+    }
+    return Math.min(answerAt, now + LOOK_MS);
+  }
+
+  private long answer(long now, Outbox outbox) {
+    digestsAsked.forEach(
+        (peer, asked) -> {
+          StretchMessage answer = gather(Kind.DIGESTS, asked);
+          if (!answer.parts().isEmpty()) {
+            outbox.send(peer, answer.encode());
+          }
+        });
+    digestsAsked.clear();
+    long answerAt = Timing.NEVER;
+    for (int peer : others) {
+      StretchMessage asked = stretchesAsked.get(peer);
+      if (asked != null && now < nextAnswerAt[peer]) {
+        answerAt = Math.min(answerAt, nextAnswerAt[peer]);
+      } else if (asked != null) {
+        stretchesAsked.remove(peer);
+        byte[] answer = gather(Kind.STRETCHES, asked).encode();
+        nextAnswerAt[peer] = now + answer.length / BYTES_PER_MS;
+        outbox.send(peer, answer);
+      }
+    }
+    return answerAt;
+  }
+
+  private StretchMessage gather(Kind kind, StretchMessage asked) {
+    List<byte[]> parts = new ArrayList<>();
+    for (int bytes = 0; parts.size() < asked.count() && bytes < MAX_ANSWER_BYTES; ) {
+      int number = asked.first() + parts.size();
+      Digest digest = file.digest(number);
+      byte[] part =
+          digest == null ? null : kind == Kind.DIGESTS ? digest.bytes() : file.read(number);
+      if (part == null) {
+        break;
+      }
+      parts.add(part);
+      bytes += part.length;
+    }
+    return new StretchMessage(kind, asked.first(), 0, parts);
+  }
+
+  private void ask(long now, Outbox outbox) {
+    List<Integer> lost = file.lost();
+    int agreed = 0;
+    while (agreed < count && agreed(next + agreed) != null) {
+      agreed++;
+    }
+    if (!lost.isEmpty() && now >= repairAt && others.length > 0) {
+      repairAt = now + LOOK_MS;
+      request(lost.get((int) (now / LOOK_MS % lost.size())), 1, now, outbox);
+    } else if (agreed > 0) {
+      while (!Objects.equals(claim(others[source], next), agreed(next))) {
+        source = (source + 1) % others.length;
+      }
+      request(next, agreed, now, outbox);
+    }
+  }
+
+  private void request(int first, int wanted, long now, Outbox outbox) {
+    awaiting = true;
+    askedAt = now;
+    outbox.send(
+        others[source], new StretchMessage(Kind.ASK_STRETCHES, first, wanted, List.of()).encode());
+  }
+
+  /** A late answer, from a source that was given up, is as good as any. */
+  private void take(int from, StretchMessage answer, long now) {
+    int taken = 0;
+    for (byte[] stretch : answer.parts()) {
+      int number = answer.first() + taken;
+      Digest known = file.digest(number);
+      if (!Objects.equals(StretchFile.digestOf(stretch), known != null ? known : agreed(number))) {
+        break;
+      }
+      file.add(stretch);
+      taken++;
+    }
+    if (taken > 0) {
+      file.sync();
+    }
+    if (awaiting && from == others[source]) {
+      awaiting = false;
+      timeout = Math.clamp(3 * (now - askedAt), LEAST_TIMEOUT_MS, MOST_TIMEOUT_MS);
+      boolean full =
+          taken >= count
+              || agreed(answer.first() + taken) == null
+              || answer.parts().stream().mapToLong(part -> part.length).sum() >= MAX_ANSWER_BYTES;
+      if (taken == 0 || taken < answer.parts().size() || !full || now - askedAt > PROMPT_MS) {
+        moveOn();
+      } else if (taken >= count) {
+        count = Math.min(2 * count, StretchMessage.MAX_COUNT);
+      }
+    }
+  }
+
+  private void moveOn() {
+    awaiting = false;
+    count = Math.ceilDiv(count, 2);
+    source = (source + 1) % others.length;
+  }
+
+  /** The digest that more than f peers give for a stretch. */
+  private @Nullable Digest agreed(int number) {
+    Map<Digest, Integer> votes = new HashMap<>();
+    for (int peer : claims.keySet()) {
+      Digest digest = claim(peer, number);
+      if (digest != null && votes.merge(digest, 1, Integer::sum) > faults) {
+        return digest;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Digest claim(int peer, int number) {
+    StretchMessage claim = claims.get(peer);
+    return claim == null || number < claim.first() || number >= claim.first() + claim.parts().size()
+        ? null
+        : Digest.of(claim.parts().get(number - claim.first()));
+  }
+}

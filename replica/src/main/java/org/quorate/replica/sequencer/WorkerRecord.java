@@ -1,0 +1,75 @@
+package org.quorate.replica.sequencer;
+
+/**
+ * How promptly one worker of another replica has acknowledged batches. After a late answer, or
+ * none, no certificate is planned on it until it has passed some trials on which nothing depends.
+ */
+final class WorkerRecord {
+  private static final int TRIALS = 4;
+
+  /** Trials start this long after a first fault, and twice as long after each further one. */
+  private static final long FIRST_REST_MS = 100;
+
+  private static final int MAX_STRIKES = 7;
+
+  /** This many prompt verifications in a row cancel one strike. */
+  private static final int ANSWERS_PER_STRIKE = 32;
+
+  private int trialsLeft;
+  private int strikes;
+  private int prompt;
+  private boolean wasSlow;
+  private long struckAt = Long.MIN_VALUE;
+  private long nextTrialAt;
+
+  boolean isQuick() {
+    return trialsLeft == 0;
+  }
+
+  /** Lower is better: 0 for a quick worker. */
+  int rank() {
+    return isQuick() ? 0 : strikes + 1;
+  }
+
+  /** Tells whether to give it a trial now. The next then waits for this one's outcome. */
+  boolean takesTrial(long now, long patienceMs) {
+    boolean due = !isQuick() && now >= nextTrialAt;
+    if (due) {
+      nextTrialAt = now + patienceMs;
+    }
+    return due;
+  }
+
+  /** Once may be chance. Twice running is a fault, though nothing was asked again for it. */
+  void verifiedSlowly(long askedAt, long now) {
+    if (wasSlow || !isQuick()) {
+      failed(askedAt, true, now);
+    }
+    wasSlow = true;
+  }
+
+  void verifiedPromptly(long now) {
+    wasSlow = false;
+    if (trialsLeft > 0) {
+      trialsLeft--;
+      nextTrialAt = now;
+    } else if (++prompt == ANSWERS_PER_STRIKE) {
+      prompt = 0;
+      strikes = Math.max(0, strikes - 1);
+    }
+  }
+
+  /**
+   * Requests that were in flight together count once. While it rests it is still sent batches to
+   * store, and failing those does not lengthen its rest.
+   */
+  void failed(long askedAt, boolean wasVerifying, long now) {
+    if (askedAt > struckAt && (isQuick() || wasVerifying)) {
+      struckAt = now;
+      trialsLeft = TRIALS;
+      prompt = 0;
+      nextTrialAt = now + (FIRST_REST_MS << strikes);
+      strikes = Math.min(MAX_STRIKES, strikes + 1);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package org.quorate.replica.worker;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.replica.sequencer.Item;
+
+/** Decides whether this replica vouches for an entry, whoever brought it. */
+final class Admission {
+  /** Ballots lately found valid. A voter who hears nothing posts hers to several replicas. */
+  private static final int REMEMBERED = 1 << 16;
+
+  /** An entry with its {@link Batch#item}. */
+  record Candidate(byte[] entry, Item item) {
+    static Candidate of(byte[] entry) {
+      return new Candidate(entry, Batch.item(entry));
+    }
+  }
+
+  /** What was decided, and why. */
+  record Verdict(Kind kind, String cause) {
+    static final Verdict ADMITTED = new Verdict(Kind.ADMITTED, "");
+
+    enum Kind {
+      ADMITTED,
+      /** May be admitted later. */
+      EARLY,
+      INVALID
+    }
+
+    static Verdict invalid(String cause) {
+      return new Verdict(Kind.INVALID, cause);
+    }
+
+    boolean admitted() {
+      return kind == Kind.ADMITTED;
+    }
+  }
+
+  private final LogIndex log;
+  private final EntryChecks checks;
+  private final BallotVerifier verifier;
+  private final AtomicReferenceArray<byte[]> valid = new AtomicReferenceArray<>(REMEMBERED);
+
+  Admission(Replica replica, LogIndex log, Deadline deadline) {
+    this.checks = new EntryChecks(replica, log, deadline);
+
+    this.log = log;
+    this.verifier = new BallotVerifier(replica.manifest(), replica.election());
+  }
+
+  /** Makes every check but that of a ballot's proofs. No replica acks an entry that fails it. */
+  Verdict screen(Candidate candidate) {
+    try {
+      return checks.judge(candidate);
+    } catch (IllegalArgumentException e) {
+      return Verdict.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Whether this worker has lately checked the proofs of this very ballot. */
+  boolean verified(Item ballot) {
+    return Arrays.equals(valid.get(ballot.key() % REMEMBERED), ballot.leafHash());
+  }
+
+  /**
+   * One verdict each, with all the ballots verified together. A ballot that the log has already
+   * decided is admitted unverified: ordering it again cannot change the log.
+   */
+  List<Verdict> judge(List<Candidate> candidates) {
+    List<Verdict> verdicts = new ArrayList<>();
+    List<Integer> ballots = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      Item item = candidate.item();
+      Verdict screened = screen(candidate);
+      if (screened.admitted()
+          && item.kind() == Item.Kind.BALLOT
+          && !log.decided(item)
+          && !verified(item)) {
+        ballots.add(verdicts.size());
+      }
+      verdicts.add(screened);
+    }
+    if (!ballots.isEmpty()) {
+      var results = verifier.verify(ballots.stream().map(i -> candidates.get(i).entry()).toList());
+      for (int i = 0; i < ballots.size(); i++) {
+        Item item = candidates.get(ballots.get(i)).item();
+        if (results.get(i).ok()) {
+          valid.set(item.key() % REMEMBERED, item.leafHash());
+        } else {
+          verdicts.set(ballots.get(i), Verdict.invalid(results.get(i).cause()));
+        }
+      }
+    }
+    return verdicts;
+  }
+}

@@ -1,0 +1,239 @@
+package org.quorate.replica.worker;
+
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.consensus.Timing;
+import org.quorate.net.Request;
+import org.quorate.protocol.Definition;
+import org.quorate.replica.sequencer.BatchCertifier;
+import org.quorate.replica.sequencer.BatchCertifier.Actions;
+import org.quorate.replica.sequencer.BatchCertifier.Ask;
+import org.quorate.replica.sequencer.BatchHeader;
+import org.quorate.replica.sequencer.Item;
+import org.quorate.replica.worker.Admission.Candidate;
+import org.quorate.tlog.Hash;
+
+/**
+ * Makes this worker's batches, and runs its {@link BatchCertifier} on real sockets and timers. It
+ * also says how many more ballots the worker can take.
+ */
+final class BatchSender implements AutoCloseable {
+  /**
+   * Ballots that may be on their way: about a second of a worker's share at full load. With more,
+   * queues outlast the time-outs, and repeats crowd out new work.
+   */
+  private static final int MAX_UNDECIDED = 1024;
+
+  /**
+   * A worker that has just started has this room. Each ballot ordered adds one, and so does time.
+   */
+  private static final int FIRST_ROOM = 16;
+
+  private static final double ROOM_GROWTH_PER_TICK = 1.1;
+
+  /** If a ballot has been on its way this long, the board is stalled and more would not help. */
+  private static final long STALLED_MS = 2000;
+
+  private static final Duration ACK_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Lanes per worker, so that a peer with more workers than this replica can use them all. */
+  private static final int LANES_PER_WORKER = 60;
+
+  /** Ballots of one member compete; other entries are told apart by their bytes. */
+  private record Key(Item.Kind kind, int key, @Nullable Hash leaf) {
+    static Key of(Item item) {
+      boolean ballot = item.kind() == Item.Kind.BALLOT;
+      return new Key(item.kind(), item.key(), ballot ? null : Hash.of(item.leafHash()));
+    }
+  }
+
+  private final Peers peers;
+  private final int worker;
+  private final int perBatch;
+  private final LogIndex log;
+  private final BatchWriter writer;
+  private final Ordering ordering;
+  private final BatchCertifier<Batch> certifier;
+  private final Map<Key, Boolean> undecided = new ConcurrentHashMap<>();
+  private final Timer certified;
+  private final long startedAt = System.nanoTime();
+  private List<Candidate> admitted = new ArrayList<>();
+  private int batches;
+  private long wakeAt = Timing.NEVER;
+  private volatile double room = FIRST_ROOM;
+  private volatile double usualCertifyMs;
+  private volatile boolean stalled;
+  private volatile boolean closed;
+
+  /** {@code worker} counts from 0. */
+  BatchSender(Replica replica, int worker, LogIndex log, BatchWriter writer, Ordering ordering) {
+    this.peers = replica.peers();
+    this.worker = worker;
+    this.log = log;
+    this.writer = writer;
+    this.ordering = ordering;
+    perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
+    Definition definition = replica.election().definition();
+    Set<Integer> ofAuthorities =
+        IntStream.rangeClosed(1, definition.authorities().size())
+            .mapToObj(definition::ownReplica)
+            .collect(Collectors.toSet());
+    certifier =
+        new BatchCertifier<>(
+            peers.self(), workerCounts(), ofAuthorities, replica.committee()::checkAcks);
+    usualCertifyMs = certifier.usualMs();
+    certified =
+        replica
+            .metrics()
+            .timer("quorate.batch.certify", "From spreading a batch to its certificate");
+  }
+
+  private List<Integer> workerCounts() {
+    return IntStream.rangeClosed(1, peers.count()).mapToObj(peers::workerCount).toList();
+  }
+
+  /** Whether this item, or another ballot of the same member, is on its way. */
+  boolean carries(Item item) {
+    return undecided.containsKey(Key.of(item));
+  }
+
+  /** Whether one more fits, behind this many that are waiting to be verified. */
+  boolean hasRoom(int queued) {
+    return !stalled && undecided.size() + queued < room;
+  }
+
+  int undecided() {
+    return undecided.size();
+  }
+
+  double usualCertifyMs() {
+    return usualCertifyMs;
+  }
+
+  /** Keeps an entry that this worker has admitted for the next {@link #send}. */
+  synchronized void add(Candidate candidate) {
+    if (!log.decided(candidate.item())
+        && undecided.putIfAbsent(Key.of(candidate.item()), true) == null) {
+      admitted.add(candidate);
+    }
+  }
+
+  /** Ballots go off together. Anything else goes alone, as peers may not be ready to admit it. */
+  void send() {
+    List<Candidate> taken;
+    synchronized (this) {
+      taken = admitted;
+      admitted = new ArrayList<>();
+    }
+    List<Candidate> ballots = new ArrayList<>();
+    for (Candidate candidate : taken) {
+      if (candidate.item().kind() == Item.Kind.BALLOT) {
+        ballots.add(candidate);
+      } else {
+        start(List.of(candidate));
+      }
+    }
+    for (int from = 0; from < ballots.size(); from += perBatch) {
+      start(ballots.subList(from, Math.min(ballots.size(), from + perBatch)));
+    }
+  }
+
+  private void start(List<Candidate> entries) {
+    step(
+        now -> {
+          batches = (batches + 1) % LANES_PER_WORKER;
+          int lane = worker + batches * peers.workerCount(peers.self());
+          Batch batch =
+              Batch.of(peers.self(), lane, entries.stream().map(Candidate::entry).toList());
+          return certifier.start(batch, batch.header(), now);
+        });
+  }
+
+  /** Makes room. Call it whenever the log may have grown. */
+  synchronized void dropDecided() {
+    certifier.drop(this::landed);
+  }
+
+  private boolean landed(BatchHeader header) {
+    boolean landed = header.items().stream().allMatch(log::decided);
+    if (landed) {
+      header.items().forEach(item -> undecided.remove(Key.of(item)));
+      room = Math.min(MAX_UNDECIDED, room + header.items().size());
+    }
+    return landed;
+  }
+
+  /** Call it ten times a second, and say whether the worker is taking voters. */
+  synchronized void tick(boolean serving) {
+    stalled = now() - certifier.oldestStart() > STALLED_MS;
+    room = serving ? Math.min(MAX_UNDECIDED, room * ROOM_GROWTH_PER_TICK) : FIRST_ROOM;
+    certifier.resize(workerCounts());
+    usualCertifyMs = certifier.usualMs();
+  }
+
+  /** Runs the certifier under the lock, and does what it asks outside it. */
+  private void step(LongFunction<Actions<Batch>> step) {
+    Actions<Batch> actions;
+    long now;
+    boolean sooner;
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      now = now();
+      actions = step.apply(now);
+      sooner = actions.wakeAt() < wakeAt;
+      wakeAt = Math.min(wakeAt, actions.wakeAt());
+    }
+    actions.certificates().forEach(ordering::submit);
+    actions.asks().forEach(this::ask);
+    actions.certifiedInMs().ifPresent(ms -> certified.record(ms, TimeUnit.MILLISECONDS));
+    if (sooner) {
+      peers.after(Duration.ofMillis(actions.wakeAt() - now), () -> wake(actions.wakeAt()));
+    }
+  }
+
+  private void wake(long armedFor) {
+    step(
+        now -> {
+          wakeAt = wakeAt == armedFor ? Timing.NEVER : wakeAt;
+          return certifier.tick(now);
+        });
+  }
+
+  private void ask(Ask<Batch> ask) {
+    Batch batch = ask.batch();
+    CompletableFuture<byte @Nullable []> ack =
+        ask.replica() == peers.self()
+            ? writer.storeAndSign(batch, true)
+            : peers
+                .send(
+                    peers.worker(ask.replica(), ask.worker(), 0),
+                    Request.post(
+                        ask.verify() ? PeerProtocol.VERIFY : PeerProtocol.STORE, batch.encode()),
+                    ACK_TIMEOUT)
+                .thenApply(response -> response.status() == 200 ? response.body() : null);
+    Futures.then(ack, (signature, _) -> step(now -> certifier.answered(ask, signature, now)));
+  }
+
+  private long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedAt);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,243 @@
+package org.quorate.replica.worker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Disk;
+import org.quorate.base.FolderDisk;
+import org.quorate.base.RecordLog;
+import org.quorate.consensus.Digest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The batches that a worker has signed for or fetched, by digest, until their entries are in
+ * bundles. They lie in segments: one is written, and older ones are {@link #retire}d whole.
+ *
+ * <p>Each run starts a new segment, so the store is usable at once: earlier ones are indexed
+ * meanwhile, by {@link #indexEarlierRuns}. A record is a batch's digest and then its bytes.
+ */
+final class BatchStore implements Closeable {
+  /** What memory indexes is a segment or two, however long the election runs. */
+  static final long SEGMENT_BYTES = 32 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BatchStore.class);
+  private static final String TITLE = "quorate/batches/2";
+  private static final String PREFIX = "segment-";
+
+  /** One file. */
+  record Segment(String name, RecordLog log) {}
+
+  /** {@code loggedBelow} is a position that the batch's logged entries precede, if one is known. */
+  private record Place(Segment segment, long offset, long loggedBelow) {
+    Place(Segment segment, long offset) {
+      this(segment, offset, Long.MAX_VALUE);
+    }
+  }
+
+  private final Path folder;
+  private final Disk disk;
+  private final List<String> earlier;
+  private final List<Segment> full = new CopyOnWriteArrayList<>();
+  private final Map<Digest, Place> places = new ConcurrentHashMap<>();
+  private volatile Segment current;
+  private int lastNumber;
+  private boolean unusable;
+
+  BatchStore(Path folder) throws IOException {
+    this.folder = folder;
+    disk = new FolderDisk(folder);
+    earlier = names(PREFIX);
+    lastNumber =
+        earlier.isEmpty() ? 0 : Integer.parseInt(earlier.getLast().substring(PREFIX.length()));
+    try {
+      current = nextSegment();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private List<String> names(String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches(prefix + "\\d{6}"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private Segment nextSegment() {
+    String name = PREFIX + String.format(Locale.ROOT, "%06d", ++lastNumber);
+    return new Segment(name, RecordLog.open(disk, name, TITLE, (_, _) -> {}));
+  }
+
+  /** Blocks while it reads them all, and moves those of release 0.2.0 into new segments. */
+  void indexEarlierRuns() throws IOException {
+    for (String name : earlier.reversed()) {
+      Map<Digest, Long> found = new HashMap<>();
+      Segment segment =
+          new Segment(
+              name,
+              RecordLog.open(disk, name, TITLE, (record, at) -> found.put(digestIn(record), at)));
+      full.addFirst(segment);
+      found.forEach((digest, at) -> places.putIfAbsent(digest, new Place(segment, at)));
+    }
+    for (String name : names("batches-")) {
+      FirstFormatSegment.read(
+          folder.resolve(name),
+          records -> {
+            append(records);
+            rotateIfLarge();
+          });
+      Files.delete(folder.resolve(name));
+    }
+  }
+
+  /** Returns once all these are on stable storage. After a failure the store takes no more. */
+  void put(List<Batch> batches) throws IOException {
+    List<byte[]> records = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (!has(batch.digest())) {
+        byte[] body = batch.encode();
+        ByteBuffer record = ByteBuffer.allocate(Digest.BYTES + body.length);
+        records.add(record.put(batch.digest().bytes()).put(body).array());
+      }
+    }
+    try {
+      append(records);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private synchronized void append(List<byte[]> records) {
+    if (unusable) {
+      throw new UncheckedIOException(new IOException("the batch store has failed or is closed"));
+    }
+    if (!records.isEmpty()) {
+      unusable = true;
+      long[] offsets = current.log().append(records);
+      current.log().sync();
+      unusable = false;
+      for (int i = 0; i < offsets.length; i++) {
+        places.put(digestIn(records.get(i)), new Place(current, offsets[i]));
+      }
+    }
+  }
+
+  /** Notes that the log has taken a batch, which spares {@link #retire} from reading it again. */
+  void logged(Digest digest, long below) {
+    places.computeIfPresent(
+        digest, (_, place) -> new Place(place.segment(), place.offset(), below));
+  }
+
+  boolean has(Digest digest) {
+    return places.containsKey(digest);
+  }
+
+  /** The batch's bytes, if its checksum holds. One that has rotted is forgotten. */
+  byte @Nullable [] get(Digest digest) {
+    Place place = places.get(digest);
+    byte[] record = place == null ? null : place.segment().log().read(place.offset());
+    if (record != null) {
+      return batchIn(record);
+    }
+    if (place != null && places.remove(digest, place)) {
+      LOG.warn("a batch in {} is damaged, and will be fetched again", place.segment().name());
+    }
+    return null;
+  }
+
+  /** Starts a new segment if it is time, without holding up {@link #put}. For one thread. */
+  void rotateIfLarge() {
+    if (current.log().size() >= SEGMENT_BYTES) {
+      Segment next = nextSegment();
+      synchronized (this) {
+        full.add(current);
+        current = next;
+      }
+    }
+  }
+
+  /** The segments that are no longer written, oldest first. */
+  List<Segment> fullSegments() {
+    return List.copyOf(full);
+  }
+
+  /**
+   * Deletes a full segment, after moving the batches that are still needed to the current one. If
+   * those are most of it, it stays as it is, and the result is false.
+   *
+   * @param settled no batch that was {@link #logged} below this position is needed
+   * @param needed judges the others
+   */
+  boolean retire(Segment segment, long settled, Predicate<Batch> needed) throws IOException {
+    List<byte[]> keep = new ArrayList<>();
+    for (Place place : places.values()) {
+      if (place.segment().equals(segment) && place.loggedBelow() > settled) {
+        byte[] record = segment.log().read(place.offset());
+        if (record != null && needed.test(Batch.decode(batchIn(record)))) {
+          keep.add(record);
+        }
+      }
+    }
+    if (keep.stream().mapToLong(record -> record.length).sum() > SEGMENT_BYTES / 2) {
+      return false;
+    }
+    append(keep);
+    full.remove(segment);
+    places.values().removeIf(place -> place.segment().equals(segment));
+    segment.log().close();
+    Files.delete(folder.resolve(segment.name()));
+    return true;
+  }
+
+  /** Reads one segment again, and forgets what is damaged. Tells whether there was one. */
+  boolean scrub(int piece) {
+    List<Segment> all = Stream.concat(Stream.of(current), full.stream()).toList();
+    if (piece >= all.size()) {
+      return false;
+    }
+    Segment segment = all.get(piece);
+    segment.log().scrub();
+    if (segment.log().isDamaged()) {
+      places.forEach(
+          (digest, place) -> {
+            if (place.segment().equals(segment)) {
+              var _ = get(digest);
+            }
+          });
+    }
+    return true;
+  }
+
+  private static Digest digestIn(byte[] record) {
+    return Digest.of(Arrays.copyOf(record, Digest.BYTES));
+  }
+
+  private static byte[] batchIn(byte[] record) {
+    return Arrays.copyOfRange(record, Digest.BYTES, record.length);
+  }
+
+  @Override
+  public synchronized void close() {
+    unusable = true;
+    current.log().close();
+    full.forEach(segment -> segment.log().close());
+  }
+}

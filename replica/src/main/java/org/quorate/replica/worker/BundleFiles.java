@@ -1,0 +1,92 @@
+package org.quorate.replica.worker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.quorate.base.PendingFile;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+/**
+ * A worker's full entry bundles, as the public record lays them out, and the last certified head
+ * that it knew. Thread-safe.
+ */
+final class BundleFiles {
+  private static final String CHECKPOINT = "checkpoint";
+
+  private final Path folder;
+
+  /**
+   * Of the bundles that were checked against the tree in this run. A CRC costs a twentieth of that.
+   */
+  private final Map<Long, Integer> checksums = new ConcurrentHashMap<>();
+
+  BundleFiles(Path workerFolder) throws IOException {
+    folder = PendingFile.createFolder(workerFolder.resolve("record"));
+  }
+
+  /** Deletes what killed runs left half written. Call it before the first write. */
+  void sweep() throws IOException {
+    try (Stream<Path> all = Files.find(folder, Integer.MAX_VALUE, (_, is) -> is.isDirectory())) {
+      for (Path inside : all.toList()) {
+        PendingFile.sweep(inside);
+      }
+    }
+  }
+
+  private Path path(long bundle) {
+    return folder.resolve(new Tile(Tile.ENTRIES, bundle, Tile.WIDTH).path());
+  }
+
+  boolean has(long bundle) {
+    return Files.exists(path(bundle));
+  }
+
+  /** The file's bytes, unchecked; none if it is absent or unreadable. */
+  byte[] read(long bundle) {
+    return read(path(bundle), EntryBundle.MAX_BYTES);
+  }
+
+  private static byte[] read(Path file, int maxBytes) {
+    try {
+      return Files.size(file) <= maxBytes ? Files.readAllBytes(file) : new byte[0];
+    } catch (IOException absent) {
+      return new byte[0];
+    }
+  }
+
+  /** Tells whether these are the bytes that were last written or {@link #checked}. */
+  boolean isKnownGood(long bundle, byte[] bytes) {
+    Integer known = checksums.get(bundle);
+    return known != null && known == checksum(bytes);
+  }
+
+  void checked(long bundle, byte[] bytes) {
+    checksums.put(bundle, checksum(bytes));
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  /** Takes a bundle that has been checked, and returns once it is durable. */
+  void write(long bundle, byte[] bytes) throws IOException {
+    PendingFile.replace(path(bundle), bytes);
+    checked(bundle, bytes);
+  }
+
+  byte[] readHead() {
+    return read(folder.resolve(CHECKPOINT), SignedHead.MAX_BYTES);
+  }
+
+  void writeHead(SignedHead head) throws IOException {
+    PendingFile.replace(folder.resolve(CHECKPOINT), head.note());
+  }
+}

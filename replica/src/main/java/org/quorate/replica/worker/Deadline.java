@@ -1,0 +1,47 @@
+package org.quorate.replica.worker;
+
+import java.time.Instant;
+import org.quorate.client.reading.BoardClocks;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
+/** Tells whether the log's current deadline and its grace are over. No one clock decides that. */
+final class Deadline {
+  private final Replica replica;
+  private final LogIndex log;
+  private final ClockHistory own;
+  private final BoardClocks board;
+
+  Deadline(Replica replica, LogIndex log) {
+    this.replica = replica;
+    this.log = log;
+    this.own = new ClockHistory(replica.clock());
+    this.board = new BoardClocks(replica.election().definition(), replica.peers()::send);
+  }
+
+  /** When the board stops taking ballots, as the log stands. */
+  Instant graceEnds() {
+    return log.deadline().plus(replica.election().definition().grace());
+  }
+
+  /** Whether this worker's own clock and then a quorum's, all at once, have been past it. */
+  boolean isOver() {
+    return board.hasPassed(graceEnds());
+  }
+
+  /** Call it several times a second. */
+  void tick() {
+    own.read();
+    Instant time = graceEnds();
+    if (log.closePosition() == LogIndex.UNDECIDED && own.pastFor(time).isPresent()) {
+      board.poll(time);
+    }
+  }
+
+  /** Answers {@link BoardClocks#PATH}. */
+  Response passed(Request request) {
+    return own.pastFor(Instant.ofEpochMilli(PathNumbers.after(BoardClocks.PATH, request, 1)[0]))
+        .map(since -> Response.text(200, String.valueOf(since.toMillis())))
+        .orElseGet(() -> Response.text(425, "this replica's clock has not reached that time"));
+  }
+}

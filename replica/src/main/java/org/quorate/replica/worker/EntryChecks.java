@@ -1,0 +1,88 @@
+package org.quorate.replica.worker;
+
+import java.time.Duration;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.LogRule;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Opening;
+import org.quorate.replica.worker.Admission.Candidate;
+import org.quorate.replica.worker.Admission.Verdict;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * All that a worker checks of an entry before it acks, apart from a ballot's proof. What could only
+ * fit a longer log gets no ack: a liar could else have it ordered once it does fit.
+ */
+final class EntryChecks {
+  /** An officer's order is good for this long, so its time is within this of the real end. */
+  private static final Duration ORDER_LIFE = Duration.ofMinutes(10);
+
+  private final Replica replica;
+  private final Manifest manifest;
+  private final LogIndex log;
+  private final Deadline deadline;
+
+  EntryChecks(Replica replica, LogIndex log, Deadline deadline) {
+    this.replica = replica;
+    this.manifest = replica.manifest();
+    this.log = log;
+    this.deadline = deadline;
+  }
+
+  /**
+   * An item that the log has decided is admitted unchecked: ordering it cannot change the log.
+   *
+   * @throws IllegalArgumentException if the entry is invalid
+   */
+  Verdict judge(Candidate candidate) {
+    LogRule.Fit fit = log.fit(candidate.item());
+    if (fit.never()) {
+      return log.decided(candidate.item()) ? Verdict.ADMITTED : Verdict.invalid(fit.cause());
+    }
+    Verdict verdict = check(candidate);
+    return fit.now() || !verdict.admitted() ? verdict : early(fit.cause());
+  }
+
+  private Verdict check(Candidate candidate) {
+    byte[] entry = candidate.entry();
+    switch (candidate.item().kind()) {
+      case BALLOT -> {
+        if (deadline.isOver()) {
+          return early("the deadline has passed, and the board is about to close");
+        }
+      }
+      case CLOSE -> {
+        return check(Close.decode(manifest, entry));
+      }
+      case AMENDMENT -> Amendment.decode(manifest, replica.election(), entry);
+      case EXTENSION -> Extension.decode(manifest, entry);
+      case OPENING -> Opening.decode(manifest, entry);
+    }
+    return Verdict.ADMITTED;
+  }
+
+  private Verdict check(Close close) {
+    for (TreeHead head : close.heads()) {
+      if (head.size() > log.tree().size()) {
+        return early("this replica's log is shorter than the head that the close names");
+      }
+      if (!log.extendsHead(head)) {
+        return Verdict.invalid("the close names a head of another log");
+      }
+    }
+    if (close instanceof Close.Ordered order
+        && Duration.between(order.time(), replica.clock().instant()).abs().compareTo(ORDER_LIFE)
+            > 0) {
+      return early("the order's time is over ten minutes from this replica's clock");
+    }
+    return close.byOfficer() || deadline.isOver()
+        ? Verdict.ADMITTED
+        : early("the board is open until " + deadline.graceEnds());
+  }
+
+  private static Verdict early(String cause) {
+    return new Verdict(Verdict.Kind.EARLY, cause);
+  }
+}

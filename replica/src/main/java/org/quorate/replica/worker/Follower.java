@@ -1,0 +1,74 @@
+package org.quorate.replica.worker;
+
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.SignedHead;
+
+/** Keeps a worker's index up with its sequencer's feed. */
+final class Follower {
+  private static final Duration RETRY = Duration.ofMillis(100);
+
+  /** A feed is answered within a second; this only guards against a sequencer that has stopped. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Policy policy;
+  private final Ordering ordering;
+  private final LogIndex log;
+  private final Waiters waiters;
+  private final Consumer<Feed.Batch> onCommit;
+  private @Nullable SignedHead newest;
+  private volatile boolean ready;
+
+  Follower(
+      Policy policy,
+      Ordering ordering,
+      LogIndex log,
+      Waiters waiters,
+      Consumer<Feed.Batch> onCommit) {
+    this.onCommit = onCommit;
+    this.policy = policy;
+    this.ordering = ordering;
+    this.log = log;
+    this.waiters = waiters;
+  }
+
+  /** Whether the sequencer has caught up with a quorum, and this worker with it. */
+  boolean ready() {
+    return ready;
+  }
+
+  /** One long poll. */
+  void step() throws InterruptedException {
+    try {
+      long headSize = newest == null ? 0 : newest.size();
+      apply(
+          ordering
+              .feed(log.tree().size(), headSize)
+              .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (ExecutionException | TimeoutException e) {
+      ready = false;
+      Thread.sleep(RETRY);
+    }
+    waiters.wake();
+  }
+
+  private void apply(Feed feed) {
+    feed.batches().forEach(log::append);
+    feed.batches().forEach(onCommit);
+    if (feed.head().length > 0) {
+      newest = policy.verify(feed.head());
+    }
+    SignedHead served = log.head();
+    boolean caughtUp = newest != null && newest.size() <= log.tree().size();
+    if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
+      log.certify(newest);
+    }
+    ready = feed.ready() && (ready || caughtUp);
+  }
+}

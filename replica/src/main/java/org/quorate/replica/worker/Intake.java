@@ -1,0 +1,255 @@
+package org.quorate.replica.worker;
+
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.quorate.base.Batcher;
+import org.quorate.client.reading.Proven;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Entry;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.Item;
+import org.quorate.replica.worker.Admission.Candidate;
+import org.quorate.replica.worker.Admission.Verdict;
+
+/** Takes entries from the public, and answers each with a receipt or a refusal. */
+final class Intake implements AutoCloseable {
+
+  /** Connections past their allowance share this many verifications per {@link #SLOW_PERIOD}. */
+  private static final int SLOW_QUEUE = 24;
+
+  private static final Duration SLOW_PERIOD = Duration.ofMillis(100);
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  private static final Response NOT_CURRENT =
+      Response.busy(RETRY, "no quorum confirms that this replica is up to date");
+
+  private final Replica replica;
+  private final LogIndex log;
+
+  private final VerifyQueue queue;
+  private final BatchSender sender;
+  private final EchoGuard echoGuard;
+  private final SharedCall<Long> confirmedSize;
+  private final Waiters waiters;
+  private final WorkerStore store;
+  private final Standing standing = new Standing();
+
+  private final Batcher<Candidate, Verdict> slow;
+  private final Counter invalid;
+
+  Intake(
+      Replica replica,
+      LogIndex log,
+      Admission admission,
+      VerifyQueue queue,
+      BatchSender sender,
+      Ordering ordering,
+      Waiters waiters,
+      WorkerStore store) {
+    this.replica = replica;
+    this.log = log;
+    this.queue = queue;
+    this.sender = sender;
+    this.waiters = waiters;
+    this.store = store;
+    int perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
+    echoGuard =
+        new EchoGuard(
+            replica.peers().self(), replica.peers().count(), replica.committee().faults());
+    confirmedSize = new SharedCall<>("confirm-size", ordering::confirmedSize);
+    slow =
+        new Batcher<>(
+            "verify-slowly",
+            1,
+            perBatch,
+            Math.min(SLOW_QUEUE, perBatch - 1),
+            SLOW_PERIOD,
+            admission::judge);
+    invalid = replica.metrics().counter("quorate.entries.invalid", "Entries refused as invalid");
+  }
+
+  CompletableFuture<Response> post(Item.Kind expected, Request request) {
+    Candidate candidate;
+    try {
+      candidate = Candidate.of(request.body());
+      if (candidate.item().kind() != expected) {
+        throw new IllegalArgumentException("this route takes another kind of entry");
+      }
+      if (expected == Item.Kind.BALLOT) {
+        replica.member(candidate.item().key());
+      }
+    } catch (IllegalArgumentException e) {
+      return refuse(expected, Verdict.invalid(String.valueOf(e.getMessage())));
+    }
+    Item item = candidate.item();
+    Standing.Account account = standing.of(request.caller().connection());
+    if (expected != Item.Kind.BALLOT || log.decided(item) || sender.carries(item)) {
+      return take(candidate, account);
+    }
+    Duration hold = echoGuard.hold(item, account.echoes, sender.usualCertifyMs());
+    return (hold.isZero() ? take(candidate, account) : takeAfter(hold, candidate, account))
+        .thenApply(
+            response -> {
+              if (response.status() == 200) {
+                echoGuard.decided(item, account.echoes);
+              }
+              return response;
+            });
+  }
+
+  private CompletableFuture<Response> takeAfter(
+      Duration hold, Candidate candidate, Standing.Account account) {
+    return waiters
+        .awaitAtMost(hold, () -> log.decidedAt(candidate.item()))
+        .thenCompose(_ -> take(candidate, account));
+  }
+
+  private CompletableFuture<Response> take(Candidate candidate, Standing.Account account) {
+    Item item = candidate.item();
+    if (log.decided(item) || sender.carries(item)) {
+      return outcome(item);
+    }
+    if (!sender.hasRoom(queue.ownWaiting())) {
+      return Response.busy(RETRY, "this replica has more ballots than are being ordered").now();
+    }
+    return verify(candidate, account)
+        .thenCompose(verdict -> verdict.admitted() ? outcome(item) : refuse(item.kind(), verdict));
+  }
+
+  void committed(Feed.Batch batch) {
+    echoGuard.committed(batch);
+  }
+
+  /** What the board holds for a member. */
+  CompletableFuture<Response> member(int member) {
+    return log.decidedAt(member) == LogIndex.UNDECIDED
+        ? whenCurrent(() -> hint(member))
+        : hint(member);
+  }
+
+  /** What this worker holds for a member. Its "not voted" may be stale. */
+  CompletableFuture<Response> hint(int member) {
+    return log.decidedAt(member) == LogIndex.UNDECIDED
+        ? Response.text(404, "this member has not voted").now()
+        : waiters
+            .await(() -> log.decidedAt(member))
+            .thenCompose(position -> proveForMember(200, position));
+  }
+
+  CompletableFuture<Response> closeEntry() {
+    return log.closePosition() == LogIndex.UNDECIDED
+        ? whenCurrent(this::ownCloseEntry)
+        : ownCloseEntry();
+  }
+
+  private CompletableFuture<Response> ownCloseEntry() {
+    return log.closePosition() == LogIndex.UNDECIDED
+        ? Response.text(404, "the board is open").now()
+        : waiters.await(log::closePosition).thenCompose(position -> prove(200, position));
+  }
+
+  /**
+   * Answers once this worker holds every entry that anybody had a receipt for when it was asked.
+   */
+  private CompletableFuture<Response> whenCurrent(Supplier<CompletableFuture<Response>> answer) {
+    return confirmedSize
+        .call()
+        .thenCompose(size -> waiters.await(() -> size - 1))
+        .handle((_, failure) -> failure == null)
+        .thenCompose(current -> current ? answer.get() : NOT_CURRENT.now());
+  }
+
+  /**
+   * What passes the slow lane is remembered as valid, so the main queue does not verify it again.
+   */
+  CompletableFuture<Response> latestExtension() {
+    long position = log.extensionPosition();
+    return position == LogIndex.UNDECIDED
+        ? Response.text(404, "the deadline has not been moved").now()
+        : waiters.await(() -> position).thenCompose(covered -> prove(200, covered));
+  }
+
+  private CompletableFuture<Verdict> verify(Candidate candidate, Standing.Account account) {
+    CompletableFuture<Verdict> verdict =
+        account.enter()
+            ? queue.submitOwn(candidate).whenComplete((_, _) -> account.leave())
+            : slow.submit(candidate)
+                .thenCompose(
+                    first ->
+                        first.admitted()
+                            ? queue.submitOwn(candidate)
+                            : CompletableFuture.completedFuture(first));
+    return verdict.thenApply(
+        judged -> {
+          account.judged(judged.admitted());
+          return judged;
+        });
+  }
+
+  private CompletableFuture<Response> refuse(Item.Kind kind, Verdict verdict) {
+    if (verdict.kind() == Verdict.Kind.EARLY) {
+      boolean tryAgain = kind == Item.Kind.BALLOT || kind == Item.Kind.AMENDMENT;
+      return (tryAgain
+              ? Response.busy(RETRY, verdict.cause())
+              : Response.text(409, verdict.cause()))
+          .now();
+    }
+    invalid.increment();
+    return Response.text(422, verdict.cause()).now();
+  }
+
+  private CompletableFuture<Response> outcome(Item item) {
+    return waiters.await(() -> log.decidedAt(item)).thenCompose(position -> answer(item, position));
+  }
+
+  private CompletableFuture<Response> answer(Item item, long position) {
+    if (log.holds(position, item)) {
+      return new Response(200, Response.TEXT, receipt(position), Map.of()).now();
+    }
+    return switch (item.kind()) {
+      case BALLOT -> proveForMember(409, position);
+      default -> Response.text(409, log.fit(item).cause()).now();
+    };
+  }
+
+  /** The entry that decides a member's vote: her ballot, her revocation or the close. */
+  private CompletableFuture<Response> proveForMember(int statusOfBallot, long position) {
+    return prove(
+        position,
+        entry ->
+            switch (Entry.kind(entry)) {
+              case CLOSE -> 410;
+              case AMENDMENT -> 403;
+              default -> statusOfBallot;
+            });
+  }
+
+  private CompletableFuture<Response> prove(int status, long position) {
+    return prove(position, _ -> status);
+  }
+
+  private CompletableFuture<Response> prove(long position, ToIntFunction<byte[]> status) {
+    return store
+        .entry(position)
+        .thenApply(
+            entry ->
+                Response.bytes(
+                    status.applyAsInt(entry), new Proven(entry, receipt(position)).encode()));
+  }
+
+  private byte[] receipt(long position) {
+    return Objects.requireNonNull(log.receipt(position));
+  }
+
+  @Override
+  public void close() {
+    confirmedSize.close();
+    slow.close();
+  }
+}

@@ -1,0 +1,107 @@
+package org.quorate.replica.worker;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.base.Futures;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Health;
+import org.quorate.net.Network;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.replica.sequencer.Sequencer;
+
+/** An operator's word to her own running replica that the election's log has never begun. */
+public final class LateStart {
+  /** Short enough for a line of {@code quorate status}. */
+  static final Health JOINING =
+      Health.joining(
+          "it began after voting opened and waits for the log. If the board has never run, each"
+              + " replica's operator runs: quorate replica start-late");
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** Long enough for a replica that was started a moment ago. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Manifest manifest;
+  private final Network network;
+  private final Endpoint sequencer;
+
+  /** The network must present that replica's TLS key. */
+  public LateStart(Manifest manifest, int replica, Network network) {
+    this.manifest = manifest;
+    this.network = network;
+    Definition.Replica own = manifest.definition().replica(replica);
+    this.sequencer = new Endpoint(own.sequencer(), Pin.of(own.pin()));
+  }
+
+  /** Waits for the replica to listen, and tells whether it is joining. */
+  public boolean isNeeded() throws IOException {
+    return Json.read(call(Request.get(PeerProtocol.STATUS)).body(), Sequencer.Status.class)
+        .joining();
+  }
+
+  /** Throws IllegalStateException if any replica or counter proves that the log has entries. */
+  public void requireNoLog() {
+    Definition definition = manifest.definition();
+    List<CompletableFuture<Long>> sizes =
+        Stream.concat(
+                IntStream.rangeClosed(1, definition.replicas().size())
+                    .mapToObj(r -> Endpoints.worker(definition, r, 0)),
+                IntStream.rangeClosed(1, definition.authorities().size())
+                    .mapToObj(j -> Endpoints.counter(definition, j)))
+            .map(
+                node ->
+                    network
+                        .send(node, Request.get("/checkpoint"), TIMEOUT)
+                        .thenApplyAsync(reply -> manifest.policy().verify(reply.body()).size())
+                        .exceptionally(_ -> 0L))
+            .toList();
+    long size = sizes.stream().mapToLong(CompletableFuture::join).max().orElse(0);
+    if (size > 1) {
+      throw new IllegalStateException(
+          ("this election has a log of %d entries already, and a late start would begin a second."
+                  + " The replica joins by itself once a quorum that has the log is running. If"
+                  + " their data is lost, use `quorate replica restore`.")
+              .formatted(size));
+    }
+  }
+
+  /** Lets the running process vote for the first block. A restart forgets it. */
+  public void grant() throws IOException {
+    call(Request.post(PeerProtocol.START, new byte[0]));
+  }
+
+  private Response call(Request request) throws IOException {
+    for (long giveUpAt = System.nanoTime() + PATIENCE.toNanos();
+        ;
+        LockSupport.parkNanos(RETRY.toNanos())) {
+      try {
+        Response response = network.send(sequencer, request, TIMEOUT).join();
+        if (response.status() != 200) {
+          throw new IOException("the replica refused: " + response.text());
+        }
+        return response;
+      } catch (CompletionException e) {
+        if (System.nanoTime() - giveUpAt > 0) {
+          throw new IOException(
+              "the replica does not answer at %s (%s). Start it with `quorate replica run` first."
+                  .formatted(sequencer.address(), Futures.cause(e).getMessage()),
+              e);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package org.quorate.replica.worker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.LogRule;
+import org.quorate.protocol.Manifest;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.Item;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.MerkleTree;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tree;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * A worker's view of the committed log: the tree, who is where, and which batch holds each entry.
+ * It is rebuilt from the sequencer's feed at every start. One thread writes, and any may read.
+ */
+final class LogIndex implements Closeable {
+  /** From {@link #decidedAt}: the log does not yet say what becomes of an item. */
+  static final long UNDECIDED = -1;
+
+  private final MerkleTree tree;
+  private final AtomicIntegerArray positions;
+  private final Sources sources;
+  private final LogRule rule;
+
+  /** The positions of the entries that are not ballots, by leaf hash. */
+  private final Map<Hash, Long> others = new ConcurrentHashMap<>();
+
+  private final Set<Integer> opened = new ConcurrentSkipListSet<>();
+  private volatile long extension = UNDECIDED;
+  private volatile long close = UNDECIDED;
+  private volatile @Nullable SignedHead head;
+
+  LogIndex(Manifest manifest, Path scratch) throws IOException {
+    int credentials = manifest.definition().rollSize();
+    rule = new LogRule(LogRule.Limits.of(manifest.definition()));
+    positions = new AtomicIntegerArray(credentials);
+    sources = new Sources(scratch);
+    tree = MerkleTree.onScratchFile(scratch);
+    tree.append(Merkle.leaf(manifest.encode()));
+  }
+
+  void append(Feed.Batch batch) {
+    sources.append(batch);
+    for (Feed.Entry entry : batch.entries()) {
+      int position = (int) tree.size();
+      tree.append(Hash.of(entry.leafHash()));
+      note(entry.item(), position);
+    }
+  }
+
+  /** The rule hears last, so whatever it says has been decided can be found here. */
+  private void note(Item item, int position) {
+    LogEvent event = item.event();
+    if (item.kind() != Item.Kind.BALLOT) {
+      others.put(Hash.of(item.leafHash()), (long) position);
+    }
+    switch (event) {
+      case LogEvent.Cast(int member) -> positions.set(member, position);
+      case LogEvent.Amended(int revoke, int _) -> {
+        if (revoke != Amendment.NONE) {
+          positions.set(revoke, position);
+        }
+      }
+      case LogEvent.Extended _ -> extension = position;
+      case LogEvent.Closed _, LogEvent.ClosedAtDeadline _, LogEvent.ClosedByOrder _ ->
+          close = position;
+      case LogEvent.Opened opening -> opened.add(opening.authority());
+    }
+    rule.append(event);
+  }
+
+  /** Whether the item could come next in this log. */
+  LogRule.Fit fit(Item item) {
+    return rule.fit(item.event());
+  }
+
+  boolean extendsHead(TreeHead other) {
+    return other.size() <= tree.size() && tree.root(other.size()).equals(other.root());
+  }
+
+  CredentialStates states() {
+    synchronized (rule) {
+      return new CredentialStates(
+          close != UNDECIDED, rule.voted(), rule.revoked(), rule.activated());
+    }
+  }
+
+  Amendment.Counts amendments() {
+    return rule.amendments();
+  }
+
+  /** The closing time that the log has now. */
+  Instant deadline() {
+    return rule.deadline();
+  }
+
+  /** The position of the latest extension, or {@link #UNDECIDED}. */
+  long extensionPosition() {
+    return extension;
+  }
+
+  /** Serves this head from now on. Throws if it is not a head of this tree. */
+  void certify(SignedHead certified) {
+    if (!tree.root(certified.size()).equals(certified.root())) {
+      throw new IllegalStateException(
+          "the certified head of size "
+              + certified.size()
+              + " is not of the history that this worker holds");
+    }
+    head = certified;
+  }
+
+  Tree tree() {
+    return tree;
+  }
+
+  @Nullable SignedHead head() {
+    return head;
+  }
+
+  /** The receipt for a position, once a certified head covers it. */
+  byte @Nullable [] receipt(long position) {
+    SignedHead under = head;
+    return under == null || position < 0 || position >= under.size()
+        ? null
+        : new Receipt(position, tree.inclusion(position, under.size()), under).encode();
+  }
+
+  long closePosition() {
+    return close;
+  }
+
+  /** The position of her ballot or revocation, else of the close, else {@link #UNDECIDED}. */
+  long decidedAt(int member) {
+    long closedAt = close; // read first: every ballot was indexed before it was set
+    int position = positions.get(member);
+    return position > 0 ? position : closedAt;
+  }
+
+  /**
+   * The position of the item itself. If the log keeps it out for good, then for a ballot that of
+   * the entry that does, and for any other item 0.
+   */
+  long decidedAt(Item item) {
+    if (item.kind() == Item.Kind.BALLOT) {
+      return decidedAt(item.key());
+    }
+    return fit(item).never() ? others.getOrDefault(Hash.of(item.leafHash()), 0L) : UNDECIDED;
+  }
+
+  boolean decided(Item item) {
+    return decidedAt(item) != UNDECIDED;
+  }
+
+  boolean holds(long position, Item item) {
+    return tree.leaf(position).equals(Hash.of(item.leafHash()));
+  }
+
+  long ballots() {
+    return rule.ballots();
+  }
+
+  List<Integer> authoritiesOpened() {
+    return List.copyOf(opened);
+  }
+
+  Sources sources() {
+    return sources;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (sources) {
+      tree.close();
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package org.quorate.replica.worker;
+
+import java.util.concurrent.CompletableFuture;
+import org.quorate.replica.sequencer.Certificate;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.Sequencer;
+
+/** A worker's view of its own replica's sequencer, in this process or another. */
+interface Ordering {
+  /** May be lost; the worker repeats it until the log has decided the batch. */
+  void submit(Certificate certificate);
+
+  /** A long poll for the entries from a position on, and for a newer certified head. */
+  CompletableFuture<Feed> feed(long position, long headSize);
+
+  CompletableFuture<Sequencer.Status> status();
+
+  /** A size of this replica's log that holds every entry with a receipt. See {@link SizePoll}. */
+  CompletableFuture<Long> confirmedSize();
+}

@@ -1,0 +1,88 @@
+package org.quorate.replica.worker;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.consensus.Decoder;
+import org.quorate.consensus.Encoder;
+
+/** The routes of the mutual-TLS ports, and the framing of their lists. */
+public final class PeerProtocol {
+  /** Worker to worker: a {@link Batch} to store and verify; the answer is the 64-byte ack. */
+  public static final String VERIFY = "/peer/1/spread/verify";
+
+  /** The same for a batch whose ballots others verify. */
+  public static final String STORE = "/peer/1/spread/store";
+
+  /** Sequencer to sequencer: the answer is the size of its durable log, in 64 bits. */
+  static final String SIZE = "/peer/1/size";
+
+  /** Worker to its own sequencer: the answer is a size that covers every receipt so far. */
+  static final String CONFIRMED_SIZE = "/own/1/confirmed-size";
+
+  /** Worker to worker: a list of digests; the answer lists those batches that it holds. */
+  public static final String FETCH = "/peer/1/fetch";
+
+  /** Worker to worker, followed by {@code from/to}: those entries of a stored bundle, unchecked. */
+  static final String ENTRIES = "/peer/1/entries/";
+
+  /** Worker to sibling: the position below which it has written all its bundles, in decimal. */
+  static final String SETTLED = "/own/1/settled";
+
+  /** Sequencer to sequencer: an envelope of consensus messages. */
+  public static final String CONSENSUS = "/peer/1/consensus";
+
+  /** Sequencer to sequencer: a question or an answer about settled history. */
+  static final String STRETCHES = "/peer/1/stretches";
+
+  /** Worker to its own sequencer: a certificate to order. */
+  static final String SUBMIT = "/own/1/submit";
+
+  /** Worker to its own sequencer: a long poll, followed by {@code position/headSize}. */
+  static final String FEED = "/own/1/feed/";
+
+  static final String STATUS = "/own/1/status";
+
+  /** Operator to her own sequencer: a {@link LateStart}. */
+  static final String START = "/own/1/start";
+
+  /** One bundle of entries comes from at most this many batches. */
+  static final int MAX_FETCH = 256;
+
+  private PeerProtocol() {}
+
+  static byte[] encodeSize(long size) {
+    return new Encoder().u64(size).toBytes();
+  }
+
+  static long decodeSize(byte[] body) {
+    return Decoder.whole(body, Decoder::u64);
+  }
+
+  /** Each element after its 32-bit length. */
+  public static byte[] join(List<byte[]> elements) {
+    ByteBuffer out = ByteBuffer.allocate(elements.stream().mapToInt(e -> 4 + e.length).sum());
+    elements.forEach(element -> out.putInt(element.length).put(element));
+    return out.array();
+  }
+
+  /** Reads the rest of the buffer as {@link #join} wrote it. */
+  public static List<byte[]> split(ByteBuffer in, int maxElements) {
+    List<byte[]> elements = new ArrayList<>();
+    try {
+      while (in.hasRemaining()) {
+        int length = in.getInt();
+        if (length < 0 || length > in.remaining() || elements.size() == maxElements) {
+          throw new IllegalArgumentException("the list is cut short or has too many elements");
+        }
+        byte[] element = new byte[length];
+        in.get(element);
+        elements.add(element);
+      }
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("the list is cut short", e);
+    }
+    return elements;
+  }
+}

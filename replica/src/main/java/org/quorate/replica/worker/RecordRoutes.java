@@ -1,0 +1,94 @@
+package org.quorate.replica.worker;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+/** Answers requests for the public record. Nothing beyond the certified head is shown. */
+final class RecordRoutes {
+  static final String CONSISTENCY = "/consistency/";
+  static final String ENTRIES = "/entries/";
+  static final String STANDBY = "/standby/";
+  static final String ROLL = "/roll/";
+
+  private final Replica replica;
+  private final LogIndex log;
+  private final WorkerStore store;
+
+  RecordRoutes(Replica replica, LogIndex log, WorkerStore store) {
+    this.replica = replica;
+    this.log = log;
+    this.store = store;
+  }
+
+  private SignedHead head() {
+    return Objects.requireNonNull(log.head(), "only a ready worker serves the log");
+  }
+
+  CompletableFuture<Response> checkpoint() {
+    return new Response(200, Response.TEXT, head().note(), Map.of("cache-control", "no-store"))
+        .now();
+  }
+
+  CompletableFuture<Response> tile(Request request) {
+    Tile tile = Tile.parse(request.path());
+    if (tile.end() > head().size()) {
+      return beyondHead();
+    }
+    return tile.isEntries()
+        ? store.bundle(tile.start(), tile.end()).thenApply(Response::ok)
+        : Response.ok(log.tree().tile(tile)).now();
+  }
+
+  CompletableFuture<Response> entries(Request request) {
+    long[] range = WorkerStore.rangeInBundle(ENTRIES, request);
+    return range[1] > head().size()
+        ? beyondHead()
+        : store.bundle(range[0], range[1]).thenApply(Response::ok);
+  }
+
+  CompletableFuture<Response> consistency(Request request) {
+    long[] sizes = PathNumbers.after(CONSISTENCY, request, 2);
+    if (sizes[0] < 1 || sizes[0] > sizes[1]) {
+      throw new IllegalArgumentException("the older size must be from 1 to the newer");
+    }
+    return sizes[1] > head().size()
+        ? beyondHead()
+        : Response.ok(Hash.join(log.tree().consistency(sizes[0], sizes[1]))).now();
+  }
+
+  private static CompletableFuture<Response> beyondHead() {
+    return Response.text(404, "that is beyond this replica's certified head").now();
+  }
+
+  CompletableFuture<Response> rollKey(Request request) {
+    int member = replica.member(PathNumbers.after(ROLL, request, 1)[0]);
+    return Response.ok(replica.election().rollProof(member).encode()).now();
+  }
+
+  CompletableFuture<Response> standby(Request request) {
+    long[] numbers = PathNumbers.after(STANDBY, request);
+    int count = replica.election().definition().authorities().size();
+    List<Integer> authorities =
+        Arrays.stream(numbers)
+            .skip(1)
+            .filter(j -> j >= 1 && j <= count)
+            .distinct()
+            .mapToObj(j -> (int) j)
+            .toList();
+    if (authorities.isEmpty() || authorities.size() != numbers.length - 1) {
+      throw new IllegalArgumentException(
+          "name a member, then distinct authorities from 1 to " + count);
+    }
+    return Response.ok(
+            replica.election().standbyProofs(replica.member(numbers[0]), authorities).encode())
+        .now();
+  }
+}

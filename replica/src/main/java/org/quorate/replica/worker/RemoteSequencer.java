@@ -1,0 +1,57 @@
+package org.quorate.replica.worker;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.base.Json;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.replica.sequencer.Certificate;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.Sequencer;
+
+/** The replica's sequencer, when it runs in another process. */
+final class RemoteSequencer implements Ordering {
+  /** A feed is answered within a second, even if it is empty. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Peers peers;
+  private final Endpoint sequencer;
+
+  RemoteSequencer(Peers peers) {
+    this.peers = peers;
+    this.sequencer = peers.sequencer(peers.self());
+  }
+
+  @Override
+  public void submit(Certificate certificate) {
+    peers.tell(sequencer, Request.post(PeerProtocol.SUBMIT, certificate.encode()));
+  }
+
+  @Override
+  public CompletableFuture<Long> confirmedSize() {
+    return call(Request.get(PeerProtocol.CONFIRMED_SIZE)).thenApply(PeerProtocol::decodeSize);
+  }
+
+  @Override
+  public CompletableFuture<Feed> feed(long position, long headSize) {
+    return call(Request.get(PeerProtocol.FEED + position + "/" + headSize)).thenApply(Feed::decode);
+  }
+
+  @Override
+  public CompletableFuture<Sequencer.Status> status() {
+    return call(Request.get(PeerProtocol.STATUS))
+        .thenApply(json -> Json.read(json, Sequencer.Status.class));
+  }
+
+  private CompletableFuture<byte[]> call(Request request) {
+    return peers.send(sequencer, request, TIMEOUT).thenApply(RemoteSequencer::body);
+  }
+
+  static byte[] body(Response response) {
+    if (response.status() != 200) {
+      throw new IllegalStateException("the sequencer answered " + response.status());
+    }
+    return response.body();
+  }
+}

@@ -1,0 +1,34 @@
+package org.quorate.replica.worker;
+
+import java.time.Clock;
+import java.util.function.Consumer;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.net.Metrics;
+import org.quorate.protocol.Manifest;
+import org.quorate.replica.sequencer.Committee;
+
+/** What all the parts of a replica in one process share. */
+record Replica(
+    ElectionFolder election,
+    ReplicaKeyring keys,
+    Committee committee,
+    Peers peers,
+    Clock clock,
+    int threads,
+    Metrics metrics,
+    Consumer<Throwable> onFatal) {
+
+  Manifest manifest() {
+    return election.manifest();
+  }
+
+  /** The member's number, checked against the roll's size. */
+  int member(long number) {
+    int members = election.definition().rollSize();
+    if (number < 0 || number >= members) {
+      throw new IllegalArgumentException("members are numbered from 0 to " + (members - 1));
+    }
+    return (int) number;
+  }
+}

@@ -1,0 +1,223 @@
+package org.quorate.replica.worker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Chore;
+import org.quorate.base.DataFolder;
+import org.quorate.base.Fatal;
+import org.quorate.base.PendingFile;
+import org.quorate.client.reading.BoardWatch;
+import org.quorate.client.reading.Directory;
+import org.quorate.client.reading.ElectionRepair;
+import org.quorate.client.reading.Surroundings;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.group.Group;
+import org.quorate.group.VerifyingKey;
+import org.quorate.net.Health;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Metrics;
+import org.quorate.net.Network;
+import org.quorate.net.PublicCertificate;
+import org.quorate.net.Routes;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.replica.sequencer.Committee;
+import org.quorate.replica.sequencer.Sequencer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process of a replica: its sequencer, some of its workers, or all of them. */
+public final class ReplicaNode implements AutoCloseable {
+  static final String SEQUENCER_FOLDER = "sequencer";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaNode.class);
+
+  /**
+   * How to run.
+   *
+   * @param threads how many cores may verify ballots at once
+   * @param onFatal called when the disk fails; nothing is confirmed afterwards
+   */
+  public record Config(
+      ElectionFolder election,
+      ReplicaKeyring keys,
+      Path data,
+      Part part,
+      Clock clock,
+      @Nullable PublicCertificate certificate,
+      int threads,
+      Consumer<Throwable> onFatal) {
+
+    /** With all cores; a disk failure ends the process. */
+    public Config(
+        ElectionFolder election,
+        ReplicaKeyring keys,
+        Path data,
+        Part part,
+        Clock clock,
+        @Nullable PublicCertificate certificate) {
+      this(
+          election,
+          keys,
+          data,
+          part,
+          clock,
+          certificate,
+          Runtime.getRuntime().availableProcessors(),
+          Fatal::stop);
+    }
+  }
+
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private ReplicaNode() {}
+
+  /** Returns once it listens. It catches up by itself, and answers voters only when it has. */
+  public static ReplicaNode start(Config config, Network network) throws IOException {
+    ReplicaNode node = new ReplicaNode();
+    try {
+      node.assemble(config, network);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void assemble(Config config, Network sockets) throws IOException {
+    Manifest manifest = config.election().manifest();
+    int self = config.keys().numberIn(manifest.definition());
+    DataFolder data = own(DataFolder.open(config.data()));
+    String election = manifest.idHex();
+    data.claim("replica", election, self);
+    Directory network = Directory.ofNode(sockets, manifest, config.election().dir(), data);
+    Replica replica = replica(config, network);
+    Definition.Replica own = manifest.definition().replica(self);
+    List<Definition.Worker> all = network.book().workers(self);
+    List<Integer> workers = Part.workersOf(config.part(), own, all.size());
+    own(Chore.scrubWhole("scrub-data", data::scrub, config.onFatal()));
+    ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
+    Supplier<Health> storage = files::health;
+    BoardWatch board = own(BoardWatch.ofSequencers(replica.manifest(), network));
+    if (workers.isEmpty()) {
+      Group.warmUpInBackground();
+    } else {
+      // In the background, since a quorum may be waiting for this replica.
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> prepare(config.election()));
+    }
+
+    Map<String, Routes> peerPorts = new LinkedHashMap<>();
+    Ordering ordering = new RemoteSequencer(replica.peers());
+    if (Part.hasSequencerOf(config.part(), own)) {
+      LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, SEQUENCER_FOLDER)));
+      sequencer.route(
+          peerPorts.computeIfAbsent(
+              own.sequencer(),
+              _ ->
+                  new Routes()
+                      .observed(
+                          replica.metrics(),
+                          election,
+                          () -> board.health().and(sequencer.health()))));
+      storage = () -> files.health().and(sequencer.isDamaged() ? sequencer.health() : Health.READY);
+      ordering = sequencer;
+    }
+    for (int index : workers) {
+      Definition.Worker addresses = all.get(index);
+      String published = network.place(addresses.address(), config.keys().tls());
+      Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
+      worker.start();
+      own(worker).routePeers(peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes()));
+      int maxBody = Math.max(4096, replica.manifest().parameters().maxBallotBytes());
+      own(
+          network.listen(
+              new ListenOptions(
+                  addresses.address(), config.keys().tls(), maxBody, null, config.certificate()),
+              worker.publicRoutes(
+                  both(
+                      storage,
+                      Surroundings.of(
+                          published, config.certificate(), board, replica.metrics())))));
+      LOG.info(
+          "replica {}, worker {}, is listening on {}",
+          replica.peers().self(),
+          index + 1,
+          published);
+    }
+    peerPorts.forEach(
+        (address, routes) ->
+            own(
+                network.listen(
+                    ListenOptions.peers(
+                        address,
+                        config.keys().tls(),
+                        Sequencer.MAX_MESSAGE_BYTES,
+                        replica.peers().pins()),
+                    routes)));
+  }
+
+  /** When authorities fail, every voter needs their tables at once, so these are read ahead. */
+  private static void prepare(ElectionFolder election) {
+    Group.warmUp();
+    for (int j = 1; j <= election.definition().authorities().size(); j++) {
+      election.table(j).checkAll();
+    }
+  }
+
+  private static Replica replica(Config config, Network network) {
+    Definition definition = config.election().definition();
+    List<VerifyingKey> keys =
+        definition.replicas().stream()
+            .map(replica -> VerifyingKey.decode(replica.signingKey()))
+            .toList();
+    return new Replica(
+        config.election(),
+        config.keys(),
+        new Committee(config.election().manifest().id(), keys),
+        new Peers(definition, config.keys().numberIn(definition), network),
+        config.clock(),
+        config.threads(),
+        new Metrics(),
+        config.onFatal());
+  }
+
+  /** {@code index} counts from 0. */
+  static String workerFolder(int index) {
+    return "worker-" + (index + 1);
+  }
+
+  private static Supplier<Health> both(Supplier<Health> one, Supplier<Health> other) {
+    return () -> one.get().and(other.get());
+  }
+
+  private static Path folder(DataFolder data, String name) throws IOException {
+    return PendingFile.createFolder(data.resolve(name));
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Stops listening, then stops the parts. Everything confirmed is on disk already. */
+  @Override
+  public synchronized void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("a part did not stop cleanly", e);
+      }
+    }
+  }
+}

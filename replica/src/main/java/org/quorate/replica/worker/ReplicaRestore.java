@@ -1,0 +1,209 @@
+package org.quorate.replica.worker;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.quorate.base.DataFolder;
+import org.quorate.base.PendingFile;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.Entries;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.NodeSource;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
+import org.quorate.election.Progress;
+import org.quorate.net.Network;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.LogRule;
+import org.quorate.protocol.Manifest;
+import org.quorate.replica.sequencer.RestoredLog;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+/**
+ * Fills an empty data folder from a copy of the public record, for a board that has lost more disks
+ * than its peers can make up for. Every replica must be restored from the same head.
+ */
+public final class ReplicaRestore {
+  private static final String STAGING = "restoring";
+  private static final Duration WAIT_FOR_NODES = Duration.ofSeconds(5);
+  private static final int THREADS = 4;
+
+  private final Manifest manifest;
+  private final int self;
+  private final int workerCount;
+  private final Map<Integer, BundleFiles> bundles = new TreeMap<>();
+  private final List<Batch> tail = new ArrayList<>();
+
+  private ReplicaRestore(Manifest manifest, int self) {
+    this.manifest = manifest;
+    this.self = self;
+    this.workerCount = manifest.definition().replica(self).workers().size();
+  }
+
+  /**
+   * Restores one process's folder, and returns the head that it holds. A run that is cut short
+   * leaves nothing that a node would use.
+   *
+   * @param network to ask the running nodes whether they know of more than the copy holds
+   */
+  public static SignedHead run(
+      Manifest manifest,
+      int replica,
+      Part part,
+      Path data,
+      PublicRecord copy,
+      Network network,
+      Progress progress)
+      throws IOException {
+    ReplicaRestore restore = new ReplicaRestore(manifest, replica);
+    try (DataFolder folder = DataFolder.open(data)) {
+      folder.claim("replica", manifest.idHex(), replica);
+      requireEmpty(folder.path());
+      HeadTracker tracker = new HeadTracker(copy, manifest, _ -> {});
+      CertifiedLog log = tracker.refresh();
+      restore.requireNewest(log, network);
+      restore.write(log, part, folder.path(), progress);
+      return log.head();
+    }
+  }
+
+  private static void requireEmpty(Path data) throws IOException {
+    try (DirectoryStream<Path> parts = Files.newDirectoryStream(data, "{sequencer,worker-*}")) {
+      if (parts.iterator().hasNext()) {
+        throw new IllegalArgumentException(
+            data + " holds a replica's data. Move it aside, keep it, and restore to a new folder.");
+      }
+    }
+  }
+
+  /** Going on from an older head would drop receipted ballots, and be a fork for every counter. */
+  private void requireNewest(CertifiedLog log, Network network) throws IOException {
+    Definition definition = manifest.definition();
+    List<RecordSource> nodes;
+    try (PublicRecord replicas = PublicRecord.replicas(definition, network)) {
+      nodes = new ArrayList<>(replicas.sources());
+    }
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      nodes.add(new NodeSource("authority " + j, Endpoints.counter(definition, j), network));
+    }
+    Map<RecordSource, SignedHead> heads = new ConcurrentHashMap<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Object>> questions = new ArrayList<>();
+      for (RecordSource node : nodes) {
+        questions.add(
+            () ->
+                heads.put(
+                    node, manifest.policy().verify(node.read("checkpoint", SignedHead.MAX_BYTES))));
+      }
+      var _ = threads.invokeAll(questions, WAIT_FOR_NODES.toSeconds(), TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while asking the nodes for their heads");
+    }
+    for (Map.Entry<RecordSource, SignedHead> known : heads.entrySet()) {
+      SignedHead head = known.getValue();
+      if (head.size() > log.size() || !log.root(head.size()).equals(head.root())) {
+        throw new IllegalArgumentException(
+            "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. Use a newer copy: `quorate mirror --replicas` reads any replica that still runs."
+                .formatted(known.getKey(), head.size(), log.size()));
+      }
+    }
+  }
+
+  private void write(CertifiedLog log, Part part, Path data, Progress progress) throws IOException {
+    Definition.Replica own = manifest.definition().replica(self);
+    Path staging = data.resolve(STAGING);
+    delete(staging);
+    List<String> names = new ArrayList<>();
+    for (int index : Part.workersOf(part, own)) {
+      names.add(ReplicaNode.workerFolder(index));
+      bundles.put(index, new BundleFiles(staging.resolve(names.getLast())));
+    }
+    Path chain = staging.resolve(ReplicaNode.SEQUENCER_FOLDER);
+    var limits = LogRule.Limits.of(manifest.definition());
+    try (RestoredLog restored =
+            new RestoredLog(chain, Merkle.leaf(manifest.encode()), limits, self);
+        Progress.Task task = progress.start("Restoring the log's entries", log.size())) {
+      log.read(
+          0,
+          log.size(),
+          THREADS,
+          this::store,
+          batches -> {
+            batches.forEach(batch -> restored.add(batch.header()));
+            batches.forEach(batch -> task.advance(batch.entries().size()));
+          });
+      if (!restored.finish().equals(log.head().head())) {
+        throw new IllegalArgumentException(
+            "the copy's first entry is not this election's manifest");
+      }
+    }
+    for (Map.Entry<Integer, BundleFiles> worker : bundles.entrySet()) {
+      worker.getValue().writeHead(log.head());
+      try (BatchStore store =
+          new BatchStore(staging.resolve(ReplicaNode.workerFolder(worker.getKey())))) {
+        store.put(tail);
+      }
+    }
+    if (Part.hasSequencerOf(part, own)) {
+      names.add(ReplicaNode.SEQUENCER_FOLDER);
+    }
+    for (String name : names) {
+      PendingFile.rename(staging.resolve(name), data.resolve(name));
+      PendingFile.syncFolder(data);
+    }
+    delete(staging);
+  }
+
+  /** Writes a full bundle where it belongs, and returns its entries as batches. */
+  private List<Batch> store(Entries bundle) {
+    List<byte[]> entries =
+        bundle.entries().subList(bundle.start() == 0 ? 1 : 0, bundle.entries().size());
+    int capacity = Batch.capacity(entries.stream().mapToInt(e -> e.length).max().orElse(1));
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0; from < entries.size(); from += capacity) {
+      batches.add(Batch.of(1, 0, entries.subList(from, Math.min(entries.size(), from + capacity))));
+    }
+    long index = bundle.start() / Tile.WIDTH;
+    BundleFiles owner = bundles.get(Endpoints.bundleOwner(self, workerCount, index));
+    if (bundle.entries().size() < Tile.WIDTH) {
+      tail.addAll(batches);
+    } else if (owner != null) {
+      try {
+        owner.write(index, EntryBundle.encode(bundle.entries()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return batches;
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (Stream<Path> files = Files.walk(folder)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package org.quorate.replica.worker;
+
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.quorate.base.Overloaded;
+import org.quorate.replica.worker.Admission.Candidate;
+import org.quorate.replica.worker.Admission.Verdict;
+
+/**
+ * A worker's one queue for verifying, so that voters' ballots and peers' batches share threads and
+ * vector lanes. A run starts when there is enough to fill the lanes, or when something is due:
+ * voters' ballots at the next {@link Beat}, and a peer's batch after a moment's wait for others.
+ * Callers bound what they submit. Futures complete on the queue's threads.
+ */
+final class VerifyQueue implements AutoCloseable {
+  /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
+  private static final int FULL = 24;
+
+  /** A run stops growing here, and leaves the rest to another thread. */
+  private static final int MOST = 64;
+
+  /** The batches of one beat arrive within about this time. */
+  private static final long LINGER_NANOS = 1_000_000;
+
+  private record Job(List<Candidate> candidates, CompletableFuture<Verdict> verdict) {}
+
+  private record Run(List<Job> jobs, boolean own) {}
+
+  private final Admission admission;
+  private final Beat beat;
+  private final BatchSender sender;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final ArrayDeque<Job> own = new ArrayDeque<>();
+  private final ArrayDeque<Job> peers = new ArrayDeque<>();
+  private int peerEntries;
+  private long peersDueAt;
+
+  /** Whether voters' entries wait for the beat at {@link #beatAt}, here or in the sender. */
+  private boolean beatWanted;
+
+  private long beatAt;
+
+  /** Whether the beat has come, and the batch goes as soon as the runs for it have ended. */
+  private boolean sending;
+
+  private int ownRuns;
+
+  /** Whether a thread will wake by itself at {@link #watchedUntil}, so that the others need not. */
+  private boolean watched;
+
+  private long watchedUntil;
+  private boolean closed;
+
+  VerifyQueue(int threads, Admission admission, Beat beat, BatchSender sender) {
+    this.admission = admission;
+    this.beat = beat;
+    this.sender = sender;
+    for (int i = 0; i < threads; i++) {
+      Thread.ofPlatform().daemon().name("verify-" + i).start(this::work);
+    }
+  }
+
+  /** Judges a voter's entry. If it is admitted, it goes off in this worker's next batch. */
+  CompletableFuture<Verdict> submitOwn(Candidate candidate) {
+    return submit(List.of(candidate), true);
+  }
+
+  /** Judges a peer's batch, which is as bad as its worst entry. */
+  CompletableFuture<Verdict> submitPeers(List<Candidate> batch) {
+    return submit(batch, false);
+  }
+
+  /** How many voters' entries have not been started. */
+  int ownWaiting() {
+    lock.lock();
+    try {
+      return own.size();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private CompletableFuture<Verdict> submit(List<Candidate> candidates, boolean isOwn) {
+    Job job = new Job(candidates, new CompletableFuture<>());
+    lock.lock();
+    try {
+      if (closed) {
+        return CompletableFuture.failedFuture(new Overloaded("the verifier"));
+      }
+      long now = System.nanoTime();
+      if (isOwn) {
+        own.add(job);
+        beatAt = beatWanted ? beatAt : now + beat.nanosToNext(Instant.now());
+        beatWanted = true;
+      } else {
+        peersDueAt = peers.isEmpty() ? now + (beat.periodMs() > 0 ? LINGER_NANOS : 0) : peersDueAt;
+        peers.add(job);
+        peerEntries += candidates.size();
+      }
+      signalIfNeeded(now);
+      return job.verdict();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Wakes a thread only if none would wake in time by itself. */
+  private void signalIfNeeded(long now) {
+    long wait = nanosUntilDue(now);
+    if (wait != Long.MAX_VALUE && (!watched || watchedUntil - now > Math.max(0, wait))) {
+      changed.signal();
+    }
+  }
+
+  private long nanosUntilDue(long now) {
+    return Math.min(nanosUntilOwnDue(now), nanosUntilPeersDue(now));
+  }
+
+  private long nanosUntilOwnDue(long now) {
+    return sending || !beatWanted ? Long.MAX_VALUE : own.size() >= FULL ? 0 : beatAt - now;
+  }
+
+  private long nanosUntilPeersDue(long now) {
+    return peers.isEmpty() ? Long.MAX_VALUE : peerEntries >= FULL ? 0 : peersDueAt - now;
+  }
+
+  private void work() {
+    try {
+      while (true) {
+        Run run = take();
+        judge(run);
+        if (run.own() && endOwnRun()) {
+          sender.send();
+        }
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Run take() throws InterruptedException {
+    lock.lock();
+    try {
+      long now = awaitDue();
+      // Peers first: theirs are further on, and a backlog of voters must not starve them.
+      boolean isOwn = nanosUntilPeersDue(now) > 0;
+      List<Job> jobs = new ArrayList<>();
+      ArrayDeque<Job> from = isOwn ? own : peers;
+      int entries = 0;
+      while (!from.isEmpty() && entries < MOST) {
+        jobs.add(from.remove());
+        entries += jobs.getLast().candidates().size();
+      }
+      if (isOwn) {
+        ownRuns++;
+        sending = now - beatAt >= 0;
+        if (sending) {
+          beatWanted = !own.isEmpty();
+        }
+      } else {
+        peerEntries -= entries;
+      }
+      signalIfNeeded(now);
+      return new Run(jobs, isOwn);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private long awaitDue() throws InterruptedException {
+    while (true) {
+      long now = System.nanoTime();
+      long wait = nanosUntilDue(now);
+      if (wait <= 0) {
+        return now;
+      } else if (closed && wait == Long.MAX_VALUE) {
+        throw new InterruptedException();
+      } else if (wait == Long.MAX_VALUE || (!closed && watched && watchedUntil - now <= wait)) {
+        changed.await();
+      } else {
+        long until = now + wait;
+        watched = true;
+        watchedUntil = until;
+        changed.awaitNanos(wait);
+        watched &= watchedUntil != until;
+      }
+    }
+  }
+
+  /** Tells whether this was the last run that the beat's batch waited for. */
+  private boolean endOwnRun() {
+    lock.lock();
+    try {
+      boolean last = --ownRuns == 0 && sending;
+      if (last) {
+        sending = false;
+        signalIfNeeded(System.nanoTime());
+      }
+      return last;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void judge(Run run) {
+    try {
+      List<Verdict> verdicts =
+          admission.judge(run.jobs().stream().flatMap(job -> job.candidates().stream()).toList());
+      int at = 0;
+      for (Job job : run.jobs()) {
+        int end = at + job.candidates().size();
+        Verdict worst =
+            verdicts.subList(at, end).stream()
+                .max(Comparator.comparing(Verdict::kind))
+                .orElseThrow();
+        if (run.own() && worst.admitted()) {
+          sender.add(job.candidates().getFirst());
+        }
+        job.verdict().complete(worst);
+        at = end;
+      }
+    } catch (RuntimeException e) {
+      run.jobs().forEach(job -> job.verdict().completeExceptionally(e));
+    }
+  }
+
+  /** Refuses new entries. Those already accepted are still judged. */
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      changed.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

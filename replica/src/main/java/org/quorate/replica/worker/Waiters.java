@@ -1,0 +1,85 @@
+package org.quorate.replica.worker;
+
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.quorate.base.Overloaded;
+import org.quorate.net.Metrics;
+import org.quorate.tlog.SignedHead;
+
+/** Requests that wait for a certified head to cover the entry that decides them. */
+final class Waiters {
+  /** After this the client is told to ask again, here or elsewhere. */
+  static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+  static final int MAX_WAITING = 1 << 15;
+
+  private record Waiter(LongSupplier position, CompletableFuture<Long> covered, long since) {}
+
+  private final LogIndex log;
+  private final Queue<Waiter> waiting = new ConcurrentLinkedQueue<>();
+  private final Timer waited;
+  private final AtomicInteger count = new AtomicInteger();
+
+  Waiters(LogIndex log, Metrics metrics) {
+    waited =
+        metrics.timer("quorate.receipt.wait", "From a verified entry to the head that decides it");
+    this.log = log;
+  }
+
+  /** Completes with the position once it is decided and covered, or fails with Overloaded. */
+  CompletableFuture<Long> await(LongSupplier position) {
+    Waiter waiter = new Waiter(position, new CompletableFuture<>(), System.nanoTime());
+    if (!settle(waiter)) {
+      if (count.get() >= MAX_WAITING) {
+        return CompletableFuture.failedFuture(new Overloaded("the queue for receipts"));
+      }
+      count.incrementAndGet();
+      waiting.add(waiter);
+      settle(waiter); // a head may have come between the first look and now
+    }
+    return waiter.covered();
+  }
+
+  /**
+   * Completes when {@link #await} would, or with {@link LogIndex#UNDECIDED} after the given time.
+   */
+  CompletableFuture<Long> awaitAtMost(Duration time, LongSupplier position) {
+    return await(position)
+        .completeOnTimeout(LogIndex.UNDECIDED, time.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Call after each new head, and at least once a second, from one thread. */
+  void wake() {
+    for (var each = waiting.iterator(); each.hasNext(); ) {
+      Waiter waiter = each.next();
+      if (waiter.covered().isDone() || settle(waiter)) {
+        waited.record(Duration.ofNanos(System.nanoTime() - waiter.since()));
+        each.remove();
+        count.decrementAndGet();
+      }
+    }
+  }
+
+  int count() {
+    return count.get();
+  }
+
+  private boolean settle(Waiter waiter) {
+    SignedHead head = log.head();
+    long position = waiter.position().getAsLong();
+    if (head != null && position != LogIndex.UNDECIDED && position < head.size()) {
+      waiter.covered().complete(position);
+    } else if (System.nanoTime() - waiter.since() > MAX_WAIT.toNanos()) {
+      waiter
+          .covered()
+          .completeExceptionally(new Overloaded("the board has no quorum, or its queue"));
+    }
+    return waiter.covered().isDone();
+  }
+}

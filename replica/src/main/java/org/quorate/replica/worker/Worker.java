@@ -1,0 +1,271 @@
+package org.quorate.replica.worker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.BoardClocks;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.net.Handler;
+import org.quorate.net.Health;
+import org.quorate.net.Metrics;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.Item;
+import org.quorate.replica.sequencer.Sequencer;
+import org.quorate.replica.worker.Admission.Candidate;
+
+/** One worker: its parts, its routes and its background threads. */
+final class Worker implements Closeable {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final String MEMBERS = "/members/";
+  private static final String HINTS = "/hints/";
+
+  private final Replica replica;
+  private final int index;
+  private final Ordering ordering;
+  private final LogIndex log;
+  private final WorkerStore store;
+  private final BatchWriter writer;
+  private final Quota quota;
+  private final Deadline deadline;
+  private final DeadlineEntries deadlineEntries;
+  private final Beat beat = new Beat();
+  private final VerifiedEntries verified;
+  private final VerifyQueue queue;
+  private final BatchReceiver receiver;
+  private final BatchSender sender;
+
+  private final Waiters waiters;
+  private final Intake intake;
+  private final Follower follower;
+
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean joining;
+  private volatile boolean closed;
+
+  /** {@code index} counts from 0. */
+  Worker(Replica replica, int index, Path folder, Ordering ordering) throws IOException {
+    this.replica = replica;
+    this.index = index;
+    this.ordering = ordering;
+    Peers peers = replica.peers();
+
+    log = new LogIndex(replica.manifest(), folder);
+    store = new WorkerStore(replica, index, folder, log, this::ownsLane);
+    writer = new BatchWriter(replica, store.batches());
+    deadline = new Deadline(replica, log);
+    deadlineEntries = new DeadlineEntries(replica.manifest(), log, deadline);
+    Admission admission = new Admission(replica, log, deadline);
+    quota = new Quota(peers.count(), System::nanoTime);
+    sender = new BatchSender(replica, index, log, writer, ordering);
+    verified = new VerifiedEntries(replica, log, admission::verified);
+    queue = new VerifyQueue(replica.threads(), admission, beat, sender);
+    receiver = new BatchReceiver(peers, admission, queue, writer, quota);
+
+    waiters = new Waiters(log, replica.metrics());
+    intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, store);
+    follower = new Follower(replica.manifest().policy(), ordering, log, waiters, this::committed);
+  }
+
+  void start() {
+    Metrics metrics = replica.metrics();
+    metrics.gauge("quorate.log.size", "Committed entries", log.tree()::size);
+    metrics.gauge(
+        "quorate.ballots.undecided", "Ballots taken here and not yet ordered", sender::undecided);
+    metrics.gauge(
+        "quorate.beat.ms", "The time between this worker's batches under load", beat::periodMs);
+    metrics.gauge("quorate.receipts.awaited", "Requests that wait for a receipt", waiters::count);
+
+    background(
+        "follow",
+        Duration.ZERO,
+        () -> {
+          follower.step();
+          sender.dropDecided();
+        });
+    background("tick", TICK, this::tick);
+    store.start(follower::ready);
+  }
+
+  private boolean ownsLane(int lane) {
+    return lane % replica.peers().workerCount(replica.peers().self()) == index;
+  }
+
+  private void committed(Feed.Batch batch) {
+    intake.committed(batch);
+    verified.committed(batch);
+    store.batches().logged(batch.digest(), log.tree().size());
+    if (ownsLane(batch.lane()) || store.batches().has(batch.digest())) {
+      quota.earn(
+          batch.origin(),
+          (long) batch.entries().size() * replica.manifest().parameters().maxBallotBytes());
+    }
+  }
+
+  /** It serves voters sooner than this, but until now its replica must be counted as faulty. */
+  private Health health() {
+    if (joining) {
+      return LateStart.JOINING;
+    }
+    if (!follower.ready()) {
+      return Health.starting("it is catching up");
+    }
+    return store.health();
+  }
+
+  private void tick() {
+    sender.tick(follower.ready());
+    beat.update(log.tree().size(), System.nanoTime(), sender.usualCertifyMs());
+    deadline.tick();
+    deadlineEntries
+        .due()
+        .ifPresent(
+            entry -> {
+              sender.add(Candidate.of(entry));
+              sender.send();
+            });
+    if (joining || !follower.ready()) {
+      Futures.then(ordering.status(), (status, _) -> joining = status != null && status.joining());
+    }
+  }
+
+  void routePeers(Routes routes) {
+    routes
+        .post(PeerProtocol.VERIFY, request -> receiver.receive(request, true))
+        .post(PeerProtocol.STORE, request -> receiver.receive(request, false));
+    store.routePeers(routes);
+  }
+
+  Routes publicRoutes(Supplier<Health> surroundings) {
+    Supplier<Health> health = () -> health().and(surroundings.get());
+    RecordRoutes record = new RecordRoutes(replica, log, store);
+    Routes routes =
+        new Routes()
+            .post("/ballots", whenReady(request -> intake.post(Item.Kind.BALLOT, request)))
+            .post("/close", whenReady(request -> intake.post(Item.Kind.CLOSE, request)))
+            .post("/amendments", whenReady(request -> intake.post(Item.Kind.AMENDMENT, request)))
+            .post("/extension/signatures", whenReady(deadlineEntries::postExtension))
+            .post("/close/signatures", whenReady(deadlineEntries::postClose))
+            .get(
+                CredentialStates.PATH,
+                whenReady(
+                    _ -> Response.ok(log.states().encode(replica.election().definition())).now()))
+            .get("/extension", whenReady(_ -> intake.latestExtension()))
+            .get(
+                BoardClocks.PATH,
+                whenReady(
+                    request ->
+                        health.get().state() == Health.State.CUT_OFF
+                            ? Response.busy(TICK, "this replica hears no quorum").now()
+                            : deadline.passed(request).now()))
+            .post("/openings", whenReady(request -> intake.post(Item.Kind.OPENING, request)))
+            .get(MEMBERS, whenReady(request -> intake.member(member(MEMBERS, request))))
+            .get(HINTS, whenReady(request -> intake.hint(member(HINTS, request))))
+            .get("/close", whenReady(_ -> intake.closeEntry()))
+            .get("/checkpoint", whenReady(_ -> record.checkpoint()))
+            .get("/tile/", whenReady(record::tile))
+            .get(RecordRoutes.ENTRIES, whenReady(record::entries))
+            .get(VerifiedEntries.ROUTE, verified::answer)
+            .get(RecordRoutes.CONSISTENCY, whenReady(record::consistency))
+            .get(RecordRoutes.STANDBY, record::standby)
+            .get(RecordRoutes.ROLL, record::rollKey)
+            .get("/status", _ -> status(health.get()))
+            .observed(replica.metrics(), replica.manifest().idHex(), health);
+    for (String name : replica.election().fileNames()) {
+      routes.get("/" + name, _ -> Response.ofFile(replica.election().file(name)).now());
+    }
+    return routes;
+  }
+
+  private int member(String prefix, Request request) {
+    return replica.member(PathNumbers.after(prefix, request, 1)[0]);
+  }
+
+  private Handler whenReady(Handler handler) {
+    return request ->
+        follower.ready() && store.knowsAllItOnceDid()
+            ? handler.handle(request)
+            : Response.busy(
+                    Duration.ofMillis(200),
+                    joining
+                        ? "this replica is joining: " + LateStart.JOINING.cause()
+                        : "this replica is catching up")
+                .now();
+  }
+
+  private CompletableFuture<Response> status(Health health) {
+    return ordering
+        .status()
+        .exceptionally(_ -> new Sequencer.Status(0, 0, 0, false, false))
+        .thenApply(
+            sequencer ->
+                Response.json(
+                    new ReplicaStatus(
+                        replica.manifest().idHex(),
+                        replica.peers().self(),
+                        index + 1,
+                        health.ready(),
+                        health.state(),
+                        health.cause(),
+                        log.tree().size(),
+                        log.ballots(),
+                        log.closePosition() != LogIndex.UNDECIDED,
+                        sequencer.round(),
+                        sequencer.leader(),
+                        log.authoritiesOpened(),
+                        replica.clock().millis(),
+                        log.deadline(),
+                        log.amendments().members(replica.election().definition().members()))));
+  }
+
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** A worker without one of these threads would fail silently, so a failure stops the node. */
+  private void background(String name, Duration pause, Task repeated) {
+    Runnable loop =
+        () -> {
+          try {
+
+            while (!closed) {
+              repeated.run();
+              Thread.sleep(pause);
+            }
+          } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
+            if (!closed) {
+              replica.onFatal().accept(e);
+            }
+          }
+        };
+    threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    intake.close();
+    deadlineEntries.close();
+    queue.close();
+    sender.close();
+
+    writer.close();
+    store.close();
+    threads.forEach(Thread::interrupt);
+    try {
+      threads.getFirst().join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    log.close();
+  }
+}

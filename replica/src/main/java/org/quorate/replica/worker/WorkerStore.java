@@ -1,0 +1,238 @@
+package org.quorate.replica.worker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Chore;
+import org.quorate.base.Overloaded;
+import org.quorate.consensus.Digest;
+import org.quorate.net.Health;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+/**
+ * All that a worker keeps on disk, and the threads that keep it whole. An entry first lies in a
+ * batch ({@link BatchStore}), is then copied into its bundle ({@link Bundler}), and at last loses
+ * the first copy ({@link SegmentRetirer}). A crash at any point leaves at least one of the two.
+ */
+final class WorkerStore implements Closeable {
+  /** Entries lately proven to voters: a hot credential, or the close entry, is asked for often. */
+  private static final int RECENT = 1024;
+
+  /** An answer to a peer stops growing at this size. */
+  private static final int MAX_FETCH_BYTES = 8 << 20;
+
+  private static final Duration STEP = Duration.ofMillis(100);
+  private static final Duration UPKEEP = Duration.ofSeconds(1);
+
+  /** A search for a reader gives up after this; she asks again, here or elsewhere. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private record Recent(long position, CompletableFuture<byte[]> entry) {}
+
+  private final Replica replica;
+  private final LogIndex log;
+  private final BatchStore batches;
+  private final BundleFiles files;
+  private final EntryFinder finder;
+  private final Bundler bundler;
+  private final SegmentRetirer retirer;
+  private final AtomicReferenceArray<Recent> recent = new AtomicReferenceArray<>(RECENT);
+  private final ReadPool forVoters = new ReadPool("read-entry", 8, 2048);
+  private final ReadPool forReaders = new ReadPool("read-bundle", 8, 256);
+  private final ReadPool forPeers = new ReadPool("read-batch", 2, 1024);
+  private final List<Chore> chores = new ArrayList<>();
+
+  /** The head that an earlier run saved, until the log has reached it again. */
+  private volatile @Nullable SignedHead onceKnown;
+
+  private volatile boolean indexed;
+
+  /** {@code worker} counts from 0. */
+  WorkerStore(Replica replica, int worker, Path folder, LogIndex log, IntPredicate ownLane)
+      throws IOException {
+    this.replica = replica;
+    this.log = log;
+    batches = new BatchStore(folder);
+    files = new BundleFiles(folder);
+    finder = new EntryFinder(replica, worker, log, batches, files);
+    bundler = new Bundler(log, batches, files, finder, ownLane);
+    retirer = new SegmentRetirer(replica.peers(), worker, log, batches, bundler::settledBelow);
+    try {
+      onceKnown = replica.manifest().policy().verify(files.readHead());
+    } catch (IllegalArgumentException absentOrDamaged) {
+      onceKnown = null;
+    }
+  }
+
+  /** {@code indexCurrent} tells whether the index has caught up with a quorum. */
+  void start(BooleanSupplier indexCurrent) {
+    replica
+        .metrics()
+        .gauge(
+            "quorate.batches.missing", "Bundles and batches still to be fetched", bundler::behind);
+    Consumer<Throwable> onFatal = replica.onFatal();
+    chores.add(new Chore("bundle", STEP, () -> bundle(indexCurrent.getAsBoolean()), onFatal));
+    chores.add(new Chore("retire", UPKEEP, () -> upkeep(indexCurrent.getAsBoolean()), onFatal));
+    chores.add(Chore.scrub("scrub-bundles", bundler::scrub, onFatal));
+    chores.add(Chore.scrub("scrub-batches", batches::scrub, onFatal));
+  }
+
+  private void bundle(boolean indexCurrent) throws IOException, InterruptedException {
+    if (!indexed) {
+      files.sweep();
+      batches.indexEarlierRuns();
+      indexed = true;
+    }
+    if (knowsAllItOnceDid()) {
+      bundler.step(indexCurrent);
+    } else if (hasAnotherHistory()) {
+      throw new IOException(
+          "the board's log does not extend the one in this data folder. Keep the folder: its"
+              + " record/checkpoint shows a fork, or a restore from an older copy.");
+    }
+  }
+
+  private void upkeep(boolean indexCurrent) throws IOException, InterruptedException {
+    if (indexed && indexCurrent && knowsAllItOnceDid()) {
+      SignedHead head = log.head();
+      if (head != null && !Arrays.equals(files.readHead(), head.note())) {
+        files.writeHead(head);
+      }
+      batches.rotateIfLarge();
+      retirer.step();
+    }
+  }
+
+  /** False while the log is shorter than the head that an earlier run saved, or lacks it. */
+  boolean knowsAllItOnceDid() {
+    SignedHead head = onceKnown;
+    if (head != null && log.tree().size() >= head.size() && !hasAnotherHistory()) {
+      onceKnown = null;
+    }
+    return onceKnown == null;
+  }
+
+  private boolean hasAnotherHistory() {
+    SignedHead head = onceKnown;
+    return head != null
+        && log.tree().size() >= head.size()
+        && !log.tree().root(head.size()).equals(head.root());
+  }
+
+  /** Call it once the index has caught up with a quorum. */
+  Health health() {
+    SignedHead head = knowsAllItOnceDid() ? null : onceKnown;
+    return head == null
+        ? bundler.health()
+        : Health.damaged(
+            "it once held %d entries, and the board shows fewer".formatted(head.size()));
+  }
+
+  BatchStore batches() {
+    return batches;
+  }
+
+  CompletableFuture<byte[]> entry(long position) {
+    int slot = (int) (position % RECENT);
+    Recent known = recent.get(slot);
+    if (known == null || known.position() != position || known.entry().isCompletedExceptionally()) {
+      known =
+          new Recent(
+              position, forVoters.run(() -> find(position, position + 1).entries().getFirst()));
+      recent.set(slot, known);
+    }
+    return known.entry();
+  }
+
+  /** Logged entries within one bundle, encoded as a bundle. */
+  CompletableFuture<byte[]> bundle(long from, long to) {
+    return forReaders.run(() -> find(from, to).encode());
+  }
+
+  private Gathering find(long from, long to) {
+    Gathering found = finder.nearby(from, to);
+    if (!found.isComplete() && !finder.elsewhere(found, PATIENCE).isComplete()) {
+      throw new Overloaded("no holder of these entries answered; the search");
+    }
+    return found;
+  }
+
+  /** Peers are answered from this worker's disk alone, ready or not, and check what they get. */
+  void routePeers(Routes routes) {
+    routes
+        .post(PeerProtocol.FETCH, this::heldBatches)
+        .get(PeerProtocol.ENTRIES, this::heldEntries)
+        .get(
+            PeerProtocol.SETTLED,
+            _ -> Response.text(200, Long.toString(bundler.settledBelow())).now());
+  }
+
+  private CompletableFuture<Response> heldBatches(Request request) {
+    List<byte[]> digests =
+        PeerProtocol.split(ByteBuffer.wrap(request.body()), PeerProtocol.MAX_FETCH);
+    return forPeers.run(
+        () -> {
+          List<byte[]> held = new ArrayList<>();
+          int bytes = 0;
+          for (int i = 0; i < digests.size() && bytes < MAX_FETCH_BYTES; i++) {
+            byte[] batch = batches.get(Digest.of(digests.get(i)));
+            if (batch != null) {
+              held.add(batch);
+              bytes += batch.length;
+            }
+          }
+          return Response.ok(PeerProtocol.join(held));
+        });
+  }
+
+  /** Reads {@code from/to} at the end of a path. */
+  static long[] rangeInBundle(String route, Request request) {
+    long[] range = PathNumbers.after(route, request, 2);
+    if (range[1] <= range[0] || range[0] / Tile.WIDTH != (range[1] - 1) / Tile.WIDTH) {
+      throw new IllegalArgumentException("name entries within one bundle");
+    }
+    return range;
+  }
+
+  private CompletableFuture<Response> heldEntries(Request request) {
+    long[] range = rangeInBundle(PeerProtocol.ENTRIES, request);
+    long first = range[0] % Tile.WIDTH;
+    long count = range[1] - range[0];
+    return forPeers.run(
+        () -> {
+          byte[] file = files.read(range[0] / Tile.WIDTH);
+          return Response.ok(
+              count == Tile.WIDTH
+                  ? file
+                  : EntryBundle.encode(
+                      EntryBundle.decodeAsFarAsPossible(file).stream()
+                          .skip(first)
+                          .limit(count)
+                          .toList()));
+        });
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Chore::stop);
+    batches.close();
+    chores.forEach(Chore::close);
+    List.of(forVoters, forReaders, forPeers).forEach(ReadPool::close);
+  }
+}

@@ -1,0 +1,112 @@
+package org.quorate.replica.sequencer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.consensus.Timing;
+
+/**
+ * Ten replicas take a batch every 16 ms while three fail. The wait runs from a post to a certified
+ * head at that replica, in simulated time, so it measures the protocol and not the machine.
+ */
+class PeakTest {
+  private static final int BEAT_MS = 16;
+  private static final List<Integer> FAULTY = List.of(2, 3, 7);
+  private static final List<Integer> ORIGINS = List.of(1, 4, 5, 6, 8, 9, 10);
+
+  private Simulation world;
+  private int members;
+
+  private void start(Map<Integer, SimLiar> liars) {
+    world = new Simulation(new Random(1), 10, Timing.DEFAULT, liars);
+    world.nodes.forEach(SimNode::start);
+    world.runFor(1000);
+    p99(3000);
+  }
+
+  private long p99(int durationMs) {
+    List<Long> waits = new ArrayList<>();
+    int batches = durationMs / BEAT_MS;
+    for (int i = 0; i < batches; i++) {
+      SimNode origin = world.replica(ORIGINS.get(i / 4 % ORIGINS.size()));
+      Item ballot = LocalBoard.ballot(members++);
+      world.post(origin, List.of(ballot));
+      watch(origin, ballot, world.now, waits);
+      world.runFor(BEAT_MS);
+    }
+    assertTrue(world.runUntil(() -> waits.size() == batches, 5000) >= 0, "a ballot is lost");
+    return waits.stream().sorted().toList().get(batches * 99 / 100);
+  }
+
+  private void watch(SimNode origin, Item ballot, long postedAt, List<Long> waits) {
+    if (world.checker.positionOf(ballot) < origin.view().headSize()) {
+      waits.add(world.now - postedAt);
+    } else {
+      world.after(1, () -> watch(origin, ballot, postedAt, waits));
+    }
+  }
+
+  /** Within three times the healthy wait around the fault's start, and twice while it lasts. */
+  private void assertHardlyNoticed(Stream<SimNode> nodes, Consumer<SimNode> fault) {
+    long healthy = p99(10_000);
+    nodes.forEach(fault);
+    long around = p99(10_000);
+    long lasting = p99(10_000);
+    assertTrue(
+        around <= 3 * healthy && lasting <= 2 * healthy,
+        "healthy " + healthy + ", around " + around + ", lasting " + lasting);
+  }
+
+  @Test
+  void aBatchIsVerifiedByItsOriginAndThreeOthers() {
+    start(Map.of());
+    int before = world.nodes.stream().mapToInt(node -> node.workers.verified).sum();
+    p99(100 * BEAT_MS);
+    assertEquals(before + 300, world.nodes.stream().mapToInt(node -> node.workers.verified).sum());
+  }
+
+  @Test
+  void threeReplicasFallSilent() {
+    start(Map.of());
+    assertHardlyNoticed(FAULTY.stream().map(world::replica), node -> node.side = 1);
+  }
+
+  @Test
+  void threeReplicasAreKilled() {
+    start(Map.of());
+    assertHardlyNoticed(FAULTY.stream().map(world::replica), node -> node.crash(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 50, 300})
+  void threeReplicasTurnSlow(int lateMs) {
+    start(Map.of());
+    assertHardlyNoticed(FAULTY.stream().map(world::replica), node -> node.lateMs = lateMs);
+  }
+
+  @Test
+  void oneWorkerOfEveryReplicaFallsSilent() {
+    start(Map.of());
+    assertHardlyNoticed(world.nodes.stream(), node -> node.workers.silentWorker = 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TWIN")
+  void threeReplicasLie(SimLiar lie) {
+    start(Map.of());
+    long healthy = p99(5000);
+    start(Map.of(2, lie, 3, lie, 7, lie));
+    long lying = p99(10_000);
+    assertTrue(lying <= 3 * healthy, lie + ": healthy " + healthy + ", lying " + lying);
+  }
+}

@@ -1,0 +1,127 @@
+package org.quorate.replica.sequencer;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
+
+/**
+ * Bugs that the simulator must find. Each is one edit to a copy of a source file, compiled and
+ * loaded apart, so that the product has no switch for any of them.
+ */
+enum PlantedBug {
+  SMALL_QUORUM("consensus", "Membership", "return size - faults();", "return size - faults() - 1;"),
+  FINALIZES_AFTER_NULLIFYING(
+      "consensus", "Simplex", "&& tree.at(number).vote(Kind.NULLIFY, self) == null", ""),
+  SKIPS_ROUNDS_NOT_NULLIFIED("consensus", "BlockTree", "if (!isNullified(skipped))", "if (false)"),
+  COUNTS_A_SIGNER_TWICE(
+      "consensus",
+      "QuorumCertificate",
+      "!members.isQuorum(signatures.stream().map(Signed::replica).toList())",
+      "signatures.size() < members.quorum()"),
+  COUNTS_FORGED_VOTES("consensus", "Round", "if (!valid[i])", "if (false)"),
+  TRUSTS_ITS_DISK("consensus", "Recovery", "abstainsThrough = round + 1;", "abstainsThrough = 0;"),
+  ABSTAINS_ONE_ROUND_TOO_FEW(
+      "consensus", "Recovery", "abstainsThrough = round + 1;", "abstainsThrough = round;"),
+  BELIEVES_STALE_REPORTS("consensus", "Recovery", "status.echo() == incarnation", "true"),
+  NEVER_ENDS_A_DOUBTFUL_ROUND(
+      "consensus",
+      "Recovery",
+      "return areEnough(round.givenUpCount(), now, effects);",
+      "return false;"),
+  NEVER_REPEATS_VOTES("consensus", "Repair", "effects.broadcast(own);", ""),
+  FORGETS_BLOCKS_IT_VOTED_FOR("consensus", "Simplex", "effects.record(block); cast(", "cast("),
+  SENDS_VOTES_UNSYNCED("replica/sequencer", "Core", "journal.sync();", ""),
+  SIGNS_HEADS_UNSYNCED("replica/sequencer", "ChainStore", "log.sync();", ""),
+  SIGNS_HEADS_BEFORE_CATCHING_UP(
+      "replica/sequencer", "Core", "simplex.isReady() ? heads", "true ? heads"),
+  COUNTS_FORGED_HEADS(
+      "replica/sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
+  TOO_FEW_VERIFIERS(
+      "replica/sequencer",
+      "Certificate",
+      "count() > members.faults()",
+      "count() >= members.faults()"),
+
+  SKIPS_THE_PROOFS(
+      "replica/sequencer", "BatchAcker", "verify ? verify(batch)", "false ? verify(batch)"),
+  SIGNS_AS_VERIFIER_UNASKED(
+      "replica/sequencer",
+      "BatchAcker",
+      "storeAndSign(batch, verify)",
+      "storeAndSign(batch, true)"),
+  COUNTS_FORGED_ACKS("replica/sequencer", "BatchCertifier", "if (!valid[i])", "if (false)"),
+  ASKS_TOO_FEW_TO_VERIFY(
+      "replica/sequencer",
+      "BatchCertifier",
+      "boolean verify = verifiers <= members.faults()",
+      "boolean verify = flight.asks.isEmpty()"),
+  ACCEPTS_FORGED_CERTIFICATES(
+      "replica/sequencer", "Gossip", "if (!check(unknown, now))", "if (false)"),
+  LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
+  IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != checksum(record)", "false");
+
+  private final Path source;
+  private final String right;
+  private final String wrong;
+
+  PlantedBug(String folder, String type, String right, String wrong) {
+    String module = folder.replaceFirst("/.*", "");
+    source = Path.of("..", module, "src/main/java/org/quorate", folder, type + ".java");
+    this.right = right;
+    this.wrong = wrong;
+  }
+
+  /** Returns the first failure among the seeds below the limit. */
+  Optional<String> hunt(Path scratch, int seeds) throws IOException, ReflectiveOperationException {
+    String classPath = System.getProperty("java.class.path");
+    compile(scratch, classPath);
+    List<URL> urls = new ArrayList<>(List.of(scratch.toUri().toURL()));
+    for (String entry :
+        Pattern.compile(java.io.File.pathSeparator).splitAsStream(classPath).toList()) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    try (URLClassLoader loader =
+        new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      Method run = loader.loadClass(Chaos.class.getName()).getDeclaredMethod("run", long.class);
+      run.setAccessible(true);
+      for (long seed = 0; seed < seeds; seed++) {
+        try {
+          run.invoke(null, seed);
+        } catch (InvocationTargetException e) {
+          if (e.getCause() instanceof AssertionError found) {
+            return Optional.of(found.getMessage());
+          }
+          throw e;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void compile(Path scratch, String classPath) throws IOException {
+    Matcher site =
+        Pattern.compile(Pattern.quote(right).replace(" ", "\\E\\s+\\Q"))
+            .matcher(Files.readString(source));
+    if (site.results().count() != 1) {
+      throw new IllegalStateException(source + " must hold exactly one: " + right);
+    }
+    Path copy = scratch.resolve(source.getFileName());
+    Files.writeString(copy, site.replaceFirst(Matcher.quoteReplacement(wrong)));
+    String[] arguments = {
+      "-proc:none", "-cp", classPath, "-d", scratch.toString(), copy.toString()
+    };
+    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
+      throw new IllegalStateException(this + " does not compile");
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package org.quorate.replica.sequencer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.Timing;
+import org.quorate.consensus.Vote;
+
+/** Scripted runs. Their times are simulated, so they measure the protocol and not the machine. */
+class ScenarioTest {
+  private Simulation world;
+  private int nextMember;
+
+  private void start(int size, int delayMs, Map<Integer, SimLiar> liars) {
+    world = new Simulation(new Random(1), size, Timing.DEFAULT, liars);
+    world.delayMs = delayMs;
+    world.nodes.forEach(SimNode::start);
+    cast(1, 60_000);
+    world.runFor(2000);
+  }
+
+  private void submit(SimNode node, int ballots) {
+    world.submit(node, LocalBoard.ballots(nextMember, nextMember + ballots));
+    nextMember += ballots;
+  }
+
+  /** Returns the time until every live honest replica serves a head with the new ballots. */
+  private long cast(int ballots, long limitMs) {
+    submit(world.anyUsable(), ballots);
+    long waited = world.runUntil(world::isDone, limitMs);
+    assertTrue(waited >= 0, "not certified within " + limitMs + " ms");
+    return waited;
+  }
+
+  /** Casts ballots one after another for a while, and returns each one's wait. */
+  private long[] castFor(long durationMs) {
+    LongStream.Builder waits = LongStream.builder();
+    for (long end = world.now + durationMs; world.now < end; ) {
+      waits.add(cast(1, 10_000));
+    }
+    return waits.build().toArray();
+  }
+
+  private static long worst(long[] waits) {
+    return LongStream.of(waits).max().orElseThrow();
+  }
+
+  private void kill(int replica) {
+    world.replica(replica).dead = true;
+    world.replica(replica).crash(true);
+  }
+
+  private void revive(int replica) {
+    world.replica(replica).dead = false;
+    world.replica(replica).start();
+  }
+
+  private int leader() {
+    return world.members.leader(world.anyUsable().view().round());
+  }
+
+  @Test
+  void anIdleHourWritesNothingAndThenALoneBallotCommitsAtOnce() {
+    start(4, 1, Map.of());
+    SimNode node = world.replica(1);
+    long written = node.disk.bytesWritten;
+    long sent = node.messagesSent;
+    world.runFor(TimeUnit.HOURS.toMillis(1));
+    assertEquals(written, node.disk.bytesWritten);
+    assertTrue(node.messagesSent - sent <= 3 * 3601);
+    cast(1, 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7, 10})
+  void deadLeadersInARowCostOneTimeoutBetweenThem(int size) {
+    start(size, 1, Map.of());
+    castFor(500);
+    int leader = leader();
+    for (int i = 0; i < world.members.faults(); i++) {
+      kill((leader - 1 + i) % size + 1);
+    }
+    cast(1, 500);
+    assertTrue(worst(castFor(3000)) <= 50);
+  }
+
+  @Test
+  void sixtyMillisecondRoundTripsAndADeadLeaderStayUnderASecond() {
+    start(10, 30, Map.of());
+    assertTrue(worst(castFor(3000)) <= 200);
+    kill(leader());
+    assertTrue(worst(castFor(10_000)) <= 700);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void twoLyingLeadersInARowDelayABallotByUnderASecond(SimLiar lie) {
+    start(7, 1, Map.of(2, lie, 3, lie));
+    long[] waits = castFor(20_000);
+    assertTrue(worst(waits) < 1000, "the worst wait was " + worst(waits));
+    assertTrue(LongStream.of(waits).filter(wait -> wait > 250).count() * 50 < waits.length);
+  }
+
+  @Test
+  void anHourWithoutAQuorumLeavesNothingToUndo() {
+    start(4, 1, Map.of());
+    kill(1);
+    kill(2);
+    submit(world.replica(3), 1);
+    world.runFor(TimeUnit.HOURS.toMillis(1));
+    revive(2);
+    cast(1, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7, 10})
+  void allLosePowerAndOnlyAQuorumReturns(int size) {
+    start(size, 1, Map.of());
+    castFor(300);
+    submit(world.replica(1), 1);
+    world.runFor(5);
+    int inFlight = nextMember - 1;
+    for (int replica = 1; replica <= size; replica++) {
+      kill(replica);
+    }
+    for (int replica = 1; replica <= world.members.quorum(); replica++) {
+      revive(replica);
+    }
+    world.submit(world.replica(1), LocalBoard.ballots(inFlight, inFlight + 1));
+    cast(1, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1500})
+  void timeoutsGrowToFitAVerySlowNetwork(int delayMs) {
+    start(4, 1, Map.of());
+    world.delayMs = delayMs;
+    for (int ballot = 0; ballot < 12; ballot++) {
+      cast(1, 60_000);
+    }
+    cast(1, 8L * delayMs);
+  }
+
+  @Test
+  void aWipedReplicaCatchesUpUnderLoadWhileALiarForgesHistory() {
+    start(7, 30, Map.of(1, SimLiar.FORGE));
+    for (int time = 0; time < 30_000; time += 20) {
+      world.after(time, () -> submit(world.anyUsable(), 200));
+    }
+    world.runFor(22_000);
+    SimNode wiped = world.replica(7);
+    wiped.loseDisk(new SimDisk());
+    wiped.start();
+    assertTrue(world.runUntil(() -> wiped.view().headSize() > 0, 3000) >= 0);
+    assertTrue(wiped.view().size() > 200_000);
+  }
+
+  @Test
+  void aRunOfBlocksTooLongForOneMessageIsFetched() {
+    start(4, 1, Map.of());
+    kill(4);
+    world.filter =
+        (_, _, message) ->
+            (message instanceof Vote vote && vote.kind() == Vote.Kind.FINALIZE)
+                || (message instanceof QuorumCertificate c && c.kind() == Vote.Kind.FINALIZE);
+    for (int batch = 0; batch < 400; batch++) {
+      world.after(2L * batch, () -> submit(world.anyUsable(), 500));
+    }
+    world.runFor(2000);
+    assertEquals(2, world.checker.size());
+    world.filter = null;
+    cast(1, 1000);
+    revive(4);
+    cast(1, 2000);
+  }
+}

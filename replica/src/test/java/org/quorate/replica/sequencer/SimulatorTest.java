@@ -1,0 +1,37 @@
+package org.quorate.replica.sequencer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The quick fixed set of seeds, and the proof that the simulator can fail. */
+class SimulatorTest {
+  @Test
+  void fixedSeedsKeepEveryPromise() {
+    List<Chaos.Outcome> runs = LongStream.range(0, 400).parallel().mapToObj(Chaos::run).toList();
+    assertTrue(runs.stream().anyMatch(run -> run.liars() > 1 && run.disksLost() > 0));
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameRun() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertEquals(Chaos.run(seed), Chaos.run(seed));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsAPlantedBug(PlantedBug bug, @TempDir Path scratch) throws Exception {
+    Optional<String> failure = bug.hunt(scratch, 2000);
+    assertTrue(failure.isPresent(), "no seed found " + bug);
+    System.out.println(bug + ": " + failure.orElseThrow());
+  }
+}

@@ -1,0 +1,85 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.consensus.Digest;
+
+class BatchStoreTest {
+  @TempDir Path folder;
+
+  /** About a megabyte, of entries that only look like ballots. */
+  private static Batch batch(int number) {
+    return Batch.of(
+        1,
+        0,
+        IntStream.range(0, 16)
+            .mapToObj(
+                i ->
+                    ByteBuffer.allocate(65_000)
+                        .putShort((short) 0x0101)
+                        .putInt(16 * number + i)
+                        .array())
+            .toList());
+  }
+
+  private BatchStore withOneFullSegment(List<Batch> batches) throws IOException {
+    BatchStore store = new BatchStore(folder);
+    store.put(batches);
+    store.rotateIfLarge();
+    assertEquals(1, store.fullSegments().size());
+    return store;
+  }
+
+  @Test
+  void aRetiredSegmentGoesAndWhatIsStillNeededOutlivesARestart() throws IOException {
+    List<Batch> batches = IntStream.range(0, 33).mapToObj(BatchStoreTest::batch).toList();
+    Digest undecided = batches.get(7).digest();
+    try (BatchStore store = withOneFullSegment(batches)) {
+      assertFalse(
+          store.retire(store.fullSegments().getFirst(), 0, _ -> true), "copying would not pay");
+      store.logged(batches.get(8).digest(), 500);
+      store.logged(batches.get(9).digest(), 501);
+      assertTrue(
+          store.retire(
+              store.fullSegments().getFirst(),
+              500,
+              b ->
+                  batches.subList(7, 10).stream()
+                      .anyMatch(one -> one.digest().equals(b.digest()))));
+      assertTrue(store.has(batches.get(9).digest()));
+      assertFalse(store.has(batches.get(10).digest()));
+      assertFalse(store.has(batches.get(8).digest()));
+      assertArrayEquals(batches.get(7).encode(), store.get(undecided));
+      assertFalse(Files.exists(folder.resolve("segment-000001")));
+    }
+    try (BatchStore store = new BatchStore(folder)) {
+      store.indexEarlierRuns();
+      assertArrayEquals(batches.get(7).encode(), store.get(undecided));
+    }
+  }
+
+  @Test
+  void aScrubForgetsExactlyTheDamagedBatch() throws IOException {
+    List<Batch> batches = List.of(batch(0), batch(1), batch(2));
+    try (BatchStore store = new BatchStore(folder)) {
+      store.put(batches);
+      BitRotTest.flip(folder.resolve("segment-000001"), 0.5);
+      assertTrue(store.scrub(0));
+      assertEquals(
+          List.of(true, false, true), batches.stream().map(b -> store.has(b.digest())).toList());
+      store.put(batches);
+      assertArrayEquals(batches.get(1).encode(), store.get(batches.get(1).digest()));
+    }
+  }
+}

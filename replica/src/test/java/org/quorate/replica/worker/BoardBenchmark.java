@@ -1,0 +1,217 @@
+package org.quorate.replica.worker;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.base.Fatal;
+import org.quorate.client.reading.BallotPoster;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.WorkerAddresses;
+import org.quorate.group.Group;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.net.HttpNetwork;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+
+/**
+ * Measures a board of ten replicas alone, in one process, on real sockets and files: {@code
+ * EMPTY_FOLDER WORKERS BALLOTS_PER_S SECONDS PHASE...}. Seven servers post ready-made ballots at
+ * random times and check every receipt. The CPU includes theirs.
+ *
+ * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
+ * ms), {@code worker} (the second of each replica is silent) and {@code far} (all, by 30 ms).
+ */
+public final class BoardBenchmark {
+  private static final int REPLICAS = 10;
+  private static final int POSTERS = 7;
+  private static final int QUESTIONS = 18;
+  private static final int CORES = 2;
+  private static final Duration SETTLING = Duration.ofSeconds(5);
+  private static final int MADE_TOGETHER = 256;
+  private static final List<Integer> FAULTY = List.of(2, 3, 7);
+
+  private final List<PortBlock> ports = new ArrayList<>();
+  private final int workers;
+  private final LocalElection election;
+
+  /** Each replica's workers' networks. The first worker is the sequencer too. */
+  private final List<List<WatchedNetwork>> networks = new ArrayList<>();
+
+  private BoardBenchmark(Path folder, int workers, int members) throws IOException {
+    this.workers = workers;
+    while (ports.size() < REPLICAS) {
+      ports.add(PortBlock.reserve());
+    }
+    PortBlock unused = PortBlock.reserve();
+    var authorities =
+        Stream.generate(() -> AuthorityAddresses.single(unused.nextAddress())).limit(7).toList();
+    election =
+        LocalElection.builder(authorities, ports.stream().map(this::addresses).toList())
+            .members(members)
+            .questions(QUESTIONS)
+            .threshold(4)
+            .create(folder.resolve("set-up"));
+  }
+
+  private ReplicaAddresses addresses(PortBlock block) {
+
+    var own =
+        Stream.generate(() -> new WorkerAddresses(block.nextAddress(), block.nextAddress()))
+            .limit(workers)
+            .toList();
+    return new ReplicaAddresses(own, own.getFirst().peerAddress());
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    int rate = Integer.parseInt(args[2]);
+    int each = rate * Integer.parseInt(args[3]);
+    List<String> phases = List.of(args).subList(4, args.length);
+    Group.warmUp();
+    Path folder = Path.of(args[0]);
+    BoardBenchmark board =
+        new BoardBenchmark(folder, Integer.parseInt(args[1]), each * phases.size());
+    List<byte[]> ballots = board.makeBallots();
+    board.start(folder);
+    System.gc();
+    Thread.sleep(SETTLING);
+    List<BallotPoster> posters =
+        Stream.generate(
+                () -> new BallotPoster(board.election.folder().manifest(), HttpNetwork.client(1)))
+            .limit(POSTERS)
+            .toList();
+    for (int i = 0; i < phases.size(); i++) {
+      board.setFaults(phases.get(i));
+      System.out.print(phases.get(i) + ": ");
+      play(posters, ballots.subList(i * each, (i + 1) * each), rate);
+    }
+    Runtime.getRuntime().exit(0);
+  }
+
+  private List<byte[]> makeBallots() throws IOException {
+    List<AuthoritySecrets> secrets = new ArrayList<>();
+    for (int j = 1; j <= 7; j++) {
+      secrets.add(election.authorityKeys(j).secrets());
+    }
+    Manifest manifest = election.folder().manifest();
+    int members = manifest.definition().members();
+    var seed = election.credentials();
+    return IntStream.range(0, Math.ceilDiv(members, MADE_TOGETHER))
+        .parallel()
+        .mapToObj(
+            i -> IntStream.range(i * MADE_TOGETHER, Math.min(members, (i + 1) * MADE_TOGETHER)))
+        .map(
+            some ->
+                MemberKey.derive(manifest.definition(), some.mapToObj(seed::credential).toList()))
+        .flatMap(
+            keys ->
+                new LocalBooth(manifest, election.folder(), secrets)
+                    .cast(keys, Collections.nCopies(keys.size(), new boolean[QUESTIONS])).stream())
+        .toList();
+  }
+
+  private void start(Path folder) throws IOException {
+    for (int replica = 1; replica <= REPLICAS; replica++) {
+      var keys = election.replicaKeys(replica);
+      networks.add(new ArrayList<>());
+      for (int worker = 1; worker <= workers; worker++) {
+        var network =
+            new WatchedNetwork(HttpNetwork.node(keys.tls(), CORES), _ -> false, new AtomicLong());
+        networks.getLast().add(network);
+        Path data = folder.resolve(replica + "-" + worker);
+        var config =
+            new ReplicaNode.Config(
+                election.folder(),
+                keys,
+                data,
+                Part.worker(worker),
+                Clock.systemUTC(),
+                null,
+                CORES,
+                Fatal::stop);
+        var _ = ReplicaNode.start(config, network);
+      }
+      new LateStart(election.folder().manifest(), replica, networks.getLast().getFirst()).grant();
+    }
+  }
+
+  private void setFaults(String phase) {
+    for (int replica = 1; replica <= REPLICAS; replica++) {
+      for (int part = 1; part <= workers; part++) {
+        networks.get(replica - 1).get(part - 1).lateMs =
+            switch (phase) {
+              case "healthy" -> 0;
+              case "silent" -> FAULTY.contains(replica) ? WatchedNetwork.SILENT : 0;
+              case "slow" -> FAULTY.contains(replica) ? 50 : 0;
+              case "worker" -> part == 2 ? WatchedNetwork.SILENT : 0;
+              case "far" -> 30;
+              default -> throw new IllegalArgumentException("no such phase: " + phase);
+            };
+      }
+    }
+  }
+
+  private static void play(List<BallotPoster> posters, List<byte[]> ballots, int rate) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    Random random = new Random(1);
+    List<CompletableFuture<Long>> receipts = new ArrayList<>();
+    long cpu = system.getProcessCpuTime();
+    long due = System.nanoTime();
+    for (byte[] ballot : ballots) {
+      due += (long) (random.nextExponential() * 1e9 / rate);
+      LockSupport.parkNanos(due - System.nanoTime());
+      long arrived = due;
+      receipts.add(
+          cast(posters.get(random.nextInt(POSTERS)), ballot)
+              .thenApply(_ -> System.nanoTime() - arrived));
+    }
+    long[] waits = receipts.stream().mapToLong(CompletableFuture::join).toArray();
+    System.out.printf(
+        "%d us; all %s; from 2 s %s%n",
+        (system.getProcessCpuTime() - cpu) / 1000 / waits.length,
+        percentiles(waits.clone()),
+        percentiles(Arrays.copyOfRange(waits, 2 * rate, waits.length)));
+  }
+
+  private static CompletableFuture<Boolean> cast(BallotPoster poster, byte[] ballot) {
+    return poster
+        .post(Entry.member(ballot), ballot)
+        .thenCompose(
+            reply ->
+                reply.status() == 200
+                    ? CompletableFuture.completedFuture(true)
+                    : new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, 100, TimeUnit.MILLISECONDS)
+                        .thenCompose(_ -> cast(poster, ballot)));
+  }
+
+  /** p50, p90, p99 and the longest, in milliseconds. */
+  private static String percentiles(long[] waits) {
+    Arrays.sort(waits);
+    int n = waits.length;
+    return "%.0f/%.0f/%.0f/%.0f"
+        .formatted(
+            waits[n / 2] / 1e6,
+            waits[n * 9 / 10] / 1e6,
+            waits[n * 99 / 100] / 1e6,
+            waits[n - 1] / 1e6);
+  }
+}

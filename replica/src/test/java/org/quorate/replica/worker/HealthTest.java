@@ -1,0 +1,45 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Health;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
+@Timeout(120)
+class HealthTest {
+  @TempDir Path folder;
+
+  @Test
+  void aReplicaWithoutAQuorumIsNotReadyUntilItHasOneAgain() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.stop(3);
+      board.stop(4);
+      Endpoint worker = Endpoints.worker(board.manifest.definition(), 1, 0);
+      Response health;
+      do {
+        Thread.sleep(100);
+        health = board.client.send(worker, Request.get("/health"), Duration.ofSeconds(30)).join();
+      } while (health.status() == 200);
+      assertEquals(Health.State.CUT_OFF, Health.of(health).state());
+      ReplicaStatus status =
+          Json.read(board.ask(1, 1, Request.get("/status")).body(), ReplicaStatus.class);
+      assertFalse(status.ready());
+      assertEquals(board.manifest.idHex(), status.election());
+
+      board.start(3, Clock.systemUTC());
+      assertEquals(200, board.ask(1, 1, Request.get("/health")).status());
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.protocol.Amendment.NONE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.reading.AmendmentPost;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.ClosingOrder;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.Proven;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Close;
+import org.quorate.tlog.TreeHead;
+
+/** The start of the log, the officer's order, and amendments, on a real board. */
+class OneLogTest {
+  @TempDir Path folder;
+
+  private static TreeHead head(TestBoard board) throws IOException {
+    return board
+        .manifest
+        .policy()
+        .verify(board.ask(1, 1, Request.get("/checkpoint")).body())
+        .head();
+  }
+
+  private static void restartEmpty(TestBoard board) throws IOException {
+    for (int replica = 1; replica <= 4; replica++) {
+      board.stop(replica);
+      board.wipe(replica);
+    }
+    for (int replica = 1; replica <= 4; replica++) {
+      board.start(replica, Clock.systemUTC());
+    }
+  }
+
+  private static void startLate(TestBoard board, int replica) throws Exception {
+    try (Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
+      LateStart start = new LateStart(board.manifest, replica, own);
+      assertTrue(start.isNeeded());
+      start.requireNoLog();
+      start.grant();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aBoardThatLostItsDisksGivesNoReceiptAndSaysWhatToRun(int version) throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1, e -> e.version(version)).startAll()) {
+      List<byte[]> ballots = board.ballots(0, 3);
+      board.cast(ballots, 1, 1);
+      assertThrows(
+          IllegalStateException.class,
+          new LateStart(board.manifest, 1, board.client)::requireNoLog);
+      restartEmpty(board);
+      Request again = Request.post("/ballots", ballots.get(2));
+      TestBoard.eventually(
+          "it names the command",
+          () -> board.send(1, 1, again).join().text().contains("quorate replica start-late"));
+      for (int i = 0; i < 30; i++) {
+        assertEquals(503, board.send(1 + i % 4, 1, again).join().status());
+        Thread.sleep(100);
+      }
+      assertTrue(board.send(1, 1, Request.get("/health")).join().text().startsWith("joining"));
+    }
+  }
+
+  @Test
+  void anOldOrderClosesNoSecondLogEvenIfOperatorsStartOne() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      List<byte[]> ballots = board.ballots(0, 4);
+      board.cast(ballots.subList(0, 2), 1, 1);
+      Request order = Request.post("/close", board.election.officersClose(head(board)));
+      assertEquals(200, board.ask(1, 1, order).status());
+      restartEmpty(board);
+      for (int replica = 1; replica <= 3; replica++) {
+        startLate(board, replica);
+      }
+      assertEquals(List.of(1L), board.cast(ballots.subList(2, 3), 1, 1));
+      assertEquals(409, board.ask(1, 1, order).status());
+      board.cast(ballots.subList(3, 4), 1, 1);
+      assertEquals(422, board.ask(1, 1, order).status());
+      assertEquals(404, board.ask(1, 1, Request.get("/close")).status());
+    }
+  }
+
+  @Test
+  void anEarlyCloseNeedsTheMinimumTurnoutAndAFreshOrder() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1, e -> e.minimumTurnout(3)).startAll()) {
+      var key = board.election.officerKeys().signing();
+      ClosingOrder officer = new ClosingOrder(board.manifest, key, board.client);
+      board.cast(board.ballots(0, 2), 1, 1);
+      Request tooEarly = Request.post("/close", board.election.officersClose(head(board)));
+      String refusal =
+          assertThrows(IllegalStateException.class, () -> officer.post(TestBoard.PATIENCE))
+              .getMessage();
+      assertTrue(refusal.contains("an early close needs 3 ballots"), refusal);
+
+      board.cast(board.ballots(2, 3), 1, 1);
+      assertEquals(409, board.ask(1, 1, tooEarly).status());
+      Close stale =
+          Close.ordered(board.manifest, key, Instant.now().minus(Duration.ofHours(1)), head(board));
+      assertEquals(
+          409, board.ask(1, 1, Request.post("/close", stale.encode(board.manifest))).status());
+      TestBoard.eventually("all have the head", () -> allHave(board, 4));
+      assertEquals(4, officer.post(TestBoard.PATIENCE));
+      assertEquals(4, officer.post(TestBoard.PATIENCE));
+    }
+  }
+
+  private static boolean allHave(TestBoard board, long size) {
+    return IntStream.rangeClosed(1, 4)
+        .mapToObj(replica -> board.ask(replica, 1, Request.get("/checkpoint")).body())
+        .allMatch(note -> board.manifest.policy().verify(note).size() >= size);
+  }
+
+  @Test
+  void amendmentsDecideWhoMayVoteAndOutlastARestart() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1, e -> e.spares(2)).startAll()) {
+      int spare = TestBoard.MEMBERS;
+      BoardQuery query = new BoardQuery(board.manifest, board.client);
+      Request inactive = Request.post("/ballots", board.ballot(spare));
+      assertTrue(board.send(1, 1, inactive).join().text().contains("not active"));
+      assertEquals(
+          422, board.ask(1, 1, Request.post("/ballots", board.ballot(spare + 2))).status());
+      byte[] forged = board.election.amendment(0, spare);
+      forged[forged.length - 20] ^= 1;
+      assertEquals(422, board.ask(1, 1, Request.post("/amendments", forged)).status());
+
+      board.cast(board.ballots(1, 2), 1, 1);
+      assertFalse(
+          new AmendmentPost(query, board.election.amendment(1, spare)).send(TestBoard.PATIENCE));
+      byte[] replacement = board.election.amendment(0, spare);
+      assertTrue(new AmendmentPost(query, replacement).send(TestBoard.PATIENCE));
+      assertFalse(
+          new AmendmentPost(query, board.election.amendment(NONE, spare)).send(TestBoard.PATIENCE));
+
+      board.stop(1);
+      board.start(1, Clock.systemUTC());
+      assertTrue(new AmendmentPost(query, replacement).send(TestBoard.PATIENCE));
+      Response revoked = board.ask(1, 1, Request.post("/ballots", board.ballot(0)));
+      assertEquals(403, revoked.status());
+      assertArrayEquals(replacement, Proven.decode(revoked.body()).entry());
+      assertEquals(403, board.ask(1, 1, Request.get("/members/0")).status());
+      assertEquals(3, board.position(board.ask(1, 1, inactive), inactive.body()));
+      CredentialStates states = CredentialStates.ask(query, TestBoard.PATIENCE);
+      assertEquals(
+          "{1, 400} {0} {400}", states.voted() + " " + states.revoked() + " " + states.activated());
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
+import org.quorate.client.reading.Proven;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.Progress;
+import org.quorate.net.Request;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+
+class RestoreTest {
+  @TempDir Path folder;
+
+  /** Copies the files that a reader of the whole log needs. */
+  private Path mirror(TestBoard board, String name, long size) throws IOException {
+    TestBoard.eventually("its head has them all", () -> head(board, 1).size() == size);
+    List<String> paths = new ArrayList<>(List.of("checkpoint"));
+    for (int level = Tile.ENTRIES; level < Tile.levels(size); level++) {
+      for (long index = 0; index < Tile.count(level, size); index++) {
+        paths.add(Tile.at(level, index, size).path());
+      }
+    }
+    for (String path : paths) {
+      PendingFile.replace(
+          folder.resolve(name).resolve(path), board.ask(1, 1, Request.get("/" + path)).body());
+    }
+    return folder.resolve(name);
+  }
+
+  private static SignedHead head(TestBoard board, int replica) {
+    return board.manifest.policy().verify(board.ask(replica, 1, Request.get("/checkpoint")).body());
+  }
+
+  private static void restore(TestBoard board, int replica, int workers, Path mirror)
+      throws IOException {
+    for (int part = TestBoard.SEQUENCER; part <= workers; part++) {
+      try (PublicRecord copy = PublicRecord.folder(mirror)) {
+        ReplicaRestore.run(
+            board.manifest,
+            replica,
+            part == TestBoard.SEQUENCER ? Part.SEQUENCER : Part.worker(part),
+            board.data(replica, part),
+            copy,
+            board.client,
+            Progress.NONE);
+      }
+    }
+  }
+
+  @Test
+  void aBoardThatLostEveryDiskGoesOnFromAMirror() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 2).startAll()) {
+      List<byte[]> ballots = board.ballots(0, 300);
+      List<Long> positions = board.cast(ballots, 1, 1, 2, 3, 4);
+      Path mirror = mirror(board, "mirror", 301);
+      SignedHead before = head(board, 1);
+      for (int replica = 1; replica <= 4; replica++) {
+        board.stop(replica);
+        board.wipe(replica);
+      }
+      for (int replica = 1; replica <= 3; replica++) {
+        restore(board, replica, 2, mirror);
+      }
+
+      board.startAll();
+      assertEquals(before.head(), head(board, 4).head());
+      board.stop(1);
+      assertEquals(positions, board.cast(ballots, 2, 2, 3, 4));
+      assertEquals(List.of(301L), board.cast(board.ballots(300, 301), 1, 4));
+      for (int member : new int[] {0, 150, 299}) {
+        Proven proven = Proven.decode(board.ask(4, 2, Request.get("/members/" + member)).body());
+        assertArrayEquals(ballots.get(member), proven.entry());
+      }
+    }
+  }
+
+  @Test
+  void aCopyOlderThanWhatARunningNodeKnowsIsRefusedAndSoIsAFolderInUse() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 3), 1, 1);
+      Path old = mirror(board, "old", 4);
+      board.cast(board.ballots(3, 4), 1, 1);
+      Path fresh = mirror(board, "fresh", 5);
+      board.stop(4);
+      String inUse =
+          assertThrows(IllegalArgumentException.class, () -> restore(board, 4, 1, fresh))
+              .getMessage();
+      assertTrue(inUse.contains("Move it aside"), inUse);
+
+      board.wipe(4);
+      String stale =
+          assertThrows(IllegalArgumentException.class, () -> restore(board, 4, 1, old))
+              .getMessage();
+      assertTrue(stale.contains("would lose ballots"), stale);
+      assertFalse(Files.exists(board.data(4, TestBoard.SEQUENCER).resolve("sequencer")));
+    }
+  }
+}

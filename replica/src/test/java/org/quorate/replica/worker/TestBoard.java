@@ -1,0 +1,268 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.WorkerAddresses;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.tlog.Receipt;
+
+/** Four replicas on real sockets, with each worker and sequencer a node of its own. */
+final class TestBoard implements AutoCloseable {
+  static final int REPLICAS = 4;
+  static final int MEMBERS = 400;
+  static final int SEQUENCER = 0;
+  static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  private record Running(ReplicaNode node, Network network) {}
+
+  final LocalElection election;
+  final Manifest manifest;
+  final HttpNetwork client = HttpNetwork.client(1);
+  final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+
+  /** Replicas that no other replica can reach, and that can reach none. */
+  final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+
+  final AtomicLong entriesSpread = new AtomicLong();
+
+  private final PortBlock ports = PortBlock.reserve();
+  private final Path folder;
+  private final int workers;
+  private final LocalBooth booth;
+  private final Set<Path> everStarted = new HashSet<>();
+  private final Map<Path, Running> running = new HashMap<>();
+
+  TestBoard(Path folder, int workers) throws IOException {
+    this(folder, workers, builder -> builder);
+  }
+
+  TestBoard(Path folder, int workers, UnaryOperator<LocalElection.Builder> settings)
+      throws IOException {
+    this.folder = folder;
+    this.workers = workers;
+    List<AuthorityAddresses> authorities =
+        Stream.generate(() -> AuthorityAddresses.single(ports.nextAddress())).limit(7).toList();
+    List<ReplicaAddresses> replicas =
+        Stream.generate(
+                () ->
+                    new ReplicaAddresses(
+                        Stream.generate(
+                                () -> new WorkerAddresses(ports.nextAddress(), ports.nextAddress()))
+                            .limit(workers)
+                            .toList(),
+                        ports.nextAddress()))
+            .limit(REPLICAS)
+            .toList();
+    election =
+        settings
+            .apply(LocalElection.builder(authorities, replicas))
+            .members(MEMBERS)
+            .questions(3)
+            .threshold(4)
+            .ownReplicas()
+            .create(folder.resolve("set-up"));
+    manifest = election.folder().manifest();
+    List<AuthoritySecrets> secrets = new ArrayList<>();
+    for (int j = 1; j <= 7; j++) {
+      secrets.add(election.authorityKeys(j).secrets());
+    }
+    booth = new LocalBooth(manifest, election.folder(), secrets);
+  }
+
+  TestBoard startAll() throws IOException {
+    for (int replica = 1; replica <= REPLICAS; replica++) {
+      start(replica, Clock.systemUTC());
+    }
+    awaitReady();
+    return this;
+  }
+
+  void awaitReady() {
+    for (int replica = 1; replica <= REPLICAS; replica++) {
+      for (int worker = 1; worker <= workers; worker++) {
+        assertEquals(200, ask(replica, worker, Request.get("/health")).status());
+      }
+    }
+  }
+
+  void start(int replica, Clock clock) throws IOException {
+    for (int part = SEQUENCER; part <= workers; part++) {
+      start(replica, part, clock);
+    }
+  }
+
+  void start(int replica, int part, Clock clock) throws IOException {
+    var keys = election.replicaKeys(replica);
+    Network network =
+        new WatchedNetwork(
+            HttpNetwork.node(keys.tls(), 1), to -> isCut(replica, to), entriesSpread);
+    var config =
+        new ReplicaNode.Config(
+            election.folder(),
+            keys,
+            data(replica, part),
+            part == SEQUENCER ? Part.SEQUENCER : Part.worker(part),
+            clock,
+            null,
+            2,
+            fatal::add);
+    boolean first = everStarted.add(data(replica, part));
+    ReplicaNode node = ReplicaNode.start(config, network);
+    running.put(data(replica, part), new Running(node, network));
+    if (first && part == SEQUENCER) {
+      new LateStart(manifest, replica, network).grant();
+    }
+  }
+
+  private boolean isCut(int from, Endpoint to) {
+    return cutOff.stream()
+        .anyMatch(
+            r -> (r == from) != to.pin().equals(Pin.of(manifest.definition().replica(r).pin())));
+  }
+
+  Path data(int replica, int part) {
+    return folder.resolve(replica + "-" + part);
+  }
+
+  void stop(int replica) {
+    IntStream.rangeClosed(SEQUENCER, workers).forEach(part -> stop(replica, part));
+  }
+
+  void stop(int replica, int part) {
+    Running stopped = running.remove(data(replica, part));
+    if (stopped != null) {
+      stopped.node().close();
+      stopped.network().close();
+    }
+  }
+
+  void wipe(int replica) throws IOException {
+    for (int part = SEQUENCER; part <= workers; part++) {
+      try (Stream<Path> files = Files.walk(data(replica, part))) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  List<MemberKey> keys(int from, int to) throws IOException {
+    var seed = election.credentials();
+    return MemberKey.derive(
+        manifest.definition(), IntStream.range(from, to).mapToObj(seed::credential).toList());
+  }
+
+  List<byte[]> ballots(int from, int to) throws IOException {
+    return booth.cast(
+        keys(from, to), Collections.nCopies(to - from, new boolean[] {true, false, true}));
+  }
+
+  byte[] ballot(int member) throws IOException {
+    return ballots(member, member + 1).getFirst();
+  }
+
+  CompletableFuture<Response> send(int replica, int worker, Request request) {
+    return client.send(
+        Endpoints.workers(manifest.definition(), replica).get(worker - 1), request, PATIENCE);
+  }
+
+  /** The first answer that is not "try again". */
+  CompletableFuture<Response> insist(int replica, int worker, Request request) {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          while (!answer.isDone()) {
+            Response response =
+                send(replica, worker, request)
+                    .exceptionally(_ -> Response.busy(Duration.ZERO))
+                    .join();
+            if (response.status() != 503) {
+              answer.complete(response);
+            }
+            LockSupport.parkNanos(50_000_000);
+          }
+        });
+    return answer.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  Response ask(int replica, int worker, Request request) {
+    return insist(replica, worker, request).join();
+  }
+
+  /** Casts them at once through these replicas, and returns each one's verified position. */
+  List<Long> cast(List<byte[]> ballots, int worker, int... replicas) {
+    var answers =
+        IntStream.range(0, ballots.size())
+            .mapToObj(
+                i ->
+                    insist(
+                        replicas[i % replicas.length],
+                        worker,
+                        Request.post("/ballots", ballots.get(i))))
+            .toList();
+    return IntStream.range(0, ballots.size())
+        .mapToObj(i -> position(answers.get(i).join(), ballots.get(i)))
+        .toList();
+  }
+
+  long position(Response response, byte[] entry) {
+    assertEquals(200, response.status(), response::text);
+    return Receipt.verify(response.body(), entry, manifest.policy()).index();
+  }
+
+  static void eventually(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        fail("it never came to be that " + what);
+      }
+      LockSupport.parkNanos(50_000_000);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    IntStream.rangeClosed(1, REPLICAS).forEach(this::stop);
+    client.close();
+    ports.close();
+    assertEquals(List.of(), fatal);
+  }
+}

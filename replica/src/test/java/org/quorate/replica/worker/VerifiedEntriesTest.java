@@ -1,0 +1,59 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
+
+class VerifiedEntriesTest {
+  @TempDir Path folder;
+
+  private static Response ask(TestBoard board, int authority, int replica) {
+    try (Network own = HttpNetwork.node(board.election.authorityKeys(authority).tls(), 1)) {
+      Endpoint worker = Endpoints.worker(board.manifest.definition(), replica, 0);
+      return own.send(worker, Request.get("/verified/0/100"), TestBoard.PATIENCE).join();
+    }
+  }
+
+  @Test
+  void aReplicaVouchesToItsOwnAuthorityForWhatItVerifiedAndNotForWhatItOnlyHolds()
+      throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.stop(4);
+      List<byte[]> ballots = board.ballots(0, 10);
+      List<Long> positions = board.cast(ballots, 1, 1);
+      board.start(4, Clock.systemUTC());
+      board.awaitReady();
+
+      assertEquals(
+          ballots.stream().map(Merkle::leaf).collect(Collectors.toSet()),
+          Set.copyOf(Hash.split(ask(board, 1, 1).body())));
+      assertEquals(200, ask(board, 4, 4).status());
+      assertEquals(0, ask(board, 4, 4).body().length);
+      assertEquals(403, ask(board, 2, 1).status());
+      assertEquals(403, board.ask(1, 1, Request.get("/verified/0/100")).status());
+
+      List<byte[]> served =
+          EntryBundle.decode(board.ask(4, 1, Request.get("/entries/3/5")).body(), 2);
+      assertArrayEquals(ballots.get(positions.indexOf(4L)), served.getLast());
+      assertEquals(404, board.ask(4, 1, Request.get("/entries/3/50")).status());
+      assertEquals(400, board.ask(4, 1, Request.get("/entries/3/300")).status());
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package org.quorate.replica.worker;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
+
+/** A node's network, which counts the entries that it spreads, and can be cut or made slow. */
+final class WatchedNetwork implements Network {
+  /** A delay with which nothing leaves at all. */
+  static final long SILENT = -1;
+
+  /** How late everything is that this node sends. */
+  volatile long lateMs;
+
+  private final Network wire;
+  private final Predicate<Endpoint> unreachable;
+  private final AtomicLong entriesSpread;
+
+  WatchedNetwork(Network wire, Predicate<Endpoint> unreachable, AtomicLong entriesSpread) {
+    this.wire = wire;
+    this.unreachable = unreachable;
+    this.entriesSpread = entriesSpread;
+  }
+
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    if (unreachable.test(to)) {
+      return CompletableFuture.failedFuture(new Unreachable("cut off", true));
+    }
+    if (request.path().startsWith("/peer/1/spread")) {
+      entriesSpread.addAndGet(
+          PeerProtocol.split(ByteBuffer.wrap(request.body()).position(5), Batch.MAX_ENTRIES)
+              .size());
+    }
+    return lateMs == 0
+        ? wire.send(to, request, timeout)
+        : late(() -> wire.send(to, request, timeout))
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void tell(Endpoint to, Request request) {
+    long late = lateMs;
+    if (late == 0 && !unreachable.test(to)) {
+      wire.tell(to, request);
+    } else if (late > 0 && !unreachable.test(to)) {
+      wire.after(Duration.ofMillis(late), () -> wire.tell(to, request));
+    }
+  }
+
+  @Override
+  public Listener listen(ListenOptions options, Handler handler) {
+    return wire.listen(
+        options,
+        request ->
+            lateMs == SILENT
+                ? new CompletableFuture<>()
+                : handler.handle(request).thenCompose(reply -> late(reply::now)));
+  }
+
+  private CompletableFuture<Response> late(Supplier<CompletableFuture<Response>> send) {
+    long late = lateMs;
+    if (late == 0) {
+      return send.get();
+    }
+    CompletableFuture<Boolean> due = new CompletableFuture<>();
+    if (late != SILENT) {
+      wire.after(Duration.ofMillis(late), () -> due.complete(true));
+    }
+    return due.thenCompose(_ -> send.get());
+  }
+
+  @Override
+  public Cancel after(Duration delay, Runnable task) {
+    return wire.after(delay, task);
+  }
+
+  @Override
+  public void close() {
+    wire.close();
+  }
+}

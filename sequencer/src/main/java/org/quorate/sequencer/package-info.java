@@ -1,2 +1,0 @@
-/** Orders certified batches into the log and certifies its heads. */
-package org.quorate.sequencer;

@@ -1,2 +1,0 @@
-/** The member's client and the booth. */
-package org.quorate.voter;

@@ -1,2 +1,0 @@
-/** The members' web pages as static files, and a loopback server for demonstrations. */
-package org.quorate.voter.site;

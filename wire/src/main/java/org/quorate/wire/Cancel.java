@@ -1,7 +1,0 @@
-package org.quorate.wire;
-
-/** Stops a timer. Harmless once it has fired. */
-@FunctionalInterface
-public interface Cancel {
-  void cancel();
-}
