@@ -200,6 +200,8 @@ export class Attempt {
     if (standby.length > 0) await this.takeStandby(standby);
     const request = session.commit(answers);
     const reply = await this.live(this.line.insist(visit.path("/commit"), request, this.ownWork()));
+    // Her first exchange may be minutes old, and the servers busier since.
+    this.hello = Math.max(this.hello ?? 0, this.line.took);
     // Reading the reply now finds any lie while she has time. The response waits for Cast.
     const response = session.respond(reply);
     this.progress.reached(Stage.committed);

@@ -276,6 +276,8 @@ final class Attempt {
     }
     Request request = line.step("/commit", step(curve.commit, answers));
     byte[] reply = line.insist(request, SessionTiming.forSealer(hello));
+    // Her first exchange may be minutes old, and the servers busier since.
+    hello = Math.max(hello, line.took());
     // Reading the reply now finds any lie while she has time. The response waits for Cast.
     byte[] response = step(curve.respond, reply);
     progress.reached(Stage.COMMITTED);
