@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
 import { at } from "../../src/protocol/bytes.ts";
 
@@ -12,12 +13,13 @@ export function watchBallots(page: Page): Set<string> {
   return ballots;
 }
 
-/** The authorities whose slots are not fresh, in the first of these ballots. */
+/** The authorities whose slots are on standby, in the first of these ballots. None may be clear. */
 export function onStandby(ballots: Set<string>, authorities: number): number[] {
   const ballot = Buffer.from(at([...ballots], 0), "hex");
   const standby: number[] = [];
   for (let j = 1, offset = 39; j <= authorities; j++) {
     const kind = at(ballot, offset);
+    assert.notEqual(kind, 2, `slot ${j} is clear, so its shares are public`);
     if (kind !== 0) standby.push(j);
     offset += at([113, 33, 1, 97], kind);
   }
