@@ -113,7 +113,7 @@ final class DrillCommand implements Callable<Integer> {
               names = "--first-port",
               defaultValue = "14200",
               paramLabel = "N",
-              description = "The first of 300 loopback ports to use. Default 14200.")
+              description = "The first of 330 loopback ports to use. Default 14200.")
           int firstPort,
       @Parameters(arity = "0..*", paramLabel = "SCENARIO", description = "Default: all.")
           @Nullable List<String> names)

@@ -4,9 +4,13 @@ import static org.quorate.lab.independent.LiveElection.both;
 
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import org.quorate.client.casting.Verdict;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.OfficerKeyring;
+import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.net.Request;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Opening;
@@ -42,6 +46,37 @@ final class Closings {
     e.voters.arriving(true);
     e.awaitReceipts("after the old deadline");
     sleepUntil(e.seen.mayClose + 1000);
+  }
+
+  /**
+   * Four authorities are down at the deadline, so the close cannot be logged. Ballots that were
+   * made in time and are posted after the grace must not count.
+   */
+  static void deadline(LiveElection e) throws Exception {
+    long deadline = e.manifest.definition().closes().toEpochMilli();
+    List<Callable<Verdict>> late = new ArrayList<>();
+    for (Holder her : e.voters.reserve(8)) {
+      late.add(e.voters.prepare(her, false));
+    }
+    sleepUntil(deadline - 2000);
+    e.kill(e.authorities(2, 4, 6, 7));
+    e.voters.arriving(false);
+    sleepUntil(deadline + 1000 * Preparation.GRACE_S + 3000);
+    for (Callable<Verdict> post : late) {
+      e.voters.visit(
+          () -> {
+            Verdict verdict = post.call();
+            ProofCheck.require(verdict instanceof Verdict.Closed, "a late ballot got " + verdict);
+            return verdict;
+          });
+    }
+    Thread.sleep(3000);
+    e.kill(e.replicas());
+    e.start(e.replicas());
+    e.awaitHealthy(e.replicas());
+    Thread.sleep(3000);
+    e.seen.mayClose = System.currentTimeMillis();
+    e.start(e.authorities(7));
   }
 
   private static void extend(LiveElection e, List<Machine> signers, long until)

@@ -37,24 +37,40 @@ final class DiskFaults {
     e.start(late);
   }
 
-  /** Bits flip in every file of every node: under running nodes, and then under stopped ones. */
-  static void damaged(LiveElection e) throws Exception {
-    RandomGenerator random = new SplittableRandom(1);
-    e.awaitMinimumTurnout();
-    damage(e, 0, random);
+  /** Bits flip in every file of every running node. They must repair them, and then restart. */
+  static void damagedWhileRunning(LiveElection e) throws Exception {
+    awaitOlderFiles(e);
+    damage(e, 0);
     Thread.sleep(6000);
     e.awaitReceipts("with every running node's disk damaged");
     e.awaitHealthy(e.machines);
     e.kill(e.machines);
-    damage(e, 1, random);
+    restartAndClose(e);
+  }
+
+  /** Every node is killed, and starts on files in which bits have flipped. */
+  static void damagedWhileStopped(LiveElection e) throws Exception {
+    awaitOlderFiles(e);
+    e.kill(e.machines);
+    damage(e, 1);
+    restartAndClose(e);
+  }
+
+  /** A sequencer files away its log 1,024 entries at a time. */
+  private static void awaitOlderFiles(LiveElection e) throws Exception {
+    e.await("1,200 have voted", () -> e.receiptsSince(0) >= 1200);
+  }
+
+  private static void restartAndClose(LiveElection e) throws Exception {
     e.start(e.machines);
-    e.awaitReceipts("after every node started on a damaged disk");
+    e.awaitReceipts("after every node started on a disk that was damaged");
     e.awaitHealthy(e.machines);
     e.close();
   }
 
   /** No two replicas are hit in the same part of a file, nor two nodes in one block of the roll. */
-  private static void damage(LiveElection e, int round, RandomGenerator random) throws Exception {
+  private static void damage(LiveElection e, int round) throws Exception {
+    RandomGenerator random = new SplittableRandom(1);
     int nodes = e.machines.size();
     int replicas = e.replicas().size();
     int flipped = 0;

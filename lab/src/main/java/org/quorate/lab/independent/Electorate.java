@@ -100,6 +100,9 @@ final class Electorate implements AutoCloseable {
     Holder next = arriving ? waiting.poll() : null;
     if (next != null) {
       visit(() -> behave(next));
+    } else if (arriving) {
+      arriving = false;
+      failures.add(new IllegalStateException("no member is left to vote: the run was too slow"));
     }
   }
 

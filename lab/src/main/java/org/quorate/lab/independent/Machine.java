@@ -2,6 +2,7 @@ package org.quorate.lab.independent;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,12 @@ final class Machine {
   void kill() {
     if (process != null) {
       process.destroyForcibly().onExit().join();
+      if (environment.containsKey("LD_PRELOAD")) {
+        // libfaketime removes its shared memory only when a process ends by itself.
+        for (String name : List.of("faketime_shm_", "sem.faketime_sem_")) {
+          var _ = new File("/dev/shm", name + process.pid()).delete();
+        }
+      }
       process = null;
     }
   }

@@ -68,6 +68,11 @@ final class NodeFaults {
       e.awaitHealthy(e.machines);
       e.awaitReceipts("after every clock was wrong by " + shift);
     }
+    // Only a quorum of replicas' clocks, all wrong at once, may close it.
+    List<Machine> most = both(e.authorities(), e.replicas(1, 2));
+    setClocks(e, most, Duration.ofDays(1));
+    Thread.sleep(3000);
+    setClocks(e, most, Duration.ZERO);
     // Those that are left are all needed, so none may have stopped serving for good.
     for (var down : List.of(e.authorities(1, 2, 3), e.authorities(5, 6, 7))) {
       e.each(down, Machine::pause);

@@ -25,10 +25,13 @@ record Scenario(
           new Scenario(
               "extension", 4, Paper.MIXED, Duration.ofSeconds(30), false, Closings::extension),
           of("lost-disks", 7, Paper.MIXED, DiskFaults::lost),
-          of("damaged-disks", 4, Paper.PLAIN, DiskFaults::damaged),
+          of("damaged-disks", 4, Paper.PLAIN, DiskFaults::damagedWhileRunning),
+          of("damaged-at-start", 4, Paper.PLAIN, DiskFaults::damagedWhileStopped),
           of("empty-quorum", 4, Paper.PLAIN, DiskFaults::emptyQuorum),
           of("amendments", 4, Paper.MIXED, AmendmentRaces::play),
           of("few-authorities", 4, Paper.MIXED, Closings::fewAuthorities),
+          new Scenario(
+              "deadline", 4, Paper.PLAIN, Duration.ofSeconds(30), false, Closings::deadline),
           of("early-close", 4, Paper.MIXED, Closings::early));
 
   private static Scenario of(String name, int replicas, Paper paper, Script script) {

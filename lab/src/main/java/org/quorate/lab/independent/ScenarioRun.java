@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import org.quorate.lab.independent.Recording.Vote;
 import org.quorate.net.HttpNetwork;
 
@@ -69,7 +70,7 @@ final class ScenarioRun {
         finish(e);
       } catch (Exception stopped) {
         e.faults.add("the scenario did not finish: " + stopped);
-        e.replicas().forEach(replica -> copyLog(e, replica));
+        salvage(e);
       }
       e.voters.failures().forEach(failure -> e.faults.add("a member's client failed: " + failure));
     }
@@ -115,6 +116,15 @@ final class ScenarioRun {
     e.require("audit record" + id, "result record --out result" + id);
     e.seen.report = Files.readAllBytes(e.dir.resolve("result/result.json"));
     e.requireAlive();
+  }
+
+  /** Lets the log come to rest before it is copied, so that what was recorded can be judged. */
+  private static void salvage(LiveElection e) {
+    e.voters.arriving(false);
+    for (int waited = 0; waited < 15 && (waited < 2 || e.voters.inside() > 0); waited++) {
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+    }
+    e.replicas().forEach(replica -> copyLog(e, replica));
   }
 
   private static boolean copyLog(LiveElection e, Machine replica) {
