@@ -115,11 +115,17 @@ final class DrillCommand implements Callable<Integer> {
               paramLabel = "N",
               description = "The first of 330 loopback ports to use. Default 14200.")
           int firstPort,
+      @Option(
+              names = "--at-once",
+              defaultValue = "3",
+              paramLabel = "N",
+              description = "How many scenarios run side by side. Default 3.")
+          int atOnce,
       @Parameters(arity = "0..*", paramLabel = "SCENARIO", description = "Default: all.")
           @Nullable List<String> names)
       throws IOException {
     List<String> chosen = names == null ? List.of() : names;
-    return IndependentCheck.run(chosen, folder, firstPort, System.out) ? 0 : 1;
+    return IndependentCheck.run(chosen, folder, firstPort, atOnce, System.out) ? 0 : 1;
   }
 
   @Command(

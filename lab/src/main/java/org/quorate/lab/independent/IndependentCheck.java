@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 
 /** Runs the scenarios, a few at a time, and says how each ended. */
 public final class IndependentCheck {
-  private static final int AT_ONCE = 3;
   private static final int PORTS_EACH = 30;
   private static final int FAULTS_SHOWN = 6;
 
@@ -25,11 +24,14 @@ public final class IndependentCheck {
    *
    * @param names the scenarios to run; all if it is empty
    */
-  public static boolean run(List<String> names, Path out, int firstPort, PrintStream say)
-      throws IOException {
+  public static boolean run(
+      List<String> names, Path out, int firstPort, int atOnce, PrintStream say) throws IOException {
     List<String> known = Scenario.ALL.stream().map(Scenario::name).toList();
     if (!known.containsAll(names)) {
       throw new IllegalArgumentException("the scenarios are " + String.join(", ", known) + ".");
+    }
+    if (atOnce < 1) {
+      throw new IllegalArgumentException("--at-once must be 1 or more.");
     }
     if (Files.exists(out)) {
       throw new IllegalArgumentException(out + " exists. Name a new folder.");
@@ -40,7 +42,7 @@ public final class IndependentCheck {
             new Thread(
                 () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
     List<CompletableFuture<Boolean>> passed = new ArrayList<>();
-    try (ExecutorService lanes = Executors.newFixedThreadPool(AT_ONCE)) {
+    try (ExecutorService lanes = Executors.newFixedThreadPool(atOnce)) {
       for (Scenario scenario : Scenario.ALL) {
         if (names.isEmpty() || names.contains(scenario.name())) {
           Path dir = out.toAbsolutePath().resolve(scenario.name());

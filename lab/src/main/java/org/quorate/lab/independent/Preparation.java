@@ -6,7 +6,6 @@ import static java.time.format.DateTimeFormatter.ofPattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,8 +22,8 @@ final class Preparation {
   static final String REGISTRAR = " --election election --secret roll.secret";
   static final int GRACE_S = 2;
 
-  /** For the remaining steps, and for the nodes to start. */
-  private static final Duration UNTIL_OPENING = Duration.ofSeconds(18);
+  /** The other steps and the nodes' start take about this many times as long as making the keys. */
+  private static final int REST_OF_SET_UP = 15;
 
   private static final int MEMBERS = 16_000;
   private static final Pattern CODE = Pattern.compile("\\w{5}(-\\w{5}){7}");
@@ -43,9 +42,12 @@ final class Preparation {
           "keys new %s --keys %s/secret.key --card %s/card"
               .formatted(machine.role, machine, machine));
     }
+    long began = System.currentTimeMillis();
     launcher.require(dir, keys);
+    long now = System.currentTimeMillis();
+    long opens = now + Math.clamp(REST_OF_SET_UP * (now - began), 18_000, 90_000);
     writeList(dir.resolve("members.csv"), people(0, MEMBERS));
-    Files.writeString(dir.resolve("election.toml"), toml(scenario, machines));
+    Files.writeString(dir.resolve("election.toml"), toml(scenario, machines, opens));
     launcher.require(dir, List.of("election define election.toml --election election"));
     launcher.require(dir, List.of("roll publish members.csv" + REGISTRAR));
     for (String step : List.of("table", "sign --yes")) {
@@ -87,8 +89,7 @@ final class Preparation {
     return Instant.ofEpochMilli(millis).atOffset(UTC).format(ofPattern("uuuu-MM-dd'T'HH:mm:ss"));
   }
 
-  private static String toml(Scenario scenario, List<Machine> machines) {
-    long opens = System.currentTimeMillis() + UNTIL_OPENING.toMillis();
+  private static String toml(Scenario scenario, List<Machine> machines, long opens) {
     StringBuilder toml =
         new StringBuilder(
             """

@@ -80,6 +80,8 @@ final class ScenarioRun {
 
   /** If the machine was too busy to start the nodes in time, the operators start the board late. */
   private static void open(LiveElection e) throws Exception {
+    Instant closes = e.manifest.definition().closes();
+    e.seen.mayClose = closes.plusSeconds(Preparation.GRACE_S).toEpochMilli();
     for (Machine machine : e.machines) {
       e.await(machine + " answers", () -> e.onlooker.get(machine, "/status").status() != 0);
     }
@@ -92,6 +94,9 @@ final class ScenarioRun {
       }
     }
     e.awaitHealthy(e.machines);
+    if (Instant.now().plusSeconds(10).isAfter(closes)) {
+      throw new IllegalStateException("the machine was too busy to start the nodes in time");
+    }
     e.voters.arriving(true);
     e.awaitReceipts("at the start");
   }
