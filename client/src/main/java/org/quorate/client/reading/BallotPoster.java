@@ -16,7 +16,8 @@ import org.quorate.tlog.Receipt;
 
 /**
  * Posts many members' ballots for one server, to the workers that it finds quick. It never blocks.
- * It tries f + 1 replicas at most, and then leaves the rest to the member, who can ask them all.
+ * It waits for f + 1 replicas at most. If as many have failed and none is still silent, it leaves
+ * the rest to the member.
  */
 public final class BallotPoster {
   private static final Duration LOOK_UP_TIMEOUT = Duration.ofMillis(400);
@@ -38,7 +39,7 @@ public final class BallotPoster {
 
   /**
    * A replica's reply to {@code POST /ballots}, or 503. A receipt has been checked. A 410 or a 422
-   * comes only when no other of the f + 1 replicas had anything better.
+   * comes only when no other replica that it asked had anything better.
    */
   public CompletableFuture<Response> post(int member, byte[] ballot) {
     Posting posting = new Posting(member, ballot);
@@ -80,7 +81,10 @@ public final class BallotPoster {
 
     synchronized void askNext() {
       timer.cancel();
-      if (result.isDone() || asked.cardinality() > manifest.definition().faults()) {
+      int faults = manifest.definition().faults();
+      // While it waits for a silent replica, a refusal does not use up a try.
+      boolean enough = (unanswered == 0 ? asked.cardinality() : unanswered) > faults;
+      if (result.isDone() || enough || asked.cardinality() == replicas) {
         if (unanswered == 0) {
           result.complete(refusal);
         }

@@ -96,6 +96,20 @@ class PostingTest extends ClientFixture {
   }
 
   @Test
+  void aServerDoesNotWaitForTwoSilentReplicasWhenTheThirdIsBusy() {
+    byte[] ballot = prepare(0);
+    AtomicInteger asked = new AtomicInteger();
+    cluster.conduct =
+        (_, honest) ->
+            switch (asked.incrementAndGet()) {
+              case 1, 2 -> FakeCluster.silent();
+              case 3 -> Response.busy(Duration.ZERO).now();
+              default -> honest.get().now();
+            };
+    assertEquals(200, new BallotPoster(election.manifest, cluster).post(0, ballot).join().status());
+  }
+
+  @Test
   void twoReplicasPastTheCloseCannotHideHerBallot() {
     byte[] ballot = cast(0).ballot();
     cluster.board.close();
