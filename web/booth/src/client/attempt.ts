@@ -15,6 +15,10 @@ export const Stage = { started: 0, connected: 1, opened: 2, committed: 3, sealed
 /** Times that a member waits in one server's queue before trying another. */
 const TURNS_IN_QUEUE = 4;
 
+/** How long one sealer may queue a member who is waiting, or this near the close, before she hedges. */
+const URGENT_QUEUE = 3_000;
+const LAST_MINUTES = 120_000;
+
 /** One server of a sealer, and how long her first exchange with it took. */
 export interface Sealer {
   readonly authority: number;
@@ -49,6 +53,8 @@ export class Attempt {
   private readonly line: SealerLine;
   private readonly session: Session;
   private hello: number | undefined;
+  private turns = 0;
+  private queuedAt = 0;
   private lastTry = 0;
   private standbyProofs: Bytes = new Uint8Array();
 
@@ -119,14 +125,14 @@ export class Attempt {
   private async sayHello(hedged: boolean): Promise<void> {
     const { manifest, roundTrip, observer } = this.visit;
     const reply = await this.queue("/ready", undefined, Timing.forHello(roundTrip, hedged));
-    this.progress.reached(Stage.connected);
+    if (this.turns === 0) this.progress.reached(Stage.connected);
     if (movesDeadline(reply, manifest.closes)) observer.deadlineMoved();
   }
 
   /** Sends a request that a busy server may refuse. Waiting here spares it another handshake. */
   private async queue(path: string, body: Bytes | undefined, overdue: Timing.Overdue) {
     const { observer, refusals } = this.visit;
-    for (let turn = 0; ; turn++) {
+    for (;;) {
       try {
         const asked = this.line.ask(path, body, overdue);
         return await this.live(asked.finally(() => (this.hello ??= this.line.took)));
@@ -134,11 +140,22 @@ export class Attempt {
         if (!(error instanceof NoReply && error.reply.queued)) throw error;
         refusals.queued = true;
         observer.delayed("busy");
-        if (turn === TURNS_IN_QUEUE) throw error;
-        this.progress.reached(Stage.connected);
-        await this.live(sleep(turnIn(error.reply)));
+        if (this.turns === TURNS_IN_QUEUE) throw error;
+        await this.awaitTurn(turnIn(error.reply));
       }
     }
+  }
+
+  /** The queue may be a lie, so a member who cannot spare the time tries another sealer as well. */
+  private async awaitTurn(wait: number): Promise<void> {
+    const { intent, manifest } = this.visit;
+    if (this.turns++ === 0) {
+      this.queuedAt = Date.now();
+      this.progress.reached(Stage.connected);
+    }
+    await this.live(sleep(wait));
+    const urgent = intent.isCast || Date.now() + LAST_MINUTES > manifest.closes;
+    if (urgent && Date.now() - this.queuedAt >= URGENT_QUEUE) this.progress.overdue();
   }
 
   private async fill(key: UnwrapKey, delivery: Delivery): Promise<MaskTry> {

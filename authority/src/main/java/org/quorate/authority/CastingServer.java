@@ -55,6 +55,9 @@ final class CastingServer implements AutoCloseable {
   /** The slow lane rests this many times as long as it works: a quarter of one core. */
   private static final int SLOW_REST_FACTOR = 3;
 
+  /** Longer than any turn, or any pause of a member between sealers. */
+  private static final Duration LINE_LASTS = Duration.ofSeconds(45);
+
   private static final Response CLOSED = Response.text(410, "the election is closed");
 
   private static final Response TRY_ANOTHER = Response.busy(Duration.ofMillis(500));
@@ -74,6 +77,7 @@ final class CastingServer implements AutoCloseable {
   private final Lane prompt;
   private final Lane ahead;
   private final Lane slow;
+  private volatile long turnedAwayAt = -LINE_LASTS.toNanos();
 
   /** {@code uptime} counts nanoseconds from zero. */
   CastingServer(
@@ -246,7 +250,7 @@ final class CastingServer implements AutoCloseable {
   }
 
   private @Nullable Response openRefusal(int member, OpenRequest open, Lane lane) {
-    if (hours.phase() == Hours.Phase.GRACE && !steps.isPass(member, open.pass())) {
+    if (hours.phase() == Hours.Phase.GRACE && !hasLine() && !steps.isPass(member, open.pass())) {
       return CLOSED;
     }
     if (!sessions.isFresh(member, open.stamp())) {
@@ -265,7 +269,13 @@ final class CastingServer implements AutoCloseable {
    * She queues here only if she would anywhere, since each sealer that she tries costs a handshake.
    */
   private Response turnAway() {
+    turnedAwayAt = uptime.getAsLong();
     return peers.areMostlyShedding() ? line.refuse() : TRY_ANOTHER;
+  }
+
+  /** Those whom it turned away have no pass yet, so it lets everyone in until they are back. */
+  private boolean hasLine() {
+    return uptime.getAsLong() - turnedAwayAt < LINE_LASTS.toNanos();
   }
 
   private Response withLoad(Response reply) {

@@ -7,8 +7,8 @@ import java.util.Arrays;
  * that has far more than most is flooding. Thread-safe.
  */
 final class LinkShares {
-  /** What any sealer may have waiting: about 20 ms of work. */
-  static final int ALLOWANCE = 256;
+  /** What any sealer may have waiting: two full frames, or about 7 ms of work. */
+  static final int ALLOWANCE = 100;
 
   private final int[] waiting;
   private final int faulty;

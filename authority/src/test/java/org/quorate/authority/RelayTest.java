@@ -242,6 +242,12 @@ class RelayTest {
           open = attempt(next, 2).openRequest(new OpenRequest(1, MaskNote.NO_PASS, order));
           reply = own.handle(Request.post("/ahead/open", open));
         }
+        // She was in line at the close, so she is not told that she came too late.
+        clock.now = Fixture.CLOSES;
+        CompletableFuture<Response> again = own.handle(Request.post("/ahead/open", open));
+        assertTrue(!again.isDone() || again.join().status() == 503);
+        uptime.addAndGet(Duration.ofMinutes(1).toNanos());
+        assertEquals(410, own.handle(Request.post("/ahead/open", open)).join().status());
         return;
       }
       own.handle(probe).join();
@@ -271,8 +277,8 @@ class RelayTest {
       assertTrue(shares.enter(sealer, LinkShares.ALLOWANCE));
       assertFalse(shares.enter(sealer, 1));
     }
-    assertTrue(shares.enter(4, 200));
-    assertTrue(shares.enter(1, 400));
+    assertTrue(shares.enter(4, LinkShares.ALLOWANCE));
+    assertTrue(shares.enter(1, 2 * LinkShares.ALLOWANCE));
   }
 
   @Test

@@ -36,7 +36,7 @@ class SocketsTest {
   private final Deque<AutoCloseable> running = new ArrayDeque<>();
   private PortBlock ports;
   private Fixture fixture;
-  private Network client;
+  private HttpNetwork client;
 
   @BeforeEach
   void setUp() throws IOException {
@@ -116,8 +116,13 @@ class SocketsTest {
         fixture,
         member,
         sealer,
-        (to, path, body) ->
-            send(Endpoints.server(fixture.definition, to, member), Request.post(path, body)));
+        (to, path, body) -> {
+          // A session belongs to no connection, so each request gets a new one.
+          try (Network own = client.withOwnConnections()) {
+            Endpoint server = Endpoints.server(fixture.definition, to, member);
+            return own.send(server, Request.post(path, body), TIMEOUT).join();
+          }
+        });
   }
 
   private Outcome result(Endpoint counter) {

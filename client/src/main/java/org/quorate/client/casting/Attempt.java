@@ -1,5 +1,6 @@
 package org.quorate.client.casting;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,8 @@ final class Attempt {
   /** How long her first exchange with this server took: her measure of the link. */
   private long hello;
 
+  private int turns;
+  private long queuedAt;
   private long lastTry;
   private byte[] standbyProofs = NONE;
   private int standbySlots;
@@ -161,12 +164,14 @@ final class Attempt {
   private void sayHello(boolean hedged) throws InterruptedException, NoReply {
     Overdue overdue = SessionTiming.forHello(parts.setting().roundTrip(), hedged);
     var _ = queue(Request.get("/ready"), overdue);
-    progress.reached(Stage.CONNECTED);
+    if (turns == 0) {
+      progress.reached(Stage.CONNECTED);
+    }
   }
 
   /** Sends a request that a busy server may refuse. Waiting here spares it another handshake. */
   private byte[] queue(Request request, Overdue overdue) throws InterruptedException, NoReply {
-    for (int turn = 0; ; turn++) {
+    while (true) {
       try {
         return line.ask(request, overdue);
       } catch (NoReply e) {
@@ -175,17 +180,31 @@ final class Attempt {
         }
         member.queue.queued();
         // A booth's window holds its voters back, and its connections are paid for.
-        if (turn == TURNS_IN_QUEUE || (!parts.setting().home() && member.intent.isCast())) {
+        if (turns == TURNS_IN_QUEUE || (!parts.setting().home() && member.intent.isCast())) {
           throw e;
         }
-        progress.reached(Stage.CONNECTED);
-        parts.counters().count(Event.BUSY_SEALERS);
-        TimeUnit.NANOSECONDS.sleep(Refusals.turn(e.refusal));
+        awaitTurn(e.refusal);
       } finally {
         if (hello == NO_HELLO && parts.setting().home()) {
           hello = line.took();
         }
       }
+    }
+  }
+
+  /** The queue may be a lie, so a member who cannot spare the time tries another sealer as well. */
+  private void awaitTurn(Response refusal) throws InterruptedException {
+    if (turns++ == 0) {
+      queuedAt = System.nanoTime();
+      progress.reached(Stage.CONNECTED);
+    }
+    parts.counters().count(Event.BUSY_SEALERS);
+    TimeUnit.NANOSECONDS.sleep(Refusals.turn(refusal));
+    Instant closes = parts.manifest().definition().closes();
+    boolean urgent =
+        member.intent.isCast() || Instant.now().plus(SessionTiming.LAST_MINUTES).isAfter(closes);
+    if (urgent && System.nanoTime() - queuedAt >= SessionTiming.URGENT_QUEUE) {
+      progress.overdue();
     }
   }
 

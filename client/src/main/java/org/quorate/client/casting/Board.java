@@ -62,11 +62,15 @@ record Board(
    * @param ballot what was posted, or null if the reply is to a look-up
    */
   Optional<Verdict> proven(int member, byte @Nullable [] ballot, Response reply) {
-    if (reply.status() != 200 && (ballot == null || reply.status() != 409)) {
+    boolean revoked = reply.status() == 403;
+    if (!revoked && reply.status() != 200 && (ballot == null || reply.status() != 409)) {
       return Optional.empty();
     }
     Testimony testimony = new Testimony(manifest, policy, forks, member);
     try {
+      if (revoked) {
+        return Optional.of(testimony.revoked(reply));
+      }
       return Optional.of(
           ballot == null ? testimony.herBallot(reply) : testimony.logged(ballot, reply));
     } catch (IllegalArgumentException unproven) {

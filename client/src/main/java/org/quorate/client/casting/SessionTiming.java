@@ -1,5 +1,7 @@
 package org.quorate.client.casting;
 
+import java.time.Duration;
+
 /**
  * How long a voter waits for authorities, in nanoseconds. docs/spec/casting.md lists these for all
  * clients, and journal/relay.md gives the reasoning. {@code hello} is how long her first exchange
@@ -36,6 +38,12 @@ final class SessionTiming {
 
   /** The longest wait for the last masks, unless the others were slower than half of it. */
   static final long LONGEST_WAIT = 8_000 * MS;
+
+  /** How long one sealer may queue a member who is waiting, or short of time, before she hedges. */
+  static final long URGENT_QUEUE = 3_000 * MS;
+
+  /** This near the close she is short of time. */
+  static final Duration LAST_MINUTES = Duration.ofMinutes(2);
 
   private SessionTiming() {}
 

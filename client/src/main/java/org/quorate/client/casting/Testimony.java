@@ -91,7 +91,7 @@ final class Testimony {
     return new Verdict.AlreadyVoted(certified(proven), proven.entry(), proven.proof());
   }
 
-  private Verdict revoked(Response reply) {
+  Verdict revoked(Response reply) {
     Proven proven = Proven.decode(reply.body());
     Amendment amendment = Amendment.claimed(proven.entry());
     if (amendment.revoke() != member) {

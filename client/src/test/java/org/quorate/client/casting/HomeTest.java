@@ -150,6 +150,23 @@ class HomeTest extends HomeFixture {
   }
 
   @Test
+  void aSealerThatQueuesAWaitingMemberIsHedgedBeforeItsTurnsRunOut() {
+    cluster.conduct =
+        (call, honest) -> {
+          boolean liar =
+              call.toAuthority() && call.node() == hers().findFirst().orElse(call).node();
+          // It lets her in after one turn, so as to overtake her hedge, and then queues her open.
+          boolean queues = call.is("/open") || (call.is("/ready") && paths().size() == 1);
+          return (liar && queues ? Response.queued(Duration.ofSeconds(3)) : honest.get()).now();
+        };
+    assertInstanceOf(
+        Verdict.Receipt.class,
+        home.vote(election.credentials.get(0), TestElection.answers(), 1).join());
+    int first = hers().findFirst().orElseThrow().node();
+    assertTrue(hers().filter(call -> call.is("/open") && call.node() == first).count() < 4);
+  }
+
+  @Test
   void aSealerThatQueuesHerForEverHoldsHerForFourTurns() {
     cluster.conduct =
         (call, honest) ->
