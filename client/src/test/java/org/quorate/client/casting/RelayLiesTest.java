@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +117,21 @@ class RelayLiesTest extends HomeFixture {
                 : new MaskReply(
                     m.serial(), m.mask(), m.rho().add(Scalar.ONE), m.commitment(), m.signature());
     assertEquals(Set.of(1, 2, 3), slots(receipt(arrive(0)), Slot.Kind.STANDBY));
+  }
+
+  @Test
+  void reportsCountInHerFirstRoundOnly() {
+    // Every sealer fails her once. Then all report 7, which they cannot reach and she can.
+    AtomicInteger hellos = new AtomicInteger();
+    cluster.conduct =
+        (call, honest) ->
+            (call.is("/ready") && hellos.incrementAndGet() <= 7)
+                    || (call.node() == 7 && (call.is("/relay") || call.is("/ready")))
+                ? FakeCluster.dead()
+                : honest.get().now();
+    cluster.reports = _ -> List.of(7);
+    assertEquals(7, slots(receipt(arrive(0)), Slot.Kind.FRESH).size());
+    assertEquals(1, client.counters().get("rounds_failed"));
   }
 
   @Test
