@@ -114,7 +114,8 @@ final class Attempt {
       if (parts.setting().home() && hello == NO_HELLO) {
         int known = parts.servers().of(line.sealer).size();
         sayHello(hedged);
-        if (parts.servers().of(line.sealer).size() > known) {
+        if (parts.servers().of(line.sealer).size() > known
+            && suspicions.mayMoveWithin(line.sealer)) {
           return new MoreServers();
         }
       }

@@ -28,6 +28,7 @@ final class Suspicions {
   private final Map<Integer, Long> maskFailedAt = new HashMap<>();
   private final Set<Integer> failedAsSealer = new HashSet<>();
   private List<Integer> missed = List.of();
+  private final Set<Integer> movedWithin = new HashSet<>();
   private boolean tooFewMasks;
   private volatile int round;
 
@@ -76,6 +77,11 @@ final class Suspicions {
     failedAsSealer.add(authority);
   }
 
+  /** True once a round for each sealer, or a liar could keep her moving by adding servers. */
+  synchronized boolean mayMoveWithin(int sealer) {
+    return movedWithin.add(sealer);
+  }
+
   /** Ends the round: no sealer can make up for the masks that she lacks. */
   synchronized void tooFewMasks() {
     tooFewMasks = true;
@@ -112,6 +118,7 @@ final class Suspicions {
   synchronized void newRound() {
     maskFailedAt.clear();
     failedAsSealer.clear();
+    movedWithin.clear();
     tooFewMasks = false;
     round = round + 1;
     if (sealers().isEmpty()) {
