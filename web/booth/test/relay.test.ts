@@ -232,6 +232,18 @@ test("no refusal that a sealer invents sends her away", async () => {
   }
 });
 
+test("a sealer that invents a queue holds a member who has cast for one turn only", async () => {
+  let liar: string | undefined;
+  const member = arrive(cluster, lastMember++, async (call, send) => {
+    liar ??= call.address;
+    const queued = call.address === liar && call.path === "/ready";
+    return queued ? { ...NO_REPLY, status: 503, queued, hint: 5200 } : send(call);
+  });
+  assert.deepEqual(await standbyOf(member), []);
+  const firstThree = member.sent("/ready").slice(0, 3);
+  assert.ok(firstThree.some(({ address }) => address !== liar));
+});
+
 test("a connection that died while she read is not waited out", async () => {
   let dead: string | undefined;
   // Nothing ever comes back, not even a time-out.
