@@ -1,6 +1,6 @@
 import java.nio.file.Path;
 import java.util.HexFormat;
-import org.quorate.election.LocalElection;
+import org.quorate.lab.fixture.LocalElection;
 
 /**
  * Prints the registrar's entries, in hex. Arguments: the folder that MakeElection.java made, and then

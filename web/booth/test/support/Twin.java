@@ -1,24 +1,24 @@
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.quorate.client.casting.Route;
+import org.quorate.client.casting.Visit;
+import org.quorate.client.casting.VotingClient;
 import org.quorate.election.ElectionFolder;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
-import org.quorate.voter.Route;
-import org.quorate.voter.Visit;
-import org.quorate.voter.VotingClient;
-import org.quorate.wire.Cancel;
-import org.quorate.wire.Endpoint;
-import org.quorate.wire.Handler;
-import org.quorate.wire.HttpNetwork;
-import org.quorate.wire.ListenOptions;
-import org.quorate.wire.Listener;
-import org.quorate.wire.Network;
-import org.quorate.wire.Request;
-import org.quorate.wire.Response;
 
 /**
  * Plays one of a drill's voters at home on a slow link: she arrives, reviews, changes her answers,
