@@ -81,6 +81,26 @@ class PeakTest {
     assertHardlyNoticed(FAULTY.stream().map(world::replica), node -> node.side = 1);
   }
 
+  @ParameterizedTest(name = "with a backlog of messages: {0}")
+  @ValueSource(booleans = {true, false})
+  void threeReplicasReturnAfterTenSeconds(boolean paused) {
+    start(Map.of());
+    long healthy = p99(5000);
+    List<SimNode> away = FAULTY.stream().map(world::replica).toList();
+    for (SimNode node : away) {
+      if (paused) {
+        node.pausedUntil = world.now + 10_000;
+      } else {
+        node.crash(true);
+        world.after(10_000, node::start);
+      }
+    }
+    p99(9000);
+    long returning = p99(10_000);
+    assertTrue(returning <= 2 * healthy, "healthy " + healthy + ", returning " + returning);
+    assertTrue(world.runUntil(world::isDone, 1000) >= 0, "they have not caught up");
+  }
+
   @Test
   void threeReplicasAreKilled() {
     start(Map.of());
