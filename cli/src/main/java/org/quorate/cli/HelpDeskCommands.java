@@ -201,7 +201,8 @@ final class HelpDeskCommands {
   static final class Add extends GiveCodes {
     @Option(
         names = "--another-person",
-        description = "Add her although a member has a like id, as 7 is like 007.")
+        description =
+            "Add her although a member has a like id, as 7 is like 007, or the secret is an old copy.")
     private boolean anotherPerson;
 
     @Override

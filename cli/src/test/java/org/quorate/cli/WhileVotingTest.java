@@ -153,7 +153,8 @@ class WhileVotingTest {
     small.vote(0, second);
 
     Files.copy(backup, secret, StandardCopyOption.REPLACE_EXISTING);
-    String third = codesIn(roll(0, "add", "10", SITE)).getFirst();
+    refusedWithNoChange("old copy", "add", "09", SITE);
+    String third = codesIn(roll(0, "add", "10", SITE, "--another-person")).getFirst();
     assertNotEquals(undelivered[0], third);
     assertNotEquals(second, third);
     small.vote(0, third);

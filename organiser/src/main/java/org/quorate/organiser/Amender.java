@@ -1,24 +1,15 @@
 package org.quorate.organiser;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.Register.Change;
@@ -39,9 +30,6 @@ import org.quorate.protocol.MemberKey;
  * </ol>
  */
 public final class Amender {
-  /** As many as a replica takes unverified from a new connection. */
-  private static final int POSTS_AT_ONCE = 32;
-
   /** The three commands. */
   public enum Action {
     REPLACE,
@@ -83,7 +71,8 @@ public final class Amender {
   private final @Nullable Path requestFile;
 
   /**
-   * @param allowLikeIds add a member although an id like hers, as 7 is like 007, has a code
+   * @param allowLikeIds add a member although an id like hers, as 7 is like 007, has a code, or the
+   *     register is too old to tell
    * @param requestFile with two registrars, what the first writes and the second reads
    */
   public Amender(HelpDesk desk, Action action, boolean allowLikeIds, @Nullable Path requestFile) {
@@ -120,7 +109,8 @@ public final class Amender {
             requestFile, changes.stream().map(change -> request(change, key)).toList());
         return new Report(0, changes.size(), refusals, sparesLeft(register, states));
       }
-      post(register, changes, change -> entry(change, key, requests), refusals);
+      new ChangePoster(desk)
+          .post(register, changes, change -> entry(change, key, requests), refusals);
 
       List<NewCode> codes = new ArrayList<>();
       for (Holder asked : members) {
@@ -192,7 +182,7 @@ public final class Amender {
         if (holder.isEmpty()) {
           continue;
         }
-        Optional<String> bar = bar(holder.get(), states);
+        Optional<String> bar = ChangePoster.bar(holder.get(), states);
         if (bar.isPresent()) {
           refusals.add(bar.get());
         } else {
@@ -205,6 +195,15 @@ public final class Amender {
     if (!mistakes.isEmpty()) {
       throw new IllegalArgumentException(
           String.join("\n", mistakes.lines()) + "\nNothing was changed.");
+    }
+    if (action == Action.ADD
+        && !allowLikeIds
+        && !changes.isEmpty()
+        && HelpDesk.missedCodes(register, states) > 0) {
+      throw new IllegalStateException(
+          "this old copy of the secret cannot tell who has been added already, and nothing was"
+              + " changed. Use the newest. If it is lost, and you know that nobody named has a code,"
+              + " add --another-person.");
     }
     if (states.closed() && !changes.isEmpty()) {
       throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
@@ -270,81 +269,5 @@ public final class Amender {
           "the code of " + who + " was revoked. To give her one again, use `quorate roll add`.");
     }
     return Optional.of(holder);
-  }
-
-  /** Why the log can no longer revoke her code, if it cannot. */
-  private static Optional<String> bar(Holder holder, CredentialStates states) {
-    String who = Text.quoted(holder.id());
-    if (holder.hasCode() && states.voted().get(holder.index())) {
-      return Optional.of("the code of " + who + " has voted, and that ballot stands.");
-    }
-    if (holder.hasCode() && states.revoked().get(holder.index())) {
-      return Optional.of(
-          "the code of "
-              + who
-              + " was revoked through a newer copy of this secret. Use that copy.");
-    }
-    return Optional.empty();
-  }
-
-  private void post(
-      Register register,
-      List<Change> changes,
-      Function<Change, byte[]> entry,
-      List<String> refusals)
-      throws IOException {
-    AtomicBoolean boardIsDown = new AtomicBoolean();
-    List<Callable<Boolean>> posts = new ArrayList<>();
-    for (Change change : changes) {
-      byte[] signed = entry.apply(change);
-      posts.add(() -> send(signed, boardIsDown));
-    }
-    List<Change> logged = new ArrayList<>();
-    List<Change> refused = new ArrayList<>();
-    try (ExecutorService pool =
-        Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
-      Iterator<Change> each = changes.iterator();
-      for (Future<Boolean> answer : pool.invokeAll(posts)) {
-        Change change = each.next();
-        if (answer.state() == Future.State.SUCCESS) {
-          (answer.resultNow() ? logged : refused).add(change);
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted. Run the same command again.");
-    }
-    register.logged(logged);
-    register.erase(logged.stream().map(change -> change.holder().index()).toList());
-    register.refused(refused);
-    if (logged.size() + refused.size() < changes.size()) {
-      throw new IOException(
-          "the board did not answer in time, and may yet take the change. Run the same command"
-              + " again: it finishes this one, and makes no second code.");
-    }
-    if (!refused.isEmpty()) {
-      CredentialStates now = CredentialStates.ask(desk.board(), desk.patience());
-      for (Change change : refused) {
-        refusals.add(
-            bar(change.holder(), now)
-                .orElse(
-                    "the board refused the change for %s: %s."
-                        .formatted(
-                            Text.quoted(change.holder().id()),
-                            now.closed() ? "the election has closed" : "the roll changed first")));
-      }
-    }
-  }
-
-  private boolean send(byte[] entry, AtomicBoolean boardIsDown) throws IOException {
-    if (boardIsDown.get()) {
-      throw new IOException("an earlier post got no answer");
-    }
-    try {
-      return new AmendmentPost(desk.board(), entry).send(desk.patience());
-    } catch (IOException e) {
-      boardIsDown.set(true);
-      throw e;
-    }
   }
 }

@@ -115,6 +115,18 @@ public record HelpDesk(
     }
     register.logged(logged);
     register.refused(refused);
+    long missed = missedCodes(register, states);
+    if (missed > 0) {
+      warn.accept(
+          ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
+                  + " those members out. Use the newest copy.")
+              .formatted(secret, missed));
+    }
     return states;
+  }
+
+  /** How many spares the board shows as given out, and this register does not. */
+  static long missedCodes(Register register, CredentialStates states) {
+    return register.freeSpares().filter(states.activated()::get).count();
   }
 }

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.reading.BoardQuery;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.reading.ClosingOrder;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.OfficerKeyring;
@@ -26,9 +27,12 @@ import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
 
 class ClosingOrderTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
   @TempDir static Path dir;
   private static LocalElection election;
   private static Manifest manifest;
@@ -40,11 +44,7 @@ class ClosingOrderTest {
     manifest = election.folder().manifest();
   }
 
-  /** Has a replica claim that entry 1 is a close, under a head that this many replicas signed. */
-  private void claimClosed(int replica, int signers) {
-    byte[] entry = election.scheduledClose();
-    Hash first = Merkle.leaf(manifest.encode());
-    TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
+  private static SignedHead signed(TreeHead head, int signers) {
     List<HeadSignature> signatures =
         IntStream.rangeClosed(1, signers)
             .mapToObj(
@@ -54,23 +54,46 @@ class ClosingOrderTest {
                       .sign(head, 1);
                 })
             .toList();
-    Receipt receipt = new Receipt(1, List.of(first), manifest.policy().assemble(head, signatures));
-    network.replies.put(
-        manifest.definition().replica(replica).workers().getFirst().address(),
-        Response.ok(new Proven(entry, receipt.encode()).encode()));
+    return manifest.policy().assemble(head, signatures);
   }
 
-  @Test
-  void onlyAQuorumsProofCountsAsClosed() throws Exception {
-    BoardQuery board = new BoardQuery(manifest, network);
-    claimClosed(1, 2);
-    claimClosed(2, 2);
-    claimClosed(3, 2);
-    assertEquals(Optional.empty(), board.closed(Duration.ofMillis(300)));
+  /** A receipt for the entry at position 1, under a head that this many replicas signed. */
+  private static byte[] receipt(byte[] entry, int signers) {
+    Hash first = Merkle.leaf(manifest.encode());
+    TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
+    return new Receipt(1, List.of(first), signed(head, signers)).encode();
+  }
+
+  /**
+   * Every replica shows a certified head, and claims that the order, or another close, is logged.
+   */
+  private void claimClosed(boolean byThisOrder, int signers) {
+    byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
+    byte[] other = election.scheduledClose();
+    network.script =
+        request -> {
+          if (request.path().equals("/checkpoint")) {
+            return Optional.of(Response.ok(head));
+          }
+          if (request.body().length == 0) {
+            return Optional.of(Response.ok(new Proven(other, receipt(other, signers)).encode()));
+          }
+          return Optional.of(
+              byThisOrder
+                  ? Response.ok(receipt(request.body(), signers))
+                  : Response.busy(Duration.ZERO));
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAQuorumsProofCountsAsClosed(boolean byThisOrder) throws Exception {
     ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
-    assertThrows(IOException.class, () -> order.post(Duration.ofMillis(300)));
-    IntStream.rangeClosed(2, 4).forEach(replica -> claimClosed(replica, 3));
-    assertEquals(1, board.closed(Duration.ofMinutes(1)).orElseThrow().position());
+    claimClosed(byThisOrder, 2);
+    String message = assertThrows(IOException.class, () -> order.post(PATIENCE)).getMessage();
+    assertTrue(message.contains("no replica proved the close"), message);
+    claimClosed(byThisOrder, 3);
+    assertEquals(1, order.post(PATIENCE));
   }
 
   @Test

@@ -2,9 +2,11 @@ package org.quorate.organiser;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -19,9 +21,12 @@ import org.quorate.net.Unreachable;
 final class ScriptedNetwork implements Network {
   final Map<String, Response> replies = new ConcurrentHashMap<>();
 
+  /** What every address says to some requests, in place of its one reply. */
+  volatile Function<Request, Optional<Response>> script = _ -> Optional.empty();
+
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-    Response reply = replies.get(to.address());
+    Response reply = script.apply(request).orElse(replies.get(to.address()));
     return reply == null
         ? CompletableFuture.failedFuture(new Unreachable("refused", false))
         : reply.now();

@@ -3,6 +3,7 @@ package org.quorate.protocol;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.protocol.Fixtures.ELECTION;
@@ -230,8 +231,14 @@ class SetUpTest {
 
     refused(() -> Close.ordered(manifest, SigningKey.of(Scalar.of(78)), now, head));
     refused(() -> Close.ordered(MANIFEST, officer, now, head));
-    refused(() -> Close.decode(MANIFEST, new Close.Version1(null).encode(manifest)));
     Manifest next = Rehearsal.of(definition, secrets).manifest();
+    byte[] unsigned = new Close.Version1(null).encode(manifest);
+    refused(() -> Close.decode(next, unsigned));
+    if (version == 1) {
+      assertFalse(Close.decode(manifest, unsigned).byOfficer());
+    } else {
+      refused(() -> Close.decode(manifest, unsigned));
+    }
     refused(() -> Close.decode(next, order.encode(next)));
   }
 

@@ -165,9 +165,12 @@ final class Intake implements AutoCloseable {
         .thenCompose(current -> current ? answer.get() : NOT_CURRENT.now());
   }
 
-  /**
-   * What passes the slow lane is remembered as valid, so the main queue does not verify it again.
-   */
+  /** A stale answer could let a registrar hand out a spare twice. */
+  CompletableFuture<Response> credentialStates() {
+    return whenCurrent(
+        () -> Response.ok(log.states().encode(replica.election().definition())).now());
+  }
+
   CompletableFuture<Response> latestExtension() {
     long position = log.extensionPosition();
     return position == LogIndex.UNDECIDED
@@ -175,6 +178,9 @@ final class Intake implements AutoCloseable {
         : waiters.await(() -> position).thenCompose(covered -> prove(200, covered));
   }
 
+  /**
+   * What passes the slow lane is remembered as valid, so the main queue does not verify it again.
+   */
   private CompletableFuture<Verdict> verify(Candidate candidate, Standing.Account account) {
     CompletableFuture<Verdict> verdict =
         account.enter()

@@ -155,10 +155,7 @@ final class Worker implements Closeable {
             .post("/amendments", whenReady(request -> intake.post(Item.Kind.AMENDMENT, request)))
             .post("/extension/signatures", whenReady(deadlineEntries::postExtension))
             .post("/close/signatures", whenReady(deadlineEntries::postClose))
-            .get(
-                CredentialStates.PATH,
-                whenReady(
-                    _ -> Response.ok(log.states().encode(replica.election().definition())).now()))
+            .get(CredentialStates.PATH, whenReady(_ -> intake.credentialStates()))
             .get("/extension", whenReady(_ -> intake.latestExtension()))
             .get(
                 BoardClocks.PATH,

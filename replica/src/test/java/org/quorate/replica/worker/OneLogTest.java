@@ -164,6 +164,10 @@ class OneLogTest {
       CredentialStates states = CredentialStates.ask(query, TestBoard.PATIENCE);
       assertEquals(
           "{1, 400} {0} {400}", states.voted() + " " + states.revoked() + " " + states.activated());
+
+      // Alone, it cannot know that no spare has been activated since.
+      IntStream.rangeClosed(2, 4).forEach(board::stop);
+      assertEquals(503, board.send(1, 1, Request.get(CredentialStates.PATH)).join().status());
     }
   }
 }
