@@ -244,6 +244,19 @@ test("a sealer that invents a queue holds a member who has cast for one turn onl
   assert.ok(firstThree.some(({ address }) => address !== liar));
 });
 
+test("a sealer that adds a server with every reply restarts her only once", async () => {
+  const manifest = manifestOf(cluster);
+  const addServer: Meddler = (call, send) => {
+    const own = manifest.authorities.find(({ counter }) => counter === call.address);
+    if (call.path === "/ready" && own && own.servers.length < 50) own.servers.push(call.address);
+    return send(call);
+  };
+  const member = arrive(cluster, lastMember++, addServer, manifest);
+  assert.deepEqual(await standbyOf(member), []);
+  const sealer = at(member.sent("/respond"), 0).address;
+  assert.equal(member.sent("/ready").filter(({ address }) => address === sealer).length, 2);
+});
+
 test("a connection that died while she read is not waited out", async () => {
   let dead: string | undefined;
   // Nothing ever comes back, not even a time-out.

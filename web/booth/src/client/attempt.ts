@@ -24,6 +24,8 @@ export interface Sealer {
   readonly authority: number;
   readonly address: string;
   readonly hello?: number;
+  /** She has chosen among its new servers once in this round, and a liar could add them for ever. */
+  readonly chosenAgain?: boolean;
 }
 
 /** Who is told how an attempt is going, and drops it through `signal`. */
@@ -104,7 +106,7 @@ export class Attempt {
     const connected = this.hello === undefined && this.sayHello(hedged);
     const key = new UnwrapKey(visit.manifest); // While the connection is being made.
     await connected;
-    if (visit.servers(sealer.authority).length > known) return false;
+    if (!sealer.chosenAgain && visit.servers(sealer.authority).length > known) return false;
     const wanted = this.all().filter((j) => !visit.suspicions.liedInMask.has(j));
     const request = session.openRequest(visit.ticket(sealer.authority), key.order(wanted));
     const reply = await this.queue(visit.path("/open"), request, this.relayed());

@@ -9,6 +9,7 @@ import type { Call, Network, Reply } from "./network.ts";
 const NOTICE = 0x40;
 const [ADD_SERVER, MOVE] = [1, 3];
 const MAX_NOTICE_BYTES = 4096;
+const MAX_PROCESSES = 255;
 const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}$/;
 
 /** One server is asked no more often, whatever it claims to have, and has this long to answer. */
@@ -33,6 +34,7 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   }
 
   function apply(notice: Bytes): void {
+    check(notice.length <= MAX_NOTICE_BYTES, "the notice is too long");
     const input = Reader.of(NOTICE, notice);
     const [isAuthority, number] = [input.u8() === 1, input.u8()];
     const party = `${isAuthority ? "authority" : "replica"}-${number}`;
@@ -55,6 +57,8 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     );
 
     const [names, others] = "servers" in own ? [own.servers, [own.counter]] : [own.workers, []];
+    const added = changes.slice(known).filter(({ kind }) => kind !== MOVE);
+    check(names.length + added.length <= MAX_PROCESSES, "too many processes");
     for (const { kind, addresses } of changes.slice(known)) {
       const first = at(addresses, 0);
       if (kind === MOVE) {

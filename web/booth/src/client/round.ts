@@ -65,7 +65,7 @@ export class Round {
         if (end.kind === "made") return end;
         this.drop(runner);
         if (end.kind === "changed") this.start(end.sealer);
-        else if (end.kind === "more-servers") this.startAt(runner.sealer.authority);
+        else if (end.kind === "more-servers") this.startAt(runner.sealer.authority, true);
         else afterPause = performance.now() + this.pauseAfter(end.refusal);
         // An honest one is among them, so she asks the board and waits for no silent sealer.
         if (this.said("closed") && this.running.every(({ stage }) => stage < Stage.opened)) break;
@@ -99,9 +99,9 @@ export class Round {
     return true;
   }
 
-  private startAt(authority: number): void {
+  private startAt(authority: number, chosenAgain = false): void {
     this.visit.pacing.started(this.visit.intent.isCast, performance.now());
-    this.start({ authority, address: at(this.visit.servers(authority), 0) });
+    this.start({ authority, chosenAgain, address: at(this.visit.servers(authority), 0) });
   }
 
   private start(sealer: Sealer): void {
