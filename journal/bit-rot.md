@@ -37,6 +37,9 @@ learns it as it learns any stretch.
 `restore` refuses a copy that is older than a head that any running node shows, and has no option to go on regardless. That would drop receipted
 ballots, and the counters would take it for a fork, which it is.
 
+A survivor that has restarted has no quorum, and so no current head, though it may hold the only copy of the last ballots. It shows its saved head under
+another name, which `restore` and `mirror --saved` read and no voter does.
+
 ## Not covered
 
 - A scrub reads through the page cache, since direct reads need a JDK-internal option. It finds a bad sector only after the page has been dropped.

@@ -1,6 +1,9 @@
 package org.quorate.cli;
 
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.client.reading.PublicRecord;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.quorate.audit.Mirror;
 import org.quorate.client.reading.ForkException;
@@ -32,22 +35,38 @@ final class MirrorCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Keep copying new entries until stopped.")
   private boolean follow;
 
+  @Option(
+      names = "--saved",
+      description =
+          "With --replicas, for restoring a board: copy up to the last head that each replica"
+              + " saved, even if it has no quorum.")
+  private boolean saved;
+
   @Override
   public Integer call() throws Exception {
     source.requireLog("mirror");
+    if (saved && !source.readsReplicas()) {
+      throw new IllegalArgumentException("--saved needs --replicas");
+    }
     return source.use(
         (record, id) -> {
-          Mirror mirror = Mirror.open(record, out, id, Progress.to(System.err)).withResult();
-          try {
-            if (follow) {
-              mirror.follow(System.err::println);
-            }
-            SignedHead head = mirror.update();
-            System.out.println(out + " holds " + head.size() + " entries, root " + head.root());
-            return 0;
-          } catch (ForkException e) {
-            throw new IllegalStateException(mirror.describe(e), e);
+          try (PublicRecord read = saved ? SavedRecord.of(record) : record) {
+            return copy(read, id);
           }
         });
+  }
+
+  private int copy(PublicRecord record, Optional<String> id) throws Exception {
+    Mirror mirror = Mirror.open(record, out, id, Progress.to(System.err)).withResult();
+    try {
+      if (follow) {
+        mirror.follow(System.err::println);
+      }
+      SignedHead head = mirror.update();
+      System.out.println(out + " holds " + head.size() + " entries, root " + head.root());
+      return 0;
+    } catch (ForkException e) {
+      throw new IllegalStateException(mirror.describe(e), e);
+    }
   }
 }

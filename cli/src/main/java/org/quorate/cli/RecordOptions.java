@@ -43,6 +43,10 @@ final class RecordOptions {
     }
   }
 
+  boolean readsReplicas() {
+    return replicas;
+  }
+
   /** Refuses an election's folder or site, which has the manifest and no log. */
   void requireLog(String command) {
     if (replicas || place.contains("://")) {

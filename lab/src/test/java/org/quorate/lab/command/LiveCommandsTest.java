@@ -1,7 +1,9 @@
 package org.quorate.lab.command;
 
+import org.quorate.audit.NodeElection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.cli.support.Cli.run;
@@ -82,6 +84,29 @@ class LiveCommandsTest {
     if (rig != null) {
       rig.close();
     }
+  }
+
+  @Test
+  void aMirrorRestoresAReplicaAndMendsAStartingNodesRoll() throws IOException {
+    Path copy = dir.resolve("saved");
+    run(0, "mirror", election, "--replicas", "--saved", "--out", copy);
+    Object[] restore = {
+      "replica",
+      "restore",
+      "--election",
+      election,
+      "--keys",
+      rig.election().replicaKeyFile(1),
+      "--data",
+      dir.resolve("restored"),
+      "--from",
+      copy
+    };
+    assertHolds("Restored 2 entries", run(0, restore));
+    assertHolds("Move it aside", run(1, restore));
+
+    Files.write(copy.resolve("roll"), new byte[5]);
+    assertArrayEquals(rig.election().folder().rollKey(1), NodeElection.open(copy).rollKey(1));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.net.Handler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,15 +34,36 @@ final class RecordRoutes {
   }
 
   CompletableFuture<Response> checkpoint() {
-    return new Response(200, Response.TEXT, head().note(), Map.of("cache-control", "no-store"))
-        .now();
+    return note(head());
+  }
+
+  /** For restoring a board. It may be stale, so no other reader is shown it. */
+  CompletableFuture<Response> savedCheckpoint() {
+    SignedHead saved = store.savedHead();
+    return saved == null ? Response.text(404, "this replica has saved no head").now() : note(saved);
+  }
+
+  private static CompletableFuture<Response> note(SignedHead head) {
+    return new Response(200, Response.TEXT, head.note(), Map.of("cache-control", "no-store")).now();
+  }
+
+  /** What lies under a saved head never changes, so it is served before the worker is ready. */
+  Handler savedTileOr(Handler otherwise) {
+    return request -> {
+      Tile tile = Tile.parse(request.path());
+      SignedHead saved = store.savedHead();
+      return saved != null && store.knowsAllItOnceDid() && tile.end() <= saved.size()
+          ? serve(tile)
+          : otherwise.handle(request);
+    };
   }
 
   CompletableFuture<Response> tile(Request request) {
     Tile tile = Tile.parse(request.path());
-    if (tile.end() > head().size()) {
-      return beyondHead();
-    }
+    return tile.end() > head().size() ? beyondHead() : serve(tile);
+  }
+
+  private CompletableFuture<Response> serve(Tile tile) {
     return tile.isEntries()
         ? store.bundle(tile.start(), tile.end()).thenApply(Response::ok)
         : Response.ok(log.tree().tile(tile)).now();

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.client.reading.SavedRecord;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -100,7 +101,7 @@ public final class ReplicaRestore {
     Definition definition = manifest.definition();
     List<RecordSource> nodes;
     try (PublicRecord replicas = PublicRecord.replicas(definition, network)) {
-      nodes = new ArrayList<>(replicas.sources());
+      nodes = new ArrayList<>(replicas.sources().stream().map(SavedRecord::new).toList());
     }
     for (int j = 1; j <= definition.authorities().size(); j++) {
       nodes.add(new NodeSource("authority " + j, Endpoints.counter(definition, j), network));
@@ -123,7 +124,7 @@ public final class ReplicaRestore {
       SignedHead head = known.getValue();
       if (head.size() > log.size() || !log.root(head.size()).equals(head.root())) {
         throw new IllegalArgumentException(
-            "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. Use a newer copy: `quorate mirror --replicas` reads any replica that still runs."
+            "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. Use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
                 .formatted(known.getKey(), head.size(), log.size()));
       }
     }

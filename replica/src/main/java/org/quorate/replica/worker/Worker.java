@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.client.reading.SavedRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -169,7 +170,8 @@ final class Worker implements Closeable {
             .get(HINTS, whenReady(request -> intake.hint(member(HINTS, request))))
             .get("/close", whenReady(_ -> intake.closeEntry()))
             .get("/checkpoint", whenReady(_ -> record.checkpoint()))
-            .get("/tile/", whenReady(record::tile))
+            .get("/" + SavedRecord.CHECKPOINT, _ -> record.savedCheckpoint())
+            .get("/tile/", record.savedTileOr(whenReady(record::tile)))
             .get(RecordRoutes.ENTRIES, whenReady(record::entries))
             .get(VerifiedEntries.ROUTE, verified::answer)
             .get(RecordRoutes.CONSISTENCY, whenReady(record::consistency))

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -61,7 +62,8 @@ final class WorkerStore implements Closeable {
   /** The head that an earlier run saved, until the log has reached it again. */
   private volatile @Nullable SignedHead onceKnown;
 
-  private volatile boolean indexed;
+  private final @Nullable SignedHead savedAtStart;
+  private final CompletableFuture<Void> indexed = new CompletableFuture<>();
 
   /** {@code worker} counts from 0. */
   WorkerStore(Replica replica, int worker, Path folder, LogIndex log, IntPredicate ownLane)
@@ -78,6 +80,7 @@ final class WorkerStore implements Closeable {
     } catch (IllegalArgumentException absentOrDamaged) {
       onceKnown = null;
     }
+    savedAtStart = onceKnown;
   }
 
   /** {@code indexCurrent} tells whether the index has caught up with a quorum. */
@@ -94,10 +97,10 @@ final class WorkerStore implements Closeable {
   }
 
   private void bundle(boolean indexCurrent) throws IOException, InterruptedException {
-    if (!indexed) {
+    if (!indexed.isDone()) {
       files.sweep();
       batches.indexEarlierRuns();
-      indexed = true;
+      indexed.complete(null);
     }
     if (knowsAllItOnceDid()) {
       bundler.step(indexCurrent);
@@ -109,7 +112,7 @@ final class WorkerStore implements Closeable {
   }
 
   private void upkeep(boolean indexCurrent) throws IOException, InterruptedException {
-    if (indexed && indexCurrent && knowsAllItOnceDid()) {
+    if (indexed.isDone() && indexCurrent && knowsAllItOnceDid()) {
       SignedHead head = log.head();
       if (head != null && !Arrays.equals(files.readHead(), head.note())) {
         files.writeHead(head);
@@ -126,6 +129,12 @@ final class WorkerStore implements Closeable {
       onceKnown = null;
     }
     return onceKnown == null;
+  }
+
+  /** The latest certified head of this run or the last, however old. */
+  @Nullable SignedHead savedHead() {
+    SignedHead head = log.head();
+    return head != null && knowsAllItOnceDid() ? head : savedAtStart;
   }
 
   private boolean hasAnotherHistory() {
@@ -167,6 +176,11 @@ final class WorkerStore implements Closeable {
 
   private Gathering find(long from, long to) {
     Gathering found = finder.nearby(from, to);
+    if (!found.isComplete() && !indexed.isDone()) {
+      // Just after a start they are likelier in an earlier run's batches than anywhere else.
+      indexed.copy().completeOnTimeout(null, UPKEEP.toMillis(), TimeUnit.MILLISECONDS).join();
+      found = finder.nearby(from, to);
+    }
     if (!found.isComplete() && !finder.elsewhere(found, PATIENCE).isComplete()) {
       throw new Overloaded("no holder of these entries answered; the search");
     }

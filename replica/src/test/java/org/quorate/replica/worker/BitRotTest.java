@@ -114,7 +114,7 @@ class BitRotTest {
     }
   }
 
-  private static boolean holds(Path file, byte[] bytes) {
+  static boolean holds(Path file, byte[] bytes) {
     try {
       return Arrays.equals(Files.readAllBytes(file), bytes);
     } catch (IOException absent) {

@@ -1,5 +1,8 @@
 package org.quorate.replica.worker;
 
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.CertifiedLog;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -9,8 +12,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
@@ -83,6 +88,32 @@ class RestoreTest {
       for (int member : new int[] {0, 150, 299}) {
         Proven proven = Proven.decode(board.ask(4, 2, Request.get("/members/" + member)).body());
         assertArrayEquals(ballots.get(member), proven.entry());
+      }
+    }
+  }
+
+  @Test
+  void oneSurvivorThatRestartedWithoutAQuorumStillGivesUpTheNewestLog() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 3), 1, 1);
+      Path old = mirror(board, "old", 4);
+      byte[] last = board.ballot(3);
+      board.cast(List.of(last), 1, 1);
+      Path saved = board.data(1, 1).resolve("worker-1/record/checkpoint");
+      TestBoard.eventually("it is saved", () -> BitRotTest.holds(saved, head(board, 1).note()));
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      board.wipe(2);
+      board.start(1, Clock.systemUTC());
+      TestBoard.eventually(
+          "it shows it", () -> board.ask(1, 1, Request.get("/tile/0/000.p/5")).status() == 200);
+      assertEquals(503, board.send(1, 1, Request.get("/checkpoint")).join().status());
+      assertThrows(IllegalArgumentException.class, () -> restore(board, 2, 1, old));
+
+      try (PublicRecord replicas =
+              PublicRecord.replicas(board.manifest.definition(), board.client);
+          PublicRecord record = SavedRecord.of(replicas)) {
+        CertifiedLog log = new HeadTracker(record, board.manifest, _ -> {}).compareAll();
+        assertArrayEquals(last, log.entry(4));
       }
     }
   }

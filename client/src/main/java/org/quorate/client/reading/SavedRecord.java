@@ -1,0 +1,43 @@
+package org.quorate.client.reading;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * A replica's record under the last certified head that it saved. A replica that restarted without
+ * a quorum shows no current head, and may yet hold the only copy of the latest ballots.
+ */
+public record SavedRecord(RecordSource replica) implements RecordSource {
+  /** The path of that head. */
+  public static final String CHECKPOINT = "saved-checkpoint";
+
+  /** The same replicas, each under its saved head. */
+  public static PublicRecord of(PublicRecord replicas) {
+    return PublicRecord.of(replicas.sources().stream().map(SavedRecord::new).toList());
+  }
+
+  @Override
+  public InputStream open(String path, long offset) throws IOException {
+    return replica.open(path, offset);
+  }
+
+  @Override
+  public byte[] read(String path, int maxBytes) throws IOException {
+    return replica.read(path.equals("checkpoint") ? CHECKPOINT : path, maxBytes);
+  }
+
+  @Override
+  public long bytesReceived() {
+    return replica.bytesReceived();
+  }
+
+  @Override
+  public boolean stores(long bundle) {
+    return replica.stores(bundle);
+  }
+
+  @Override
+  public String toString() {
+    return replica.toString();
+  }
+}
