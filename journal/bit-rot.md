@@ -18,6 +18,10 @@ The simulator had corrupted disks all along, and passed, because it counted each
 - **Repair by appending.** Overwriting in place fails for `chain`, whose records differ between replicas. Moving the tail aside and restarting the
   sequencer was the other design; it copies gigabytes and takes the replica out for a single bit.
 
+We first guessed that two replicas would never lose the same stretch. The independent check flipped one bit in the first stretch of each, at different
+offsets, and none had a whole copy to give: the original fault again, at 80 KB instead of a file. Smaller records would only move the problem. Two damaged copies
+are now cut at the widest gaps between their differences, and the few combinations are tried against the digest, which a label in a separate record keeps across restarts.
+
 A search for the next record could land inside a body, where a ballot may hold bytes that look like one. So a record whose length is
 sound is stepped over whole, and only a bad length starts a search.
 
@@ -43,5 +47,5 @@ another name, which `restore` and `mirror --saved` read and no voter does.
 ## Not covered
 
 - A scrub reads through the page cache, since direct reads need a JDK-internal option. It finds a bad sector only after the page has been dropped.
-- A stretch that is damaged at a start in all but f replicas, and whose blocks are gone, needs a restore.
+- A stretch that is damaged at the same bytes in every replica, and whose blocks are gone, needs a restore.
 - Key files are checked when read, and not scrubbed.

@@ -113,6 +113,17 @@ public final class RecordLog implements AutoCloseable {
     return new Cursor(offset, 0).tryRecord();
   }
 
+  /** Returns what now stands where a record of this length was written, or null if nothing does. */
+  public byte @Nullable [] readUnchecked(long offset, int length) {
+    try {
+      return offset + FRAME_BYTES + length <= size()
+          ? file.read(offset + FRAME_BYTES, length)
+          : null;
+    } catch (UncheckedIOException unreadable) {
+      return null;
+    }
+  }
+
   /** Reads the records from an offset to the file's present end. */
   public Cursor cursor(long from) {
     return new Cursor(from, READ_AHEAD_BYTES);

@@ -1,12 +1,12 @@
 package org.quorate.cli;
 
-import org.quorate.client.reading.SavedRecord;
-import org.quorate.client.reading.PublicRecord;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.quorate.audit.Mirror;
 import org.quorate.client.reading.ForkException;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.tlog.SignedHead;
 import picocli.CommandLine.Command;

@@ -1,6 +1,5 @@
 package org.quorate.lab.command;
 
-import org.quorate.audit.NodeElection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.audit.NodeElection;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;

@@ -35,6 +35,7 @@ final class ChainStore implements AutoCloseable {
   private final long growthBytes;
   private final Ledger ledger;
   private final StretchFile stretches;
+  private final int stretchesAtStart;
   private final KeptEntries kept;
   private final RecentCommits recent = new RecentCommits();
   private volatile RecordLog log;
@@ -60,6 +61,7 @@ final class ChainStore implements AutoCloseable {
     this.ledger = ledger;
     compactAt = growthBytes;
     stretches = new StretchFile(disk, owner);
+    stretchesAtStart = stretches.count();
     kept = new KeptEntries(stretches);
     try {
       takeStretches(Long.MAX_VALUE);
@@ -101,6 +103,11 @@ final class ChainStore implements AutoCloseable {
   /** The highest finalization that the file held at the start, even beyond a gap. */
   @Nullable QuorumCertificate highestStored() {
     return highestStored;
+  }
+
+  /** Tells whether stretches that the file held at the start still lie beyond a gap. */
+  boolean awaitsOwnStretches() {
+    return kept.wholeStretches() < stretchesAtStart;
   }
 
   StretchFile stretches() {

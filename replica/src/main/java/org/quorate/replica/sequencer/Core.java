@@ -99,7 +99,7 @@ final class Core implements AutoCloseable {
     simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
     simplex.skipTo(chain.committed(), chain.lastCommit());
     onceCommitted = onceReached.stream().mapToLong(QuorumCertificate::round).max().orElse(0);
-    joining.update(simplex.hasCommitted() || onceCommitted > 0, false);
+    joining.update(hasStarted(), false);
   }
 
   void submit(Certificate certificate, long time) {
@@ -135,7 +135,7 @@ final class Core implements AutoCloseable {
     }
     chain.sync();
     committedSize = ledger.size();
-    joining.update(simplex.hasCommitted() || onceCommitted > 0, simplex.isReady());
+    joining.update(hasStarted(), simplex.isReady());
 
     Mailbag mail = new Mailbag();
     effects.sends().stream()
@@ -224,6 +224,10 @@ final class Core implements AutoCloseable {
     return manifestLeaf.hex() + " " + replica;
   }
 
+  private boolean hasStarted() {
+    return simplex.hasCommitted() || onceCommitted > 0 || chain.awaitsOwnStretches();
+  }
+
   private void grewFrom(long size) {
     if (ledger.size() > size) {
       heads.committed(ledger.head());
@@ -248,7 +252,8 @@ final class Core implements AutoCloseable {
 
     @Override
     public boolean isJoining() {
-      return joining.isJoining();
+      // A restored folder has no finalization to show how far it came, only its stretches.
+      return joining.isJoining() || chain.awaitsOwnStretches();
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Digest;
@@ -16,7 +17,7 @@ import org.quorate.replica.sequencer.StretchMessage.Kind;
 /**
  * Moves settled history between sequencers. A replica that is far behind takes the stretches on
  * whose digests f + 1 peers agree, so an honest one committed them. A replica with a damaged
- * stretch still knows its digest, and any one good copy will do.
+ * stretch still knows its digest, and any one good copy will do, or one that is damaged elsewhere.
  *
  * <p>It is deterministic, and shares only the {@link StretchFile} with {@link Core}. So it runs on
  * a thread of its own, where no vote waits for its reads.
@@ -130,6 +131,8 @@ final class StretchExchange {
       byte[] part =
           digest == null ? null : kind == Kind.DIGESTS ? digest.bytes() : file.read(number);
       if (part == null) {
+        byte[] remains = parts.isEmpty() && asked.count() == 1 ? file.remains(number) : null;
+        Optional.ofNullable(remains).ifPresent(parts::add);
         break;
       }
       parts.add(part);
@@ -165,9 +168,15 @@ final class StretchExchange {
   /** A late answer, from a source that was given up, is as good as any. */
   private void take(int from, StretchMessage answer, long now) {
     int taken = 0;
-    for (byte[] stretch : answer.parts()) {
+    for (byte[] part : answer.parts()) {
       int number = answer.first() + taken;
       Digest known = file.digest(number);
+      byte[] remains = awaiting && from == others[source] ? file.remains(number) : null;
+      byte[] stretch =
+          remains == null || known == null
+              ? part
+              : Splice.of(part, remains, whole -> StretchFile.digestOf(whole).equals(known))
+                  .orElse(part);
       if (!Objects.equals(StretchFile.digestOf(stretch), known != null ? known : agreed(number))) {
         break;
       }

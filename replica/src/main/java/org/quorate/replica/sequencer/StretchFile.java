@@ -8,20 +8,26 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
+import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
+import org.quorate.consensus.Encoder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The file of a sequencer's {@link Stretch}es. They lie in any order, so a damaged one is repaired
- * by appending a good copy, and nothing is ever overwritten. Thread-safe.
+ * by appending a good copy, and nothing is ever overwritten. A label follows each, in a record of
+ * its own, so that a damaged stretch's place and digest are known after a restart too. Thread-safe.
  */
 final class StretchFile implements AutoCloseable {
   static final String NAME = "stretches";
 
   private static final Logger LOG = LoggerFactory.getLogger(StretchFile.class);
 
-  private record Stored(long offset, Digest digest) {}
+  /** A label's first byte. A stretch begins with its version, from 1. */
+  private static final int LABEL = 0;
+
+  private record Stored(long offset, int length, Digest digest) {}
 
   private final Map<Integer, Stored> stored = new ConcurrentHashMap<>();
   private final NavigableSet<Integer> lost = new ConcurrentSkipListSet<>();
@@ -29,14 +35,21 @@ final class StretchFile implements AutoCloseable {
   private volatile long syncedThrough;
 
   StretchFile(Disk disk, String owner) {
-    log =
-        RecordLog.open(
-            disk,
-            NAME,
-            "quorate/stretches/1 " + owner,
-            (bytes, offset) ->
-                stored.put(Stretch.numberOf(bytes), new Stored(offset, digestOf(bytes))));
+    log = RecordLog.open(disk, NAME, "quorate/stretches/1 " + owner, this::replay);
     syncedThrough = log.size();
+  }
+
+  private void replay(byte[] record, long offset) {
+    Decoder in = new Decoder(record);
+    if (in.u8() != LABEL) {
+      stored.put(Stretch.numberOf(record), new Stored(offset, record.length, digestOf(record)));
+      lost.remove(Stretch.numberOf(record));
+      return;
+    }
+    int number = in.u32();
+    if (stored.putIfAbsent(number, new Stored(in.u64(), in.u32(), in.digest())) == null) {
+      lost.add(number);
+    }
   }
 
   /** What replicas compare to agree on a stretch. */
@@ -59,9 +72,14 @@ final class StretchFile implements AutoCloseable {
     return number;
   }
 
-  /** The stretches that were found damaged while running, and await a good copy. */
+  /** The stretches that were found damaged, and await a good copy. */
   List<Integer> lost() {
     return List.copyOf(lost);
+  }
+
+  /** One more than the highest number that it holds or held. */
+  int count() {
+    return stored.keySet().stream().mapToInt(number -> number + 1).max().orElse(0);
   }
 
   boolean hasLost() {
@@ -71,11 +89,19 @@ final class StretchFile implements AutoCloseable {
   /** A stretch's bytes, or null if it is absent or damaged. */
   byte @Nullable [] read(int number) {
     Stored one = stored.get(number);
-    byte[] bytes = one == null ? null : log.read(one.offset());
+    byte[] bytes = one == null || lost.contains(number) ? null : log.read(one.offset());
     if (one != null && bytes == null) {
       markLost(number, one);
     }
     return bytes;
+  }
+
+  /** What is left of a damaged stretch, or null if it is not damaged or nothing is. */
+  byte @Nullable [] remains(int number) {
+    Stored one = stored.get(number);
+    return one == null || !lost.contains(number)
+        ? null
+        : log.readUnchecked(one.offset(), one.length());
   }
 
   private synchronized void markLost(int number, Stored unreadable) {
@@ -88,7 +114,10 @@ final class StretchFile implements AutoCloseable {
   synchronized void add(byte[] stretch) {
     int number = Stretch.numberOf(stretch);
     if (!stored.containsKey(number) || lost.contains(number)) {
-      stored.put(number, new Stored(log.append(stretch), digestOf(stretch)));
+      Stored one = new Stored(log.size(), stretch.length, digestOf(stretch));
+      Encoder label = new Encoder().u8(LABEL).u32(number).u64(one.offset()).u32(one.length());
+      log.append(List.of(stretch, label.digest(one.digest()).toBytes()));
+      stored.put(number, one);
       lost.remove(number);
     }
   }

@@ -1,11 +1,11 @@
 package org.quorate.replica.worker;
 
-import org.quorate.net.Handler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;

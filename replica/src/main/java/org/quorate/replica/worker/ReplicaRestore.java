@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.client.reading.SavedRecord;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -28,6 +27,7 @@ import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.NodeSource;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.net.Network;
 import org.quorate.protocol.Definition;

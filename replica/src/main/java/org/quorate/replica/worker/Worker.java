@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.client.reading.SavedRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.quorate.base.Futures;
 import org.quorate.client.reading.BoardClocks;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Metrics;

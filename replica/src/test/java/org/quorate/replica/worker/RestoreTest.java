@@ -1,8 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.client.reading.SavedRecord;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.CertifiedLog;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -19,8 +16,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.Proven;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.net.Request;
 import org.quorate.tlog.SignedHead;

@@ -11,6 +11,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 
@@ -55,6 +57,32 @@ class LongHistoryTest {
       }
       board.start(1, 2, 3, 4);
       for (int replica = 1; replica <= 4; replica++) {
+        assertEquals(
+            board.head, board.manifest.policy().verify(board.await(replica, "/checkpoint")).head());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneStretchDamagedInEveryReplicaIsPiecedTogether(boolean whileRunning) throws Exception {
+    try (StoredBoard board = new StoredBoard(folder, 4, 4, 12, 8)) {
+      Path stretches = board.data(4).resolve("sequencer/stretches");
+      long before = Files.size(stretches);
+      if (whileRunning) {
+        board.start(1, 2, 3, 4);
+      }
+      for (int replica = 1; replica <= 4; replica++) {
+        flipInStretches(board, replica, 0.1 + replica * 0.0001);
+      }
+      if (!whileRunning) {
+        board.start(1, 2, 3, 4);
+      }
+      for (int replica = 1; replica <= 4; replica++) {
+        while (Files.size(board.data(replica).resolve("sequencer/stretches")) == before) {
+          Thread.sleep(50);
+        }
+        board.await(replica, "/health");
         assertEquals(
             board.head, board.manifest.policy().verify(board.await(replica, "/checkpoint")).head());
       }
