@@ -20,8 +20,15 @@ once, since trying it again costs a voter nothing. Probes wait in the same queue
 event loop, they would call a drowning server well.
 
 A restarted server answers an idle probe quickly, and is then handed the whole peak with cold code. So under
-load it stays reported until it has been on time for a second, and gets one frame at a time. Booths send it
+load it stays reported until it has been on time for 5 s, while it gets ever more frames at a time. Booths send it
 their masks meanwhile without waiting for them, and a note that comes in time still makes a fresh slot.
+
+The trial was 1 s at first. At 9,000 a second from home, a restart then gave a p99 of 600 to 900 ms for 10 s, and
+three authorities and three replicas resuming from a pause gave 7.9 s. Our reading, which no profile confirms, is that they
+were trusted too soon, fell behind again, and made every voter who retried them at Cast wait.
+
+In the same run three authorities that were slow by 300 ms gave a p99 of 1.6 s, as members kept them as sealers. A slow
+server cannot tell that it is slow, so its peers now tell it. While `t` do, it sends voters elsewhere.
 
 ## In a booth
 
@@ -43,7 +50,7 @@ fault by 130 s. For 1.17M ballots there were 20M hedges, 10.6M connections and 2
 
 A lone client cannot tell dead from slow, so her tries must thin out by themselves. A member who is waiting gets
 `t - 1` quick hedges, and loses even those once a late reply has shown her that servers are slow. After that, and
-for a member who is still reading, the gap between tries doubles from 1 s to 32 s. Refusals that come at once are
+for a member who is still reading, the gap between tries doubles from 0.5 s to 32 s. Refusals that come at once are
 not paced, so recovery from an outage is as quick as before. The price falls on a member whose sealer is paused
 between her review and Cast. She now waits 300 ms before she starts again, where she waited 100.
 

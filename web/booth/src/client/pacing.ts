@@ -1,7 +1,7 @@
-const FIRST_GAP = 1000;
+const FIRST_GAP = 500;
 
 /** The gap stops growing at 32 s. */
-const MOST_DOUBLINGS = 5;
+const MOST_DOUBLINGS = 6;
 
 /**
  * How soon she may try another sealer after one has kept her waiting. She cannot tell a dead server

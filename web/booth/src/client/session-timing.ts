@@ -20,7 +20,7 @@ export const LONGEST_ROUND_TRIP = 1000;
 export function forHello(roundTrip: number, hedged: boolean): Overdue {
   const factor = hedged ? 2 : 1;
   return {
-    reading: factor * Math.max(1000, 4 * roundTrip),
+    reading: factor * Math.max(500, 4 * roundTrip),
     casting: factor * Math.max(200, 4 * roundTrip),
   };
 }

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -186,6 +187,9 @@ final class CastingServer implements AutoCloseable {
     if (prompt.admission().isFull() || ahead.admission().isFull()) {
       return turnAway();
     }
+    if (ThreadLocalRandom.current().nextDouble() >= peers.welcome()) {
+      return TRY_ANOTHER;
+    }
     byte[] closes = ByteBuffer.allocate(Long.BYTES).putLong(hours.closes().toEpochMilli()).array();
     return Response.ok(closes).withHeader("cache-control", "no-store");
   }
@@ -297,9 +301,15 @@ final class CastingServer implements AutoCloseable {
     }
     // A probe queues too, so that it takes as long as a voter's mask would.
     Job job = new CastingSteps.Relayed(frame, uptime.getAsLong(), new CompletableFuture<>());
-    return links.enter(frame.sealer(), masks + 1)
-        ? prompt.submit(job, false).whenComplete((_, _) -> links.leave(frame.sealer(), masks + 1))
-        : slow.submit(job, false);
+    CompletableFuture<Response> reply =
+        links.enter(frame.sealer(), masks + 1)
+            ? prompt
+                .submit(job, false)
+                .whenComplete((_, _) -> links.leave(frame.sealer(), masks + 1))
+            : slow.submit(job, false);
+    return peers.silent().contains(frame.sealer())
+        ? reply.thenApply(notes -> notes.withHeader(Peers.FINDS_SILENT, "1"))
+        : reply;
   }
 
   private void runSlow(List<Job> jobs) {

@@ -17,6 +17,12 @@ final class PeerServer {
   /** How long it must then stay on time, so that it is not waited for while it is still cold. */
   static final long RECOVERED_AFTER = Duration.ofSeconds(1).toNanos();
 
+  /** The same under load, where it must first work off a backlog or compile its code. */
+  static final long TRIAL_UNDER_LOAD = Duration.ofSeconds(5).toNanos();
+
+  /** On trial it may have one more frame unanswered each time that it has kept up for this long. */
+  private static final long WIDEN_EVERY = Duration.ofMillis(500).toNanos();
+
   final Endpoint endpoint;
   long lastAsked = Long.MIN_VALUE / 2;
   int unanswered;
@@ -27,6 +33,7 @@ final class PeerServer {
   private boolean late;
   private boolean stalled;
   private long changedAt;
+  private long framesOnTrial = 1;
 
   PeerServer(Endpoint endpoint) {
     this.endpoint = endpoint;
@@ -37,6 +44,7 @@ final class PeerServer {
     if (failed && underLoad) {
       stalled = true;
       changedAt = now;
+      framesOnTrial = 1;
     }
     baseline = Math.min(baseline, took);
     latest = took;
@@ -53,12 +61,14 @@ final class PeerServer {
     return Math.max(0, Math.max(latest, oldest) - baseline);
   }
 
-  void judge(boolean lateNow, long now) {
+  void judge(boolean lateNow, boolean underLoad, long now) {
     if (lateNow != late) {
       late = lateNow;
       changedAt = now;
     }
-    if (now - changedAt >= (late ? SILENT_AFTER : RECOVERED_AFTER)) {
+    framesOnTrial = 1 + (now - changedAt) / WIDEN_EVERY;
+    long trial = underLoad ? TRIAL_UNDER_LOAD : RECOVERED_AFTER;
+    if (now - changedAt >= (late ? SILENT_AFTER : trial)) {
       stalled = late;
     }
   }
@@ -74,10 +84,10 @@ final class PeerServer {
 
   /**
    * Whether to send it a frame. One that refuses at once costs a voter nothing. One that has been
-   * slow gets a frame at a time, so it takes on work only as fast as it does it.
+   * slow gets few frames at a time, so it takes on work only as fast as it does it.
    */
   boolean takesFrame() {
-    return !stalled || (!late && unanswered == 0);
+    return !stalled || (!late && unanswered < framesOnTrial);
   }
 
   boolean isSilent() {

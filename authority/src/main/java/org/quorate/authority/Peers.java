@@ -36,6 +36,12 @@ final class Peers {
   /** A header on the reply to a frame, from a server that is turning members away. */
   static final String SHEDDING = "shedding";
 
+  /** Another, from a server that finds the frame's own authority silent or far too slow. */
+  static final String FINDS_SILENT = "finds-silent";
+
+  /** Once the others trust it again, a server under load takes ever more voters for this long. */
+  static final long RAMP = Duration.ofSeconds(5).toNanos();
+
   /** How long that stands. Frames or probes follow each other much sooner. */
   private static final long SHEDDING_STANDS = Duration.ofMillis(1500).toNanos();
 
@@ -103,6 +109,9 @@ final class Peers {
   private long countedAt;
   private boolean underLoad;
   private final Map<Integer, Long> sheddingAt = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> foundSilentAt = new ConcurrentHashMap<>();
+  private volatile double welcome = 1;
+  private long reportedAt = -RAMP;
   private volatile List<Integer> silent = List.of();
 
   Peers(Authority self, Network network, LongSupplier uptime) {
@@ -146,6 +155,14 @@ final class Peers {
         >= servers.size();
   }
 
+  /**
+   * The share of new voters that this server should take. It is none while t others report its
+   * authority, since a slow server cannot tell by itself, and voters would leave it anyway.
+   */
+  double welcome() {
+    return welcome;
+  }
+
   /** An authority's wrapped notes for these jobs, or none at all. The future never fails. */
   CompletableFuture<List<byte[]>> ask(int authority, List<MaskJob> jobs) {
     CompletableFuture<List<byte[]>> notes = new CompletableFuture<>();
@@ -173,6 +190,7 @@ final class Peers {
         countedAt = now;
       }
       judge(now);
+      judgeSelf(now);
       for (Call call : List.copyOf(calls)) {
         if (call.notes.isDone()) {
           continue;
@@ -180,8 +198,7 @@ final class Peers {
         Call copy = call.server.isWell() ? null : copyElsewhere(call);
         if (copy != null) {
           toSend.add(copy);
-        } else if (silent.contains(call.authority)
-            || (!call.server.isWell() && now - call.sent > LONGEST_WAIT)) {
+        } else if (now - call.sent > patience(call)) {
           givenUp.add(call);
         }
       }
@@ -189,6 +206,24 @@ final class Peers {
     }
     toSend.forEach(this::send);
     givenUp.forEach(call -> call.notes.complete(List.of()));
+  }
+
+  private void judgeSelf(long now) {
+    long reports = foundSilentAt.values().stream().filter(at -> now - at < SHEDDING_STANDS).count();
+    if (reports >= self.parameters().threshold()) {
+      reportedAt = now;
+      welcome = 0;
+    } else {
+      welcome = underLoad ? Math.min(1, (double) (now - reportedAt) / RAMP) : 1;
+    }
+  }
+
+  /** How long voters wait for this frame. */
+  private long patience(Call call) {
+    if (silent.contains(call.authority)) {
+      return LEAST_LATENESS;
+    }
+    return call.server.isWell() ? Long.MAX_VALUE : LONGEST_WAIT;
   }
 
   private void judge(long now) {
@@ -204,7 +239,7 @@ final class Peers {
     long usual = best.get(best.size() - self.parameters().maxStandby() - 1);
     long limit = Math.max(LEAST_LATENESS, LATENESS_FACTOR * usual);
     for (List<PeerServer> all : servers.values()) {
-      all.forEach(s -> s.judge(s.excess(oldest.getOrDefault(s, 0L)) > limit, now));
+      all.forEach(s -> s.judge(s.excess(oldest.getOrDefault(s, 0L)) > limit, underLoad, now));
     }
     publish();
     if (silent.size() > self.parameters().maxStandby()) {
@@ -278,6 +313,11 @@ final class Peers {
   private @Nullable List<byte[]> read(Call call, @Nullable Response reply) {
     if (reply != null && reply.headers().containsKey(SHEDDING)) {
       sheddingAt.put(call.authority, uptime.getAsLong());
+    }
+    if (reply != null && reply.headers().containsKey(FINDS_SILENT)) {
+      foundSilentAt.put(call.authority, uptime.getAsLong());
+    } else {
+      foundSilentAt.remove(call.authority);
     }
     try {
       return reply == null || reply.status() != 200

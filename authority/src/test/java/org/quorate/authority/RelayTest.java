@@ -188,8 +188,38 @@ class RelayTest {
     long back = uptime.get();
     assertTrue(delivery(open(attempt(3, 1)).join().body()).notes().containsKey(5));
     assertEquals(List.of(5), sealersPeers.silent());
-    watchUntil(peers -> peers.silent().isEmpty());
-    assertTrue(uptime.get() - back >= PeerServer.RECOVERED_AFTER);
+    watchUntil(
+        peers -> {
+          peers.issued(Peers.LOAD);
+          return peers.silent().isEmpty();
+        });
+    assertTrue(uptime.get() - back >= PeerServer.TRIAL_UNDER_LOAD);
+  }
+
+  @Test
+  void aServerThatFourOthersFindSlowSendsVotersElsewhereAndThenTakesThemGradually() {
+    var calm = Map.copyOf(network.handlers);
+    for (int j = 2; j <= 5; j++) {
+      watchUntil(_ -> network.unanswered.get() == 0 && uptime.get() > 0);
+      assertEquals(200, get("/ready").status());
+      Handler honest = calm.get(address(j, 0));
+      network.handlers.put(
+          address(j, 0),
+          r -> honest.handle(r).thenApply(ok -> ok.withHeader(Peers.FINDS_SILENT, "1")));
+      long until = uptime.get() + Duration.ofSeconds(1).toNanos();
+      watchUntil(_ -> uptime.get() > until);
+    }
+    assertEquals(503, get("/ready").status());
+
+    network.handlers.putAll(calm);
+    long back = uptime.get();
+    watchUntil(
+        peers -> {
+          peers.issued(Peers.LOAD);
+          return peers.welcome() == 1 && uptime.get() - back > Duration.ofSeconds(2).toNanos();
+        });
+    assertTrue(uptime.get() - back >= Peers.RAMP);
+    assertEquals(200, get("/ready").status());
   }
 
   @Test
@@ -288,13 +318,13 @@ class RelayTest {
     server.answered(200 * ms, false, 0);
     assertEquals(10 * ms, server.excess(210 * ms));
 
-    server.judge(true, 0);
-    server.judge(true, PeerServer.SILENT_AFTER - 1);
+    server.judge(true, false, 0);
+    server.judge(true, false, PeerServer.SILENT_AFTER - 1);
     assertFalse(server.isSilent());
-    server.judge(true, PeerServer.SILENT_AFTER);
-    server.judge(false, PeerServer.SILENT_AFTER + 1);
+    server.judge(true, false, PeerServer.SILENT_AFTER);
+    server.judge(false, false, PeerServer.SILENT_AFTER + 1);
     assertTrue(server.isSilent());
-    server.judge(false, PeerServer.SILENT_AFTER + 1 + PeerServer.RECOVERED_AFTER);
+    server.judge(false, false, PeerServer.SILENT_AFTER + 1 + PeerServer.RECOVERED_AFTER);
     assertFalse(server.isSilent());
   }
 

@@ -156,8 +156,8 @@ final class Attempt {
     parts.counters().time(Event.OPEN_US, began);
 
     MaskTry masks = fill(key, delivery);
-    if (!member.intent.isCast() && masks.isReported(line.sealer)) {
-      // Her sealer is slow, and she has time to find a better one.
+    if (masks.isReported(line.sealer)) {
+      // Her sealer is slow, and a new session costs less than three more of its replies.
       throw sealerFailed();
     }
   }

@@ -94,12 +94,14 @@ final class MaskTry {
       sent.forEach(request -> request.cancel(false));
     }
     List<Integer> missing = session.missing();
-    member.suspicions.wentWithout(missing);
+    List<Integer> doubtful = new ArrayList<>(missing);
     for (int j = 1; j <= parameters.authorities(); j++) {
       if (isReported(j)) {
         parts.servers().reportedSilent(j);
+        doubtful.add(j);
       }
     }
+    member.suspicions.wentWithout(doubtful);
     return missing.size() <= parameters.maxStandby();
   }
 

@@ -10,10 +10,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * cost nobody anything, and do not slow her down. Thread-safe; times are in nanoseconds.
  */
 final class Pacing {
-  static final long FIRST_GAP = Duration.ofSeconds(1).toNanos();
+  static final long FIRST_GAP = Duration.ofMillis(500).toNanos();
 
   /** The gap stops growing at 32 s. */
-  private static final int MOST_DOUBLINGS = 5;
+  private static final int MOST_DOUBLINGS = 6;
 
   private final int quickTries;
   private long lastStart;

@@ -49,7 +49,7 @@ final class SessionTiming {
 
   /** For the first request on a new connection. {@code hedged} if another is overdue already. */
   static Overdue forHello(long roundTrip, boolean hedged) {
-    return new Overdue(Math.max(1_000 * MS, 4 * roundTrip), Math.max(200 * MS, 4 * roundTrip))
+    return new Overdue(Math.max(500 * MS, 4 * roundTrip), Math.max(200 * MS, 4 * roundTrip))
         .times(hedged ? 2 : 1);
   }
 
