@@ -114,8 +114,8 @@ export class Attempt {
     session.takeOpenReply(openReply);
     this.progress.reached(Stage.opened);
     const masks = await this.fill(key, delivery);
-    if (!visit.intent.isCast && masks.isReported(sealer.authority)) {
-      // Her sealer is slow, and she has time to find a better one.
+    if (masks.isReported(sealer.authority)) {
+      // Her sealer is slow, and a new session costs less than three more of its replies.
       visit.suspicions.failedAsSealer.add(sealer.authority);
       throw new Ended();
     }
@@ -166,6 +166,10 @@ export class Attempt {
     masks.take(delivery);
     const enough = await this.live(masks.askTheRest(this.hello ?? 0));
     this.lastTry = Date.now();
+    const missing = this.session.missing();
+    this.visit.suspicions.doubtful = this.visit.manifest.authorities
+      .map((_, i) => i + 1)
+      .filter((j) => missing.includes(j) || masks.isReported(j));
     if (enough) return masks;
     this.visit.suspicions.tooFewMasks = true;
     throw new Ended();

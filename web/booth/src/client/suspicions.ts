@@ -15,6 +15,8 @@ export class Suspicions {
   tooFewMasks = false;
   /** Rounds so far, from 0. */
   round = 0;
+  /** The authorities that her latest try found reported, or got no mask from. */
+  doubtful: number[] = [];
   private readonly maskFailedAt = new Map<number, number>();
 
   /** `first` is a sealer that she has a connection to already. It was picked at random too. */
@@ -45,7 +47,7 @@ export class Suspicions {
     if (this.tooFewMasks || this.liedInMask.size > maxStandby) return [];
     const unfit = [this.liedInMask, this.liedAsSealer, this.failedAsSealer];
     // One that gave her no mask may have come back since, but it is the last that she tries.
-    const rank = (j: number) => (this.maskFailedAt.has(j) ? 2 : j === this.first ? 0 : 1);
+    const rank = (j: number) => (this.doubtful.includes(j) ? 2 : j === this.first ? 0 : 1);
     return shuffled(times(authorities.length, (i) => i + 1))
       .filter((j) => !unfit.some((set) => set.has(j)))
       .sort((a, b) => rank(a) - rank(b));
