@@ -3,10 +3,10 @@ package org.quorate.audit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
 import org.slf4j.Logger;
@@ -25,7 +25,7 @@ public final class NodeElection {
       return ElectionFolder.openToRepair(folder);
     } catch (IllegalArgumentException | NoSuchFileException damage) {
       LOG.warn("{} Asking the replicas for a good copy.", damage.getMessage());
-      try (Network network = HttpNetwork.client(1);
+      try (Network network = Directory.open(manifest, folder);
           PublicRecord replicas = PublicRecord.replicas(manifest.definition(), network)) {
         ElectionFiles.download(replicas, manifest, folder, Progress.NONE);
       } catch (IOException e) {

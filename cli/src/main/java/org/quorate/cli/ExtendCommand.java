@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.quorate.client.reading.Directory;
 import org.quorate.election.AuthorityKeyring;
-import org.quorate.net.HttpNetwork;
+import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
 import org.quorate.organiser.LaterClose;
 import picocli.CommandLine.Command;
@@ -42,7 +43,7 @@ final class ExtendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Network network = HttpNetwork.client(1)) {
+    try (Network network = Directory.open(ElectionFolder.readManifest(folder.dir), folder.dir)) {
       LaterClose later = new LaterClose(folder.dir, AuthorityKeyring.read(keys), closes, network);
       if (!later.check(Instant.now())) {
         System.out.println("The deadline is " + later.deadline() + " already.");

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.Amender;
 import org.quorate.organiser.Amender.Action;
@@ -58,7 +58,7 @@ final class HelpDeskCommands {
 
     @Override
     public Integer call() throws IOException {
-      try (Network network = HttpNetwork.client(1)) {
+      try (Network network = Directory.open(ElectionFolder.readManifest(folder.dir), folder.dir)) {
         Duration patience = Duration.ofSeconds(seconds);
         return run(
             HelpDesk.of(

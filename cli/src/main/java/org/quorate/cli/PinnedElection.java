@@ -1,7 +1,10 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import org.quorate.client.reading.Directory;
 import org.quorate.client.terminal.PinnedManifest;
+import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Option;
 
@@ -20,6 +23,11 @@ final class PinnedElection {
       paramLabel = "HEX",
       description = "The election id, from the election's public notice. No other is accepted.")
   String id;
+
+  /** A network that knows the folder's notices at once. It learns of any others from the nodes. */
+  Network network(Manifest manifest) throws IOException {
+    return Directory.open(manifest, Path.of(source));
+  }
 
   Manifest manifest() throws IOException {
     return PinnedManifest.load(source, id);

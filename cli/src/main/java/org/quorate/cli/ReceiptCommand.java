@@ -5,12 +5,10 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.terminal.Pasted;
 import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.election.SmallFile;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Command;
@@ -53,7 +51,7 @@ final class ReceiptCommand {
     public Integer call() throws IOException {
       byte[] receipt = Pasted.receipt(SmallFile.readText(file, Pasted.MAX_BYTES));
       Manifest manifest = election.manifest();
-      try (Network network = Directory.of(HttpNetwork.client(1), manifest);
+      try (Network network = election.network(manifest);
           PublicRecord record =
               fromCopy
                   ? PublicRecord.at(election.source)

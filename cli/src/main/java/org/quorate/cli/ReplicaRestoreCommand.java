@@ -6,11 +6,11 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.ElectionFiles;
+import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
 import org.quorate.replica.worker.Part;
@@ -65,7 +65,7 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
     int replica = ReplicaKeyring.read(keys).numberIn(manifest.definition());
     Part part = only == null ? Part.WHOLE : only.part();
     try (PublicRecord copy = PublicRecord.at(from);
-        Network network = HttpNetwork.client(1)) {
+        Network network = Directory.open(manifest, election)) {
       ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
       SignedHead head =
           ReplicaRestore.run(manifest, replica, part, data, copy, network, Progress.to(System.err));

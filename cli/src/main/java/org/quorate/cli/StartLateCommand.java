@@ -3,6 +3,7 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.quorate.client.reading.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.HttpNetwork;
@@ -38,7 +39,7 @@ final class StartLateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(folder.dir);
     ReplicaKeyring own = ReplicaKeyring.read(keys);
-    try (Network network = HttpNetwork.node(own.tls(), 1)) {
+    try (Network network = Directory.open(HttpNetwork.node(own.tls(), 1), manifest, folder.dir)) {
       LateStart start = new LateStart(manifest, own.numberIn(manifest.definition()), network);
       if (!start.isNeeded()) {
         System.out.println("This replica needs no late start. Nothing was done.");

@@ -16,7 +16,6 @@ import org.quorate.client.terminal.BoardNotice;
 import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.TerminalVote;
 import org.quorate.election.SmallFile;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Manifest;
@@ -96,7 +95,7 @@ public final class VoteCommand implements Callable<Integer> {
         answers == null ? null : AnswerText.parse(manifest.parameters().layout(), answers);
     Wording wording = wording(manifest.definition().wordings());
     String code = codeFile == null ? null : SmallFile.readText(codeFile, MAX_CODE_BYTES);
-    try (Network network = HttpNetwork.client(1);
+    try (Network network = election.network(manifest);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
       spec.commandLine().getErr().println(BoardNotice.deadline(manifest, network));

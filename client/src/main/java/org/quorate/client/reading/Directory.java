@@ -94,9 +94,13 @@ public final class Directory extends ForwardingNetwork {
 
   /** A client on the real network, which starts from the notices in an election folder, if any. */
   public static Directory open(Manifest manifest, Path election) throws IOException {
+    return open(HttpNetwork.client(1), manifest, election);
+  }
+
+  public static Directory open(Network inner, Manifest manifest, Path election) throws IOException {
     AddressBook book =
         read(manifest, new AddressBook(manifest.definition()), election.resolve(FILE));
-    return of(HttpNetwork.client(1), manifest, book);
+    return of(inner, manifest, book);
   }
 
   /**
