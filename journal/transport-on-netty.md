@@ -61,6 +61,15 @@ That change has not been shown to help. On four cores (`scripts/measure-overload
 after, in 5 s steps from the burst's start, and no run had drained when it was stopped. The test is too harsh to tell them apart: both were behind at 400 a second, before the burst, and
 the one load generator ran out of files in every run, which itself makes members fail and start again. It needs separate machines.
 
+On separate machines, 27,000 members a second for 10 s did not collapse and drained in about 35 s, but receipts dipped from 16,200 a second to 5,400. The load
+generators were short of CPU and files then, and the servers turned few away, so the cause of the dip is not known.
+
+## After a pause
+
+On separate machines, the 10 s after three paused authorities and three replicas resumed were worse than the pause. A resumed process finds its sockets full of
+work that nobody waits for. It now asks the kernel how old a hello is, and closes one of over 3 s unanswered. For a quarter of a second it also holds each request
+for 20 ms, so that a cancellation further on in the socket is read first. A test shows both; their effect under load has not been measured.
+
 ## Time-outs on slow links
 
 A total time-out fails a healthy download on a slow link. Progress on the request's own stream is not enough either, since its answer

@@ -17,6 +17,9 @@ abstract class Exchange {
   /** A body must arrive whole this soon after its headers. */
   static final Duration BODY_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Time for a loop that has stood still to read what waits in its sockets. */
+  private static final Duration CATCH_UP = Duration.ofMillis(20);
+
   final ServerConnection connection;
   private final Exchanges port;
   private final Connections.Account account;
@@ -114,6 +117,15 @@ abstract class Exchange {
 
   /** The request has arrived whole. */
   void dispatch() {
+    if (connection.hasJustResumed()) {
+      // Its sender's cancellation may be further on in the socket, and then spares the work.
+      EventLoops.after(connection.channel.eventLoop(), CATCH_UP, this::handle);
+    } else {
+      handle();
+    }
+  }
+
+  private void handle() {
     Body read = requestOver();
     if (read != null && !account.closed()) {
       Map<String, String> headers = range == null ? Map.of() : Map.of("range", range);

@@ -2,11 +2,13 @@ package org.quorate.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
@@ -46,16 +48,34 @@ final class HandshakeQueue {
 
   /** Completes with true when the handshake may start, or with false if it never may. */
   Future<Boolean> enter(Channel channel) {
+    if (!channel.isActive()) {
+      // Netty offers a refused hello once more as its connection closes.
+      return loop.newSucceededFuture(false);
+    }
     if (waiting.isEmpty() && startedThisTurn < PER_TURN && !crowded.getAsBoolean()) {
       startedThisTurn++;
       STARTED.increment();
       return loop.newSucceededFuture(true);
     }
+    long waited = waitedInKernel(channel);
+    if (waited > LONGEST.toNanos()) {
+      SHED.increment();
+      return loop.newSucceededFuture(false);
+    }
     Promise<Boolean> admitted = loop.newPromise();
     channel.config().setAutoRead(false);
-    waiting.addLast(new Waiting(System.nanoTime(), channel, admitted));
+    waiting.addLast(new Waiting(System.nanoTime() - waited, channel, admitted));
     schedule();
     return admitted;
+  }
+
+  /**
+   * A process that was paused finds thousands of hellos, whose senders have long gone elsewhere.
+   */
+  private static long waitedInKernel(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
+        : 0;
   }
 
   /** A timer, even of no time, runs only after the loop has looked at its sockets. */

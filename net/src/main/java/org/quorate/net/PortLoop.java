@@ -20,6 +20,9 @@ final class PortLoop {
 
   private static final Duration SWEEP_EVERY = Duration.ofMillis(250);
 
+  /** A sweep that is this late shows a pause of the process. */
+  private static final Duration STALL = Duration.ofSeconds(1);
+
   /** How many of the least recently used connections are searched for an idle one to close. */
   private static final int SEARCHED = 32;
 
@@ -35,6 +38,8 @@ final class PortLoop {
 
   private final Set<ServerConnection> peers = new HashSet<>();
   private boolean sweeping;
+  private long sweepDue;
+  private long resumedAt = System.nanoTime() - STALL.toNanos();
   private boolean closed;
 
   PortLoop(EventLoop loop, Exchanges exchanges, ServerKeys keys, ConnectionLimit limit) {
@@ -102,11 +107,22 @@ final class PortLoop {
   private void sweepLater() {
     if (!sweeping && !(strangers.isEmpty() && peers.isEmpty())) {
       sweeping = true;
+      sweepDue = System.nanoTime() + SWEEP_EVERY.toNanos();
       EventLoops.after(loop, SWEEP_EVERY, this::sweep);
     }
   }
 
+  /** Whether this loop has just stood still, so that what it reads now may be long out of date. */
+  boolean hasJustResumed() {
+    long now = System.nanoTime();
+    if (sweeping && now - sweepDue > STALL.toNanos()) {
+      resumedAt = now;
+    }
+    return now - resumedAt < SWEEP_EVERY.toNanos();
+  }
+
   private void sweep() {
+    var _ = hasJustResumed();
     sweeping = false;
     sweepLater();
     long now = System.nanoTime();

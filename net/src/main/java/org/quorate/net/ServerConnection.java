@@ -70,6 +70,10 @@ final class ServerConnection {
     return port.exchanges;
   }
 
+  boolean hasJustResumed() {
+    return port.hasJustResumed();
+  }
+
   Caller caller() {
     return caller;
   }

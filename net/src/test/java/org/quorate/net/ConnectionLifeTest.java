@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -138,6 +139,66 @@ class ConnectionLifeTest {
     crowd.forEach(call -> call.exceptionally(_ -> null).join());
     assertTrue(served.get() > 1);
     assertTrue(served.get() <= 2 + (System.nanoTime() - start) / 2_000_000, served + " served");
+  }
+
+  /** With one thread and no key, a network's timers and its port share a loop. */
+  private static void pauseWhile(Network network, Runnable meanwhile) {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    network.after(
+        Duration.ZERO,
+        () -> {
+          paused.complete(null);
+          resumed.join();
+        });
+    paused.join();
+    try {
+      meanwhile.run();
+    } finally {
+      resumed.complete(null);
+    }
+  }
+
+  @Test
+  void aServerThatWasPausedSkipsCancelledRequestsAndOldHellos() {
+    assumeTrue(EventLoops.EPOLL);
+    AtomicInteger handled = new AtomicInteger();
+    try (Network paused = HttpNetwork.client(1)) {
+      Endpoint to =
+          at(paused.listen(open, _ -> Response.text(200, "" + handled.incrementAndGet()).now()));
+      ask(client, to);
+      List<ClientScope> crowd = Stream.generate(client::withOwnConnections).limit(200).toList();
+      List<CompletableFuture<Response>> patient = new ArrayList<>();
+      pauseWhile(
+          paused,
+          () -> {
+            patient.add(client.send(to, GET, PATIENT));
+            // Short of the time after which a silent connection is replaced.
+            Duration brief = Duration.ofMillis(300);
+            Stream.generate(() -> client.send(to, GET, brief))
+                .limit(100)
+                .toList()
+                .forEach(call -> assertThrows(CompletionException.class, call::join));
+            LockSupport.parkNanos(Duration.ofMillis(1200).toNanos());
+          });
+      assertEquals("2", patient.getFirst().join().text());
+      assertEquals("3", ask(client, to));
+
+      patient.clear();
+      pauseWhile(
+          paused,
+          () -> {
+            crowd.forEach(member -> patient.add(member.send(to, GET, PATIENT)));
+            // The second timer runs once every hello has been written, and they have grown old.
+            CompletableFuture<Void> old = new CompletableFuture<>();
+            client.after(
+                Duration.ofMillis(500),
+                () -> client.after(Duration.ofMillis(3500), () -> old.complete(null)));
+            old.join();
+          });
+      patient.forEach(call -> call.exceptionally(_ -> null).join());
+      assertTrue(handled.get() < 3 + 50, handled + " handled");
+    }
   }
 
   @Test

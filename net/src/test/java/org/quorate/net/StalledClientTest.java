@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,6 +218,15 @@ class StalledClientTest {
     assertEquals(before, honestConnection(to));
   }
 
+  /** The CPU time of the network's loop, once it has done its earlier work. */
+  private static long cpuOf(Network network) {
+    CompletableFuture<Long> nanos = new CompletableFuture<>();
+    network.after(
+        Duration.ZERO,
+        () -> nanos.complete(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()));
+    return nanos.join();
+  }
+
   @Test
   void aFullConnectionThatFailsEndsEveryStreamAtLittleCost() {
     Endpoint to = serve(_ -> Response.text(200, "").now());
@@ -226,18 +236,21 @@ class StalledClientTest {
     CompletableFuture<Void> resumed = new CompletableFuture<>();
     pause(server, resumed);
     try {
+      long start = cpuOf(stalled);
       // More than the sockets buffer.
       Request large = Request.post("/", new byte[4000]);
       var calls = Stream.generate(() -> own.send(to, large, PATIENT)).limit(8000).toList();
-      pause(stalled, CompletableFuture.completedFuture(null));
+      long sent = cpuOf(stalled);
       assertTrue(calls.stream().noneMatch(CompletableFuture::isDone));
       own.close();
-      // Each failed write told to each stream would be 64 million calls, and 7 s or more.
       CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
           .exceptionally(_ -> null)
-          .orTimeout(5, TimeUnit.SECONDS)
           .join();
       assertTrue(calls.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+      // Each failed write told to each stream would be 64 million calls, where sending took 8,000.
+      long ending = cpuOf(stalled) - sent;
+      assertTrue(
+          ending < 10 * (sent - start), ending + " ns to end, " + (sent - start) + " to send");
     } finally {
       resumed.complete(null);
     }

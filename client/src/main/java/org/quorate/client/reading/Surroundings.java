@@ -15,13 +15,13 @@ public final class Surroundings {
   /** The health of a public address. It also exports the certificate's expiry. */
   public static Supplier<Health> of(
       String address, @Nullable PublicCertificate certificate, BoardWatch board, Metrics metrics) {
+    metrics.gauge(
+        "quorate.certificate.expiry.seconds",
+        "When the public certificate expires, in Unix time; NaN without one",
+        () -> certificate == null ? Double.NaN : (double) certificate.expires().getEpochSecond());
     if (certificate == null) {
       return board::health;
     }
-    metrics.gauge(
-        "quorate.certificate.expiry.seconds",
-        "When the public certificate expires, in Unix time",
-        () -> certificate.expires().getEpochSecond());
     Health atStart = certificate.health(address, Instant.now());
     if (!atStart.ready()) {
       LoggerFactory.getLogger(Surroundings.class)
