@@ -28,7 +28,8 @@ three authorities and three replicas resuming from a pause gave 7.9 s. Our readi
 were trusted too soon, fell behind again, and made every voter who retried them at Cast wait.
 
 In the same run three authorities that were slow by 300 ms gave a p99 of 1.6 s, as members kept them as sealers. A slow
-server cannot tell that it is slow, so its peers now tell it. While `t` do, it sends voters elsewhere.
+server cannot tell that it is slow, so its peers now tell it. While `t` do, it sends nine voters in ten elsewhere. It sent all at first,
+until a model review showed that three liars and a few one-way links could then shut every honest server.
 
 ## In a booth
 

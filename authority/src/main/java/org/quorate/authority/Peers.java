@@ -42,6 +42,9 @@ final class Peers {
   /** Once the others trust it again, a server under load takes ever more voters for this long. */
   static final long RAMP = Duration.ofSeconds(5).toNanos();
 
+  /** Never none, or three liars and some bad links could shut every honest server for good. */
+  static final double LEAST_WELCOME = 0.1;
+
   /** How long that stands. Frames or probes follow each other much sooner. */
   private static final long SHEDDING_STANDS = Duration.ofMillis(1500).toNanos();
 
@@ -156,7 +159,7 @@ final class Peers {
   }
 
   /**
-   * The share of new voters that this server should take. It is none while t others report its
+   * The share of new voters that this server should take. It is small while t others report its
    * authority, since a slow server cannot tell by itself, and voters would leave it anyway.
    */
   double welcome() {
@@ -212,9 +215,9 @@ final class Peers {
     long reports = foundSilentAt.values().stream().filter(at -> now - at < SHEDDING_STANDS).count();
     if (reports >= self.parameters().threshold()) {
       reportedAt = now;
-      welcome = 0;
+      welcome = LEAST_WELCOME;
     } else {
-      welcome = underLoad ? Math.min(1, (double) (now - reportedAt) / RAMP) : 1;
+      welcome = underLoad ? Math.clamp((double) (now - reportedAt) / RAMP, LEAST_WELCOME, 1) : 1;
     }
   }
 

@@ -209,7 +209,8 @@ class RelayTest {
       long until = uptime.get() + Duration.ofSeconds(1).toNanos();
       watchUntil(_ -> uptime.get() > until);
     }
-    assertEquals(503, get("/ready").status());
+    long welcomed = IntStream.range(0, 1000).filter(_ -> get("/ready").status() == 200).count();
+    assertTrue(welcomed > 0 && welcomed < 200, "few, but never none: " + welcomed);
 
     network.handlers.putAll(calm);
     long back = uptime.get();
