@@ -41,6 +41,7 @@ class QuickStartTest {
     }
     LauncherTest.write(release.resolve("lib/classes.list"), "");
     LauncherTest.write(release.resolve("lib/one.jar"), "one");
+    Files.createDirectory(release.resolve("lab"));
     LauncherTest.write(dir.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
     LauncherTest.write(dir.resolve("jdk/lib/modules"), "");
     LauncherTest.write(
