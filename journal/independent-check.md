@@ -10,6 +10,7 @@ A [fifth pass](#the-fifth-pass) at `424969e` added the browser, slow readers and
 of which two were open at that commit, and again no wrong tally, lost ballot or fork.
 A [sixth pass](#the-sixth-pass) at `c72807f` found those two closed. One scenario failed, for a fault in the harness.
 A [seventh pass](#the-seventh-pass) at `c91e3e6` passed every scenario. One finding, about an old page, remains.
+An [eighth pass](#the-eighth-pass), on version 2, has a new harness that is in the repository. It found two faults.
 
 ## Method
 
@@ -324,9 +325,66 @@ connections a second, of 150 requests each, across the close of 3,932 ballots. A
 
 The share also applies to bodies that are arriving. That was read, and the new test does not cover it.
 
+## The eighth pass
+
+The earlier harness was lost, and the protocol had changed. An eighth model that wrote none of Quorate wrote a new one,
+[`quorate drill independent`](../docs/drills.md#the-independent-check), so that anyone can repeat it. This too is
+model-reviewed. It covers the five promises and the new entries, and repeats none of the floods, browsers or liars above.
+
+### Design
+
+| choice | instead of | why |
+|---|---|---|
+| Set-up, amendments, closing and restoring by the real commands | The drill's in-process election | It costs about 20 s a scenario, and it is how finding 1 showed. |
+| The judge reads the manifest, heads and entries from the specification, with the JDK's SHA-256 and Ed25519 | The product's decoders | A shared misreading would pass. |
+| Proofs are computed from the final log, and compared | Climbing each path | One comparison also shows that the head is a prefix of that log. |
+| Every recorded reply is judged | Only the client's verdicts | No node lies here, so one false 422 is a fault even if the client outvotes it. |
+| Scenarios wait up to 60 s for each thing that must happen | Limits on waits | It must be sound on a busy machine. It therefore says nothing of speed. |
+
+Voters use the product's client and transport. The early order and the wrong opening are signed with the product's code, and
+ballots' proofs are verified only by `quorate audit`. `PromiseCheckTest` spoils a sound recording in 36 ways, and each must
+break the right promise.
+
+| promise | check |
+|---|---|
+| 1 | Every receipt proves the posted bytes in the final log, under a quorum's signatures. Every logged ballot has one. None is given without a quorum, or for a ballot posted after the grace. |
+| 2 | Every head from a node or in a receipt is a prefix of the final log, every consistency proof is right, and all replicas end with that log. |
+| 3 | One ballot for a credential, and for a person whose code was replaced. No device posts two. Every refusal is true, and everyone gets a final answer. |
+| 4 | No close, opening or count shows before the officer's order or the log's deadline. An order below the minimum turnout is refused, then and later. |
+| 5 | Each authority's count, and `result.json`, equal the members' own answers. Three right openings and a wrong one give none, and its signer is excluded. |
+| Amendments | The log has exactly those that the registrar was told of, also when her command was killed and run again. |
+
+### Findings
+
+| | fault | state |
+|---|---|---|
+| 1 | **`election define` refused a valid file** when spare codes took the roll past a power of two: 18 questions and 16,200 members, with default settings. It asked for a change to `answers_per_lane`, which the file did not set. | Fixed in `2e62832` |
+| 2 | **One flipped bit in each replica's `stretches` was not repaired.** The bits were at different places of one stretch, so no peer had a whole copy. All four replicas stayed `damaged` for the 60 s that the check waits, and `status` said that the board had no replica, while receipts flowed. A restart on those disks recovered, since `chain` still held the stretch. By reading, it would not have once `chain` had been rewritten. | @STATE@ |
+
+Two smaller things were reported too. In the zone UTC, reports print each time twice. A request that meets a damaged
+block of the roll logs a stack trace, which made 122 to 361 of them on each node.
+
+### What was run
+
+@RUNS@
+
+### What went wrong in the check
+
+- It expected the word "minimum" in the refusal of an early close, which says "needs 1000 ballots".
+- When a scenario stopped early, the log was copied while members still voted, so later receipts looked like a fork. The log
+  now comes to rest first.
+- At a load average of 160, an election that was open for 30 s ended before its nodes were healthy, and the judge called that
+  close early. It now knows the deadline, and set-up allows more time when making the keys was slow.
+
+### Not covered by this pass
+
+Lying nodes, partitions and power loss. Organisations of several processes, notices, two registrars, and elections of version 1.
+Logs long enough for `chain` to be rewritten or a segment to be deleted. Damaged tables. A quorum put back from old copies. Clocks
+that drift, or that jump near the deadline. Browsers, overload and all of the cryptography, so promise 4 is checked only in what nodes publish.
+
 ## Not covered
 
-By any pass:
+By the first seven passes:
 
 - Power loss. SIGKILL keeps the page cache, so a missing sync would not show here.
 - More than f lying replicas, and so a real fork and the authorities' halt. Partitions in which both sides keep
