@@ -10,7 +10,8 @@ A [fifth pass](#the-fifth-pass) at `424969e` added the browser, slow readers and
 of which two were open at that commit, and again no wrong tally, lost ballot or fork.
 A [sixth pass](#the-sixth-pass) at `c72807f` found those two closed. One scenario failed, for a fault in the harness.
 A [seventh pass](#the-seventh-pass) at `c91e3e6` passed every scenario. One finding, about an old page, remains.
-An [eighth pass](#the-eighth-pass), on version 2, has a new harness that is in the repository. It found two faults.
+An [eighth pass](#the-eighth-pass), on version 2, has a new harness that is in the repository. It found two faults,
+both fixed, and no wrong tally, lost ballot or fork.
 
 ## Method
 
@@ -359,20 +360,38 @@ break the right promise.
 | | fault | state |
 |---|---|---|
 | 1 | **`election define` refused a valid file** when spare codes took the roll past a power of two: 18 questions and 16,200 members, with default settings. It asked for a change to `answers_per_lane`, which the file did not set. | Fixed in `2e62832` |
-| 2 | **One flipped bit in each replica's `stretches` was not repaired.** The bits were at different places of one stretch, so no peer had a whole copy. All four replicas stayed `damaged` for the 60 s that the check waits, and `status` said that the board had no replica, while receipts flowed. A restart on those disks recovered, since `chain` still held the stretch. By reading, it would not have once `chain` had been rewritten. | @STATE@ |
+| 2 | **One flipped bit in each replica's `stretches` was not repaired.** The bits were at different places of one stretch, so no peer had a whole copy. All four replicas stayed `damaged` for the 60 s that the check waits, and `status` said that the board had no replica, while receipts flowed. A restart on those disks recovered, since `chain` still held the stretch. By reading, it would not have once `chain` had been rewritten. | Fixed in `7379bbb`. The same scenario damaged that stretch on all four again, and they were healthy 8 s later. |
 
-Two smaller things were reported too. In the zone UTC, reports print each time twice. A request that meets a damaged
-block of the roll logs a stack trace, which made 122 to 361 of them on each node.
+Two smaller things were reported, and are open. In the zone UTC, reports print each time twice. A request that meets a damaged
+block of the roll logs a stack trace, up to 361 of them on one node.
 
 ### What was run
 
-@RUNS@
+The last run of each scenario, one at a time, on 32 shared cores at load averages of about 25 to 85. **All eleven passed**, with 30,952
+ballots and 536,223 recorded requests. Their times add up to 905 s. No whole pass was made on one commit, or on an idle machine.
+
+| commit | scenario | replicas | ballots | seconds |
+|---|---|---|---|---|
+| `2e48db8` | `crashes` | 10 | 4,767 | 115 |
+| | `extension` | 4 | 3,581 | 113 |
+| | `lost-disks` | 7 | 2,276 | 83 |
+| | `empty-quorum` | 4 | 2,784 | 73 |
+| | `amendments` | 4 | 1,927 | 58 |
+| | `deadline` | 4 | 2,199 | 79 |
+| `7379bbb` | `damaged-disks` | 4 | 2,483 | 65 |
+| | `damaged-at-start` | 4 | 1,626 | 54 |
+| | `clocks` | 4 | 6,966 | 150 |
+| | `few-authorities` | 4 | 1,087 | 63 |
+| | `early-close` | 4 | 1,256 | 52 |
+
+Finding 1 stopped four scenarios at set-up, whose roll still crosses a power of two. Until it was fixed they ran once with 15,000
+members, and that run showed finding 2. The two damage scenarios were one at that time, and were split so that neither hides the other.
 
 ### What went wrong in the check
 
 - It expected the word "minimum" in the refusal of an early close, which says "needs 1000 ballots".
 - When a scenario stopped early, the log was copied while members still voted, so later receipts looked like a fork. The log
-  now comes to rest first.
+  now comes to rest first. No scenario has failed since, so that path has not been run.
 - At a load average of 160, an election that was open for 30 s ended before its nodes were healthy, and the judge called that
   close early. It now knows the deadline, and set-up allows more time when making the keys was slow.
 
