@@ -33,3 +33,4 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
+| [review-of-version-2](review-of-version-2.md) | What a model review of version 2 found, and what it left out |
