@@ -5,32 +5,107 @@ Figures here are those of their day. The current ones are in [performance](../do
 
 Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later versions are measured against it.
 
+*Kestrel* is the election that Quorate is sized for: 4.2 million members, 18 questions, and 9,000 ballots a second at the peak.
+
+## The protocol
+
 | file | subject |
 |---|---|
 | [ballot-protocol](ballot-protocol.md) | How a ballot is shared, proven and sealed, and the pitfalls that became tests |
+| [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
+| [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
+| [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
+| [amendments](amendments.md) | Replacing codes in the log, and two registrars |
+| [one-log](one-log.md) | Why a board that loses its disks begins no second log |
+| [closing-by-clock](closing-by-clock.md) | Five ways to close by the clock, and how an extension wins after an outage |
 | [group-arithmetic](group-arithmetic.md) | A ristretto255 of our own, shaped for batches |
 | [scalar-against-vector](scalar-against-vector.md) | What the Vector API gains, and its traps |
-| [consensus-choice](consensus-choice.md) | Simplex, with dead leaders skipped early |
-| [restart-recovery](restart-recovery.md) | How a replica rejoins without trusting its disk, and what makes a cold restart slow |
-| [simulator](simulator.md) | What seeded faults found in consensus and the sequencer |
-| [record-and-receipts](record-and-receipts.md) | The tree, heads, receipts and fork evidence |
-| [reading-the-log](reading-the-log.md) | Following the log from replicas that may lie |
-| [booth-batching-and-overload](booth-batching-and-overload.md) | How an authority batches requests, and whom it refuses |
-| [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
+
+## Casting and counting
+
+| file | subject |
+|---|---|
+| [relay](relay.md) | One connection for a member: her sealer carries her masks |
+| [silent-authorities](silent-authorities.md) | Going without an authority, with no time-out for each voter |
 | [retries-and-hedging](retries-and-hedging.md) | The client's retries, and the collapse that shaped them |
-| [voting-in-a-browser](voting-in-a-browser.md) | The voter's side in a page, with never a second ballot |
-| [set-up-by-files](set-up-by-files.md) | Set-up with no dealer or service, and reading member lists |
-| [roll-and-tables](roll-and-tables.md) | Holding the roll and tables of millions of members |
-| [audit](audit.md) | Streaming a whole audit, and records spoiled to test it |
-| [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
-| [drills](drills.md) | How drills check, lie and scale, and what they found |
-| [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
-| [batch-size-against-wait](batch-size-against-wait.md) | The replicas' pace, and when a slower one waits less |
-| [one-machine-limit](one-machine-limit.md) | What limits one machine, the baseline, and a connection for each voter |
+| [booth-batching-and-overload](booth-batching-and-overload.md) | How an authority batches requests, and whom it refuses |
+| [prepared-sessions](prepared-sessions.md) | What a seal costs, and what can be done before she arrives |
+| [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
+| [counting-cost](counting-cost.md) | Why larger batches do not help a counter, and skipping proofs does |
+
+## The board
+
+| file | subject |
+|---|---|
+| [consensus-choice](consensus-choice.md) | Simplex, with dead leaders skipped early |
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
-| [kestrel-on-many-machines](kestrel-on-many-machines.md) | From a p99 of 905 ms to 245, power loss, and 30,000 a second |
+| [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
+| [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
+| [ordering-without-certificates](ordering-without-certificates.md) | Two hops saved for more CPU: built, measured and reverted |
+| [passing-over-slow-replicas](passing-over-slow-replicas.md) | Getting round slow workers, verifiers and leaders |
+| [stale-answers-and-echoes](stale-answers-and-echoes.md) | Asking a quorum before saying "not yet", and holding back echoed ballots |
+| [restart-recovery](restart-recovery.md) | How a replica rejoins without trusting its disk, and what makes a cold restart slow |
+
+## Storage and the record
+
+| file | subject |
+|---|---|
+| [record-and-receipts](record-and-receipts.md) | The tree, heads, receipts and fork evidence |
+| [one-rule-for-heads](one-rule-for-heads.md) | Making four readers accept the same signatures |
+| [settled-history](settled-history.md) | Stretches and bundles, so that a long election stays small |
+| [bit-rot](bit-rot.md) | Finding and repairing damage without cutting a log |
+| [roll-and-tables](roll-and-tables.md) | Holding the roll and tables of millions of members |
+| [reading-the-log](reading-the-log.md) | Following the log from replicas that may lie |
+| [slow-links](slow-links.md) | Downloads that fill a thin link and do not time out on it |
+| [audit](audit.md) | Streaming a whole audit, and records spoiled to test it |
+
+## Running nodes
+
+| file | subject |
+|---|---|
+| [transport-on-netty](transport-on-netty.md) | The transport's rewrite, its costs, and overload at the socket |
 | [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
-| [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
+| [honest-health](honest-health.md) | How a node learns that it is cut off, halted or on the wrong election |
+| [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
+| [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
+
+## The voting page
+
+| file | subject |
+|---|---|
+| [voting-in-a-browser](voting-in-a-browser.md) | The voter's side in a page, with never a second ballot |
+| [one-device](one-device.md) | Double taps, second tabs and shared devices |
+| [page-on-a-phone](page-on-a-phone.md) | What runs in the worker, and how a slow phone is timed |
+| [site-after-the-close](site-after-the-close.md) | Showing the result and checking receipts once the nodes are off |
+
+## Organising
+
+| file | subject |
+|---|---|
+| [set-up-by-files](set-up-by-files.md) | Set-up with no dealer or service |
+| [set-up-by-a-coordinator](set-up-by-a-coordinator.md) | A mailbox that is trusted for nothing |
+| [member-lists](member-lists.md) | Telling members from footers and twins, and never dropping a row |
+| [time-zones](time-zones.md) | Shipping zone rules that are newer than the JDK's |
+| [sending-mail](sending-mail.md) | Mail that is never sent twice |
+| [new-user-trial](new-user-trial.md) | What went wrong when the docs were followed from the start |
+
+## Load and speed
+
+| file | subject |
+|---|---|
+| [honest-load](honest-load.md) | A load that is as hard as members at home |
+| [one-machine-limit](one-machine-limit.md) | What limits one machine, the baseline, and a connection for each voter |
+| [kestrel-on-many-machines](kestrel-on-many-machines.md) | Voters in booths: from a p99 of 905 ms to 245, power loss, and 30,000 a second |
+| [home-on-many-machines](home-on-many-machines.md) | Voters at home at the peak, with faults and overload |
+
+## Structure and checks
+
+| file | subject |
+|---|---|
+| [modules](modules.md) | How the code is divided, and what is written twice on purpose |
+| [simulator](simulator.md) | What seeded faults found in consensus and the sequencer |
+| [drills](drills.md) | How drills check, lie and scale, and what they found |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
+| [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
-| [review-of-version-2](review-of-version-2.md) | What a model review of version 2 found, and what it left out |
+| [review-of-version-2](review-of-version-2.md) | The faults and weakened tests that a model's review found, and what it left unread |
