@@ -26,10 +26,15 @@ p99 in ms from a post to its receipt, with three of ten replicas failing. The re
 
 "Before" has the client's part already. Under the simulator's eight lies the p99 was 19 to 51 ms.
 
+When three replicas came back after 20 s at 5,000 a second, the p99 was 142 ms for 5 s, against 58. In a whole drill at 600
+voters a second it was 107, 93 and 87 ms under `echo`, `bad-parent` and `slow-leader`, and 119 ms without.
+
 ## Wrong guesses
 
 - **"Each replica can pass over whom it likes, since giving up is always safe."** It is safe, but with three slow
   replicas all seven others are needed to finalize. One that wrongly gave up delayed the commit, which made the next leader
   look slow, and the p99 stayed at 66 ms. Opinions now travel in the status, and take effect when more than f agree.
 - **"A late proposal that is notarized clears its leader."** That was 0.2.0's rule, and a slow leader was never passed over.
+- **"Only rounds wait for a time-out."** In seed 27856 a wiped replica asked a peer that had just died for blocks, and waited
+  2 s, half of a time-out that earlier faults had grown. It now moves on when its source falls silent.
 - **"A server need try only f + 1 replicas."** With three silent and the fourth busy, it waits out their 12 s. One run showed such a wait.

@@ -14,6 +14,8 @@ final class Fetcher {
   /** Time for a chunk on a link of 1 Mbit/s. */
   private static final long MOST_PATIENCE_MS = 2000;
 
+  private static final long SILENT_WAIT_MS = 400;
+
   private final int[] others;
   private final BlockTree tree;
   private final Peers peers;
@@ -46,7 +48,7 @@ final class Fetcher {
       askAt = now + FIRST_WAIT_MS;
     }
     wanted = absent;
-    if (effects.due(askAt, now)) {
+    if (effects.due(Math.min(askAt, sourceLostAt()), now)) {
       if (!keepSource) {
         chooseSource(now);
       }
@@ -59,9 +61,17 @@ final class Fetcher {
         patience = Math.min(2 * wait, MOST_PATIENCE_MS);
       }
       askAt = now + wait;
-      effects.due(askAt, now);
+      effects.due(Math.min(askAt, sourceLostAt()), now);
       effects.send(others[source], new Fetch(tree.committed().round(), absent));
     }
+  }
+
+  /** A time-out that has grown long is not waited out for a source that has fallen silent. */
+  private long sourceLostAt() {
+    boolean owed = (unanswered & (1L << others[source])) != 0 && askAt - askedAt > SILENT_WAIT_MS;
+    return owed
+        ? Math.max(askedAt + SILENT_WAIT_MS, pacemaker.silentAt(others[source]))
+        : Timing.NEVER;
   }
 
   /** Moves to the next peer that is talking, and that is ahead if this replica is behind. */

@@ -20,6 +20,12 @@ class SimulatorTest {
     assertTrue(runs.stream().anyMatch(run -> run.liars() > 1 && run.disksLost() > 0));
   }
 
+  /** In this run a wiped replica asks for blocks from a peer that has just died. */
+  @Test
+  void aLongTimeoutIsNotWaitedOutForADeadSource() {
+    assertTrue(Chaos.run(27_856).healedMs() < 3000);
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRun() {
     for (long seed = 0; seed < 10; seed++) {
