@@ -27,7 +27,7 @@ sound is stepped over whole, and only a bad length starts a search.
 
 ## The roll and the tables
 
-A block of 64 entries was hashed once and trusted afterwards. The issue was first read as "check again before blaming anyone", but blame has many
+A block of 64 entries was hashed once and trusted afterwards. The first idea was "check again before blaming anyone", but blame has many
 shapes: a halt, a penalty, a final refusal, a lost session. Never returning a wrong entry needs one place. Hashing the block at each lookup is 127
 hashes, a sixth of verifying a ballot, so a CRC taken when the block was hashed stands in for it. A failed lookup is an error of this node and no verdict, so the batch
 that met it is tried again, here or elsewhere.

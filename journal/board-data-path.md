@@ -1,7 +1,7 @@
 # How ballots reach the log
 
 Ten replicas must each verify and store 9,000 ballots a second, 20 MB/s, while up to three lie. The
-starting design spreads batches apart from ordering. These are the first choices made within it. [Who verifies](who-verifies.md) and
+board spreads batches apart from ordering them. These are the first choices made within that. [Who verifies](who-verifies.md) and
 [when batches leave](batch-size-against-wait.md) have changed since.
 
 ## What proves that a batch is safe

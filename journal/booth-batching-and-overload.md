@@ -64,7 +64,7 @@ authority nothing more, and the replicas refuse for themselves.
 
 ## The nonce
 
-Opens have since [lost their nonce](relay.md#where-we-left-the-starting-design).
+Opens have since [lost their nonce](relay.md#where-we-left-the-first-sketch).
 
 A nonce that rotates on a timer makes a retry wait for the next one. Here each nonce is a rising tick with
 a MAC, and the server keeps only each member's last tick, so a new nonce is always at hand. A full table

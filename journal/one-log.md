@@ -16,7 +16,7 @@ A joining replica still counts itself after the recovery grace. Otherwise one wi
 board that 0.2.0 kept running. `StartTest` has the case that the mark on disk is for: three empty replicas fetch an old prefix
 from a fourth, restart, are even given the late start, and stay unready.
 
-## Beyond the design
+## Added while building
 
 - **Authorities' signatures on a scheduled close name a head too.** With only the deadline signed, the public close entry could be
   replayed into a second log just as the officer's order was. It costs 40 bytes a signer.

@@ -4,7 +4,7 @@
 
 A member at home opened about twelve TLS connections: seven authorities and several replicas. A handshake
 costs a server 435 to 560 µs, more than a mask and a verification together. On 130 server cores that
-design kept up at 4,500 voters a second and collapsed at 6,000. The starting design, from two model
+design kept up at 4,500 voters a second and collapsed at 6,000. The first sketch, which had two model
 reviews, was to let the sealer carry everything. This entry records where we left it, and why.
 [spec/casting.md](../docs/spec/casting.md) has the result.
 
@@ -24,9 +24,9 @@ it is ML-KEM, in the JDK's intrinsics. Each authority meets each key once, so th
 A booth's connections stand and are pinned, so it pays for neither. It asks directly, unwrapped, and takes
 the sealer's own mask in the open.
 
-## Where we left the starting design
+## Where we left the first sketch
 
-| the design said | we built | why |
+| the sketch said | we built | why |
 |---|---|---|
 | The sealer passes her signed request on | It passes her index, `E` and her keys | See below |
 | Reports of silence count in her first attempt only | They count in her first round, unless they would leave too few fresh slots | A voter whose sealer died would otherwise pay a time-out for each silent authority, in just the case that the reports are for. Three liars and a bad link are still a test |
