@@ -1,6 +1,6 @@
 # A review of version 2
 
-A model that wrote none of the code read the changes since 0.2.0 (f9da2a5) against their design notes. It looked for
+A model that wrote none of the code read the changes since 0.2.0 (f9da2a5) against the rules that they were meant to keep. It looked for
 lost ballots, wrong tallies, leaked votes, receipts for a coercer, and ways for `f` replicas or three authorities to
 stop a member. So this is model-reviewed, and no person has audited it. The faults below were found by reading, and
 their times are worked out from the constants, not measured.
