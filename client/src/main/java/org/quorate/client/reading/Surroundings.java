@@ -17,8 +17,11 @@ public final class Surroundings {
       String address, @Nullable PublicCertificate certificate, BoardWatch board, Metrics metrics) {
     metrics.gauge(
         "quorate.certificate.expiry.seconds",
-        "When the public certificate expires, in Unix time; NaN without one",
-        () -> certificate == null ? Double.NaN : (double) certificate.expires().getEpochSecond());
+        "When the public certificate expires, in Unix time; +Inf if there is none",
+        () ->
+            certificate == null
+                ? Double.POSITIVE_INFINITY
+                : (double) certificate.expires().getEpochSecond());
     if (certificate == null) {
       return board::health;
     }
