@@ -41,15 +41,6 @@ unlock_builds() {
   trap - EXIT
 }
 
-# The names of the classes that nodes load, for quick-start.sh. Without them, nodes start slower.
-list_classes() {
-  "$JAVA_HOME/bin/java" "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" \
-    -XX:DumpLoadedClassList="$1/classes.list" -cp "$1/*:$1/lab/*" org.quorate.lab.command.ClassTour \
-    >"$BUILDS/class-tour.log" 2>&1 </dev/null && return
-  rm -f "$1/classes.list"
-  echo "quorate: nodes of this build will start more slowly; see $BUILDS/class-tour.log" >&2
-}
-
 build_into() {
   echo "quorate: building (the first build also downloads libraries)" >&2
   rm -rf "$home"/cli/target/{lib,quorate-cli-*.jar} "$home"/lab/target/quorate-lab-*.jar "$BUILDS/partial"
@@ -59,7 +50,7 @@ build_into() {
   cp "$home"/cli/target/quorate-cli-*.jar "$BUILDS/partial"
   mkdir "$BUILDS/partial/lab"
   cp "$home"/lab/target/quorate-lab-*.jar "$BUILDS/partial/lab"
-  list_classes "$BUILDS/partial"
+  cp "$home/cli/src/main/classes.list" "$BUILDS/partial"
   mkdir "$BUILDS/partial/cache" # now, since the folder's time of change says which build is newest
   touch "$BUILDS/partial"
   mv "$BUILDS/partial" "$1"

@@ -33,6 +33,7 @@ class LauncherTest {
       write(checkout.resolve(script), Files.readString(Path.of("..", script)));
     }
     write(checkout.resolve("pom.xml"), "");
+    write(checkout.resolve("cli/src/main/classes.list"), "");
     write(checkout.resolve("cli/src/main/Main.java"), "one");
     write(dir.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
     write(dir.resolve("jdk/bin/javac"), "");

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -20,8 +19,8 @@ import org.quorate.lab.fixture.PortBlock;
 import org.quorate.organiser.ElectionResult;
 
 /**
- * Runs the shell blocks of the docs on setting up and of the walk-through, changing only their
- * ports and their waits.
+ * Runs the shell blocks of the docs on setting up and of the walk-through on a release, changing
+ * only their ports and their waits.
  */
 class WalkThroughTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
@@ -78,7 +77,8 @@ class WalkThroughTest {
             .directory(work.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());
-    bash.environment().put("PATH", commandUnderTest() + ":" + System.getenv("PATH"));
+    bash.environment().put("PATH", releaseWithoutTheLab() + ":" + System.getenv("PATH"));
+    bash.environment().put("JAVA_OPTS", "-Xmx512m");
     Process process = bash.start();
     try {
       boolean ended = process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES);
@@ -91,20 +91,19 @@ class WalkThroughTest {
     }
   }
 
-  /** A folder with a {@code quorate} that runs the classes under test. */
-  private Path commandUnderTest() throws IOException {
-    Path bin = Files.createDirectory(dir.resolve("bin"));
-    Files.writeString(
-        bin.resolve("quorate"),
+  /** Builds a release, unpacks it and deletes its lab, as an operator may. Returns its folder. */
+  private Path releaseWithoutTheLab() throws IOException, InterruptedException {
+    Path release = Files.createDirectory(dir.resolve("release"));
+    String script =
         """
-        #!/bin/sh
-        exec '%s/bin/java' --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \\
-          --add-modules=jdk.incubator.vector -Xmx512m -cp '%s' org.quorate.cli.Main "$@"
-        """
-            .formatted(System.getProperty("java.home"), System.getProperty("java.class.path")));
-    Files.setPosixFilePermissions(
-        bin.resolve("quorate"), PosixFilePermissions.fromString("rwx------"));
-    return bin;
+        archive=$(../scripts/release "$1") && cd "$1" &&
+          tar --strip-components=1 -xzf "$archive" && rm -r lab
+        """;
+    ProcessBuilder bash = new ProcessBuilder("bash", "-c", script, "bash", release.toString());
+    Process process = bash.redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    assertEquals(0, process.waitFor(), output);
+    return release;
   }
 
   private static String replaceOnce(String script, String old, String replacement) {

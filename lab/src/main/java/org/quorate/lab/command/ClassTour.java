@@ -7,7 +7,7 @@ import org.quorate.cli.Main;
 import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.Miniature;
 
-/** Loads the classes that a restarting node needs. The build runs it, and has the JVM list them. */
+/** Loads the classes that a restarting node needs. scripts/list-classes has the JVM list them. */
 public final class ClassTour {
   private ClassTour() {}
 
