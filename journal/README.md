@@ -106,6 +106,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [simulator](simulator.md) | What seeded faults found in consensus and the sequencer |
 | [drills](drills.md) | How drills check, lie and scale, and what they found |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
+| [test-schedule](test-schedule.md) | Running the suite's parts side by side |
+| [reproducible-release](reproducible-release.md) | The same archive from the same commit, and the committed class list |
 | [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
 | [review-of-version-2](review-of-version-2.md) | The faults and weakened tests that a model's review found, and what it left unread |
