@@ -8,4 +8,11 @@
   </parent>
   <artifactId>quorate-consensus</artifactId>
   <description>The Byzantine consensus state machine</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

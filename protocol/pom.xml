@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
+      <artifactId>quorate-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
       <artifactId>quorate-group</artifactId>
       <version>${project.version}</version>
     </dependency>

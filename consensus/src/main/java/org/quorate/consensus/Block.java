@@ -1,5 +1,8 @@
 package org.quorate.consensus;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's proposal for one round. Consensus never looks inside the payload. */
@@ -16,9 +19,9 @@ public final class Block implements Message {
 
   /** Takes the payload without copying it. */
   public Block(long round, BlockId parent, byte[] payload) {
-    Decoder.require(
+    Require.that(
         round > parent.round() && round <= BlockId.MAX_ROUND, "a block must follow its parent");
-    Decoder.require(payload.length <= MAX_PAYLOAD_BYTES, "the payload is too large");
+    Require.that(payload.length <= MAX_PAYLOAD_BYTES, "the payload is too large");
     this.round = round;
     this.parent = parent;
     this.payload = payload;
@@ -40,9 +43,9 @@ public final class Block implements Message {
   /** Hashes the block on first use, so replaying and serving history hash nothing. */
   public BlockId id() {
     if (id == null) {
-      Encoder out = new Encoder();
+      ByteWriter out = new ByteWriter();
       write(out);
-      id = new BlockId(round, Digest.hash("quorate/block/1", out.toBytes()));
+      id = new BlockId(round, Digest.hash("quorate/block/1", out.bytes()));
     }
     return id;
   }
@@ -52,13 +55,13 @@ public final class Block implements Message {
   }
 
   @Override
-  public void write(Encoder out) {
+  public void write(ByteWriter out) {
     parent.write(out.u64(round));
-    out.bytes(payload);
+    out.countedBytes(payload);
   }
 
-  static Block read(Decoder in) {
-    return new Block(in.u64(), BlockId.read(in), in.bytes(MAX_PAYLOAD_BYTES));
+  static Block read(ByteReader in) {
+    return new Block(in.u64(), BlockId.read(in), in.countedBytes(MAX_PAYLOAD_BYTES));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.quorate.consensus;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /** Names a block. With the zero digest it names a round's dummy block. */
 public record BlockId(long round, Digest digest) {
   /** The parent of the first block. */
@@ -9,18 +13,18 @@ public record BlockId(long round, Digest digest) {
   public static final long MAX_ROUND = 1L << 62;
 
   public BlockId {
-    Decoder.require(round >= 0 && round <= MAX_ROUND, "the round is out of range");
+    Require.that(round >= 0 && round <= MAX_ROUND, "the round is out of range");
   }
 
   public static BlockId dummy(long round) {
     return new BlockId(round, Digest.ZERO);
   }
 
-  void write(Encoder out) {
-    out.u64(round).digest(digest);
+  void write(ByteWriter out) {
+    out.u64(round).raw(digest.bytes());
   }
 
-  static BlockId read(Decoder in) {
-    return new BlockId(in.u64(), in.digest());
+  static BlockId read(ByteReader in) {
+    return new BlockId(in.u64(), Digest.of(in.bytes32()));
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.consensus;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +16,16 @@ public record History(List<Block> blocks, @Nullable QuorumCertificate finalizati
   }
 
   @Override
-  public void write(Encoder out) {
-    out.list(blocks, Block::write).flag(finalization != null);
+  public void write(ByteWriter out) {
+    out.countedList(blocks, Block::write).flag(finalization != null);
     if (finalization != null) {
       finalization.write(out);
     }
   }
 
   /** Reads what {@link #write} wrote, or throws {@link IllegalArgumentException}. */
-  public static History read(Decoder in) {
-    List<Block> blocks = in.list(Integer.MAX_VALUE, Block::read);
+  public static History read(ByteReader in) {
+    List<Block> blocks = in.countedList(Integer.MAX_VALUE, Block::read);
     return new History(blocks, in.flag() ? QuorumCertificate.read(in) : null);
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import org.quorate.base.Require;
 import java.util.stream.IntStream;
 
 /** Quorum arithmetic for replicas numbered 1 to {@code size}. */
@@ -8,7 +9,7 @@ public record Membership(int size) {
   public static final int MAX_SIZE = 63;
 
   public Membership {
-    Decoder.require(size >= 1 && size <= MAX_SIZE, "a board has 1 to 63 replicas");
+    Require.that(size >= 1 && size <= MAX_SIZE, "a board has 1 to 63 replicas");
   }
 
   /** Returns f, the most replicas that may crash or lie. */

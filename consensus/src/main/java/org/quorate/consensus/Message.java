@@ -1,15 +1,18 @@
 package org.quorate.consensus;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * What replicas send each other and keep in their journals. The link names the sender, so only
  * votes, which are passed on in certificates, carry signatures.
  */
 public sealed interface Message permits Block, Vote, QuorumCertificate, Status, Fetch, History {
   /** Writes the fields, without the type. */
-  void write(Encoder out);
+  void write(ByteWriter out);
 
   /** Writes the type and the fields. */
-  static void writeTagged(Message message, Encoder out) {
+  static void writeTagged(Message message, ByteWriter out) {
     out.u8(
         switch (message) {
           case Block _ -> 1;
@@ -23,7 +26,7 @@ public sealed interface Message permits Block, Vote, QuorumCertificate, Status, 
   }
 
   /** Reads what {@link #writeTagged} wrote, or throws {@link IllegalArgumentException}. */
-  static Message readTagged(Decoder in) {
+  static Message readTagged(ByteReader in) {
     return switch (in.u8()) {
       case 1 -> Block.read(in);
       case 2 -> Vote.read(in);

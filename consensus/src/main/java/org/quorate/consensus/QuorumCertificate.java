@@ -1,5 +1,7 @@
 package org.quorate.consensus;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 
 /** A quorum of like votes: a notarization, a nullification or a finalization. */
@@ -27,15 +29,15 @@ public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<Signed> si
   }
 
   @Override
-  public void write(Encoder out) {
-    out.fixed(Vote.statement(kind, subject))
-        .list(signatures, (signed, to) -> to.u8(signed.replica()).fixed(signed.signature()));
+  public void write(ByteWriter out) {
+    out.raw(Vote.statement(kind, subject))
+        .countedList(signatures, (signed, to) -> to.u8(signed.replica()).raw(signed.signature()));
   }
 
-  static QuorumCertificate read(Decoder in) {
+  static QuorumCertificate read(ByteReader in) {
     return new QuorumCertificate(
         Vote.Kind.read(in),
         BlockId.read(in),
-        in.list(Membership.MAX_SIZE, from -> new Signed(from.u8(), from.fixed(Signatures.BYTES))));
+        in.countedList(Membership.MAX_SIZE, from -> new Signed(from.u8(), from.raw(Signatures.BYTES))));
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import org.quorate.base.Require;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.BlockTree.Chain;
@@ -27,8 +28,8 @@ public final class Simplex {
   public record Config(
       int self, Membership members, Signatures signatures, Timing timing, long incarnation) {
     public Config {
-      Decoder.require(members.contains(self), "this replica is not a member");
-      Decoder.require(incarnation > 0, "the incarnation must be positive");
+      Require.that(members.contains(self), "this replica is not a member");
+      Require.that(incarnation > 0, "the incarnation must be positive");
     }
   }
 
@@ -112,7 +113,7 @@ public final class Simplex {
 
   /** Takes a message from another replica, whose identity the link has proved. */
   public void receive(int from, Message message, long now) {
-    Decoder.require(from != self && members.contains(from), "the sender is not a peer");
+    Require.that(from != self && members.contains(from), "the sender is not a peer");
     switch (message) {
       case Block block -> receiveProposal(from, block, now);
       case Vote vote -> {

@@ -1,5 +1,8 @@
 package org.quorate.consensus;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * The heartbeat. It asks for what the sender lacks, and tells a starting replica how far things
  * have gone. Nothing in it is believed without a certificate, except what it says of the sender.
@@ -36,12 +39,12 @@ public record Status(
   }
 
   @Override
-  public void write(Encoder out) {
+  public void write(ByteWriter out) {
     out.u64(incarnation).u64(echo).u64(round).u64(committed).u64(missing);
     out.u64(abstainsThrough).flag(idle).u64(slowLeaders);
   }
 
-  static Status read(Decoder in) {
+  static Status read(ByteReader in) {
     return new Status(
         in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.flag(), in.u64());
   }

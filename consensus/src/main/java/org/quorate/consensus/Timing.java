@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import org.quorate.base.Require;
 import java.time.Duration;
 
 /**
@@ -19,9 +20,9 @@ public record Timing(long paceMs, long timeoutMs, long beatMs, long idleBeatMs, 
   public static final long NEVER = Long.MAX_VALUE / 4;
 
   public Timing {
-    Decoder.require(paceMs >= 0 && graceMs >= 0 && beatMs > 0, "a wait is negative");
-    Decoder.require(idleBeatMs >= beatMs, "the idle beat must be no faster than the beat");
-    Decoder.require(
+    Require.that(paceMs >= 0 && graceMs >= 0 && beatMs > 0, "a wait is negative");
+    Require.that(idleBeatMs >= beatMs, "the idle beat must be no faster than the beat");
+    Require.that(
         timeoutMs >= 2 * Math.max(paceMs, beatMs),
         "the time-out must be at least twice the pace and twice the beat");
   }

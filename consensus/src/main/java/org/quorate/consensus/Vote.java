@@ -1,5 +1,8 @@
 package org.quorate.consensus;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 
 /** The sender's signed vote in one round. */
@@ -21,14 +24,14 @@ public record Vote(Kind kind, BlockId subject, byte[] signature) implements Mess
       this.code = code;
     }
 
-    static Kind read(Decoder in) {
+    static Kind read(ByteReader in) {
       return in.oneOf(BY_CODE);
     }
   }
 
   public Vote {
     checkSubject(kind, subject);
-    Decoder.require(signature.length == Signatures.BYTES, "a signature has 64 bytes");
+    Require.that(signature.length == Signatures.BYTES, "a signature has 64 bytes");
   }
 
   public static Vote sign(Kind kind, BlockId subject, Signatures signatures) {
@@ -37,23 +40,23 @@ public record Vote(Kind kind, BlockId subject, byte[] signature) implements Mess
 
   /** Returns the bytes that a vote's signature covers. */
   public static byte[] statement(Kind kind, BlockId subject) {
-    Encoder out = new Encoder().u8(kind.code);
+    ByteWriter out = new ByteWriter().u8(kind.code);
     subject.write(out);
-    return out.toBytes();
+    return out.bytes();
   }
 
   static void checkSubject(Kind kind, BlockId subject) {
-    Decoder.require(
+    Require.that(
         (kind == Kind.NULLIFY) == subject.digest().equals(Digest.ZERO),
         "nullify votes, and no others, name the dummy block");
   }
 
   @Override
-  public void write(Encoder out) {
-    out.fixed(statement(kind, subject)).fixed(signature);
+  public void write(ByteWriter out) {
+    out.raw(statement(kind, subject)).raw(signature);
   }
 
-  static Vote read(Decoder in) {
-    return new Vote(Kind.read(in), BlockId.read(in), in.fixed(Signatures.BYTES));
+  static Vote read(ByteReader in) {
+    return new Vote(Kind.read(in), BlockId.read(in), in.raw(Signatures.BYTES));
   }
 }

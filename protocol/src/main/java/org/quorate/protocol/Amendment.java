@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.quorate.group.VerifyingKey;
 
@@ -40,16 +42,14 @@ public record Amendment(int revoke, int activate) {
   /** Reads an amendment, and checks that every registrar signed it for this election. */
   public static Amendment decode(Manifest manifest, PublicFiles files, byte[] entry) {
     Definition definition = manifest.definition();
-    return Reader.whole(
-        Format.AMENDMENT,
-        entry,
+    return Format.AMENDMENT.read(entry,
         in -> {
           Amendment amendment = read(in);
           if (definition.registrars() == 0) {
             throw new IllegalArgumentException("this election's roll cannot be amended");
           }
           for (int k = 1; k <= definition.registrars(); k++) {
-            amendment.verify(manifest, files, k, in.signature());
+            amendment.verify(manifest, files, k, FieldCodec.signature(in));
           }
           return amendment;
         });
@@ -57,7 +57,7 @@ public record Amendment(int revoke, int activate) {
 
   /** Reads the indexes alone. That is enough for an entry that the board has certified. */
   public static Amendment claimed(byte[] entry) {
-    return read(Reader.of(Format.AMENDMENT, entry));
+    return read(Format.AMENDMENT.reader(entry));
   }
 
   static LogEvent event(byte[] entry) {
@@ -87,15 +87,15 @@ public record Amendment(int revoke, int activate) {
     return manifest.statement(unsigned().bytes());
   }
 
-  private static Amendment read(Reader in) {
+  private static Amendment read(ByteReader in) {
     return new Amendment(in.flag() ? in.u32() : NONE, in.flag() ? in.u32() : NONE);
   }
 
-  private Writer unsigned() {
-    return write(write(Writer.of(Format.AMENDMENT), revoke), activate);
+  private ByteWriter unsigned() {
+    return write(write(Format.AMENDMENT.writer(), revoke), activate);
   }
 
-  private static Writer write(Writer out, int index) {
+  private static ByteWriter write(ByteWriter out, int index) {
     return index == NONE ? out.u8(0) : out.u8(1).u32(index);
   }
 }

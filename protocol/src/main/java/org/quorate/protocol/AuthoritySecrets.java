@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +46,7 @@ public final class AuthoritySecrets {
   }
 
   public static AuthoritySecrets decode(byte[] bytes) {
-    return Reader.whole(
-        Format.AUTHORITY_SECRETS,
-        bytes,
+    return Format.AUTHORITY_SECRETS.read(bytes,
         in ->
             new AuthoritySecrets(
                 key(in), in.flag() ? new Masking(key(in), key(in), in.raw(SEED_BYTES)) : null));
@@ -54,7 +54,7 @@ public final class AuthoritySecrets {
 
   /** Returns the secrets in the clear, for a file that only their owner can read. */
   public byte[] encode() {
-    Writer out = Writer.of(Format.AUTHORITY_SECRETS).raw(signing.encode());
+    ByteWriter out = Format.AUTHORITY_SECRETS.writer().raw(signing.encode());
     if (masking == null) {
       return out.u8(0).bytes();
     }
@@ -131,7 +131,7 @@ public final class AuthoritySecrets {
     return SigningKey.of(Scalar.random(random));
   }
 
-  private static SigningKey key(Reader in) {
+  private static SigningKey key(ByteReader in) {
     return SigningKey.decode(in.bytes32());
   }
 }

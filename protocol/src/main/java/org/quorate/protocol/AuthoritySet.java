@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Collection;
 import java.util.List;
 
@@ -7,11 +9,11 @@ import java.util.List;
 final class AuthoritySet {
   private AuthoritySet() {}
 
-  static List<Integer> read(Parameters parameters, Reader in) {
+  static List<Integer> read(Parameters parameters, ByteReader in) {
     return ascending(in, in.list(in.u8(), _ -> parameters.checkAuthority(in.u8())));
   }
 
-  static List<Integer> ascending(Reader in, List<Integer> authorities) {
+  static List<Integer> ascending(ByteReader in, List<Integer> authorities) {
     for (int i = 1; i < authorities.size(); i++) {
       if (authorities.get(i) <= authorities.get(i - 1)) {
         throw in.malformed("its authorities are not in ascending order");
@@ -20,7 +22,7 @@ final class AuthoritySet {
     return authorities;
   }
 
-  static Writer write(Writer out, Collection<Integer> authorities) {
+  static ByteWriter write(ByteWriter out, Collection<Integer> authorities) {
     out.u8(authorities.size());
     authorities.stream().sorted().forEach(out::u8);
     return out;

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.quorate.group.Scalar;
 
@@ -24,9 +25,7 @@ public record Ballot(
 
   /** Reads a ballot entry, with no curve arithmetic. */
   public static Ballot decode(Parameters parameters, byte[] entry) {
-    return Reader.whole(
-        Format.BALLOT,
-        entry,
+    return Format.BALLOT.read(entry,
         in -> {
           SessionName name = SessionName.read(parameters, in);
           Ballot ballot =
@@ -36,11 +35,11 @@ public record Ballot(
                   name.id(),
                   Slot.readAll(parameters, in, true),
                   FirstMove.read(in),
-                  in.scalars(parameters.authorities() * parameters.lanes()),
-                  in.scalar(),
+                  FieldCodec.scalars(in, parameters.authorities() * parameters.lanes()),
+                  FieldCodec.scalar(in),
                   Responses.read(parameters, in),
-                  in.signature());
-          var _ = in.signature();
+                  FieldCodec.signature(in));
+          var _ = FieldCodec.signature(in);
           return ballot;
         });
   }
@@ -72,8 +71,8 @@ public record Ballot(
   }
 
   byte[] unsigned() {
-    Writer out = Slot.writeAll(name().write(Writer.of(Format.BALLOT)), slots, true);
-    out.raw(first.points()).scalars(shares).scalar(tau);
+    ByteWriter out = Slot.writeAll(name().write(Format.BALLOT.writer()), slots, true);
+    out.raw(first.points()).raw(FieldCodec.encode(shares)).raw(tau.encode());
     return responses.write(out).raw(seal).bytes();
   }
 }

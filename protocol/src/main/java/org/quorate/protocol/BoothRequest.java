@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * A voter's request to an authority, signed whole with her credential. It names its recipient, step
  * and session, so it is of no use anywhere else. Decoding does not authenticate it.
@@ -26,9 +29,7 @@ public record BoothRequest(
 
   /** Reads a request with no curve arithmetic, so that a server can shed it cheaply. */
   public static BoothRequest decode(Parameters parameters, byte[] bytes) {
-    return Reader.whole(
-        Format.REQUEST,
-        bytes,
+    return Format.REQUEST.read(bytes,
         in -> {
           if (bytes.length > maxBytes(parameters)) {
             throw in.malformed("it is longer than " + maxBytes(parameters) + " bytes");
@@ -39,7 +40,7 @@ public record BoothRequest(
               parameters.checkMember(in.u32()),
               in.bytes32(),
               in.raw(in.remaining() - Sizes.SIGNATURE),
-              in.signature());
+              FieldCodec.signature(in));
         });
   }
 
@@ -58,12 +59,12 @@ public record BoothRequest(
     return new Signed.Draft(key, write(step, recipient, key.member(), session, body).bytes());
   }
 
-  private static Writer write(Step step, int recipient, int member, byte[] session, byte[] body) {
-    Writer out = Writer.of(Format.REQUEST).u8(step.code).u8(recipient).u32(member);
+  private static ByteWriter write(Step step, int recipient, int member, byte[] session, byte[] body) {
+    ByteWriter out = Format.REQUEST.writer().u8(step.code).u8(recipient).u32(member);
     return out.raw(session).raw(body);
   }
 
-  private static Step step(Reader in) {
+  private static Step step(ByteReader in) {
     int code = in.u8();
     for (Step step : Step.values()) {
       if (step.code == code) {

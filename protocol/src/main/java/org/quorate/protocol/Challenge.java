@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.group.Schnorr;
@@ -16,7 +17,7 @@ public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
   }
 
   static Challenge of(Manifest manifest, SessionName name, List<Slot> slots, FirstMove first) {
-    Writer input = name.write(Label.CHALLENGE.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.CHALLENGE.begin().raw(manifest.idBytes()));
     byte[] digest = Hashes.hash(Slot.writeAll(input, slots, false).raw(first.points()));
     Parameters parameters = manifest.parameters();
     List<Scalar> drawn =
@@ -36,7 +37,7 @@ public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
 
   /** What the sealer signs: all that the challenge hashed, and the responses. */
   byte[] sealStatement(Manifest manifest, Responses responses) {
-    Writer out = new Writer(Format.SEAL_REPLY.typicalBytes()).raw(manifest.idBytes()).raw(digest);
+    ByteWriter out = new ByteWriter(Format.SEAL_REPLY.typicalBytes()).raw(manifest.idBytes()).raw(digest);
     return responses.write(out).bytes();
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -26,7 +28,7 @@ public sealed interface Close {
 
     @Override
     public byte[] encode(Manifest manifest) {
-      Writer out = Writer.of(Format.SIGNED_CLOSE).u8(0).u64(deadline.toEpochMilli());
+      ByteWriter out = Format.SIGNED_CLOSE.writer().u8(0).u64(deadline.toEpochMilli());
       signatures.forEach(signature -> signature.write(out));
       return out.bytes();
     }
@@ -46,8 +48,8 @@ public sealed interface Close {
   record Ordered(Instant time, TreeHead head, byte[] signature) implements Close {
     @Override
     public byte[] encode(Manifest manifest) {
-      Writer out = Writer.of(Format.SIGNED_CLOSE).u8(1).u64(time.toEpochMilli());
-      return out.head(head).raw(signature).bytes();
+      ByteWriter out = Format.SIGNED_CLOSE.writer().u8(1).u64(time.toEpochMilli());
+      return out.raw(FieldCodec.encode(head)).raw(signature).bytes();
     }
 
     @Override
@@ -69,7 +71,7 @@ public sealed interface Close {
   record Version1(byte @Nullable [] order) implements Close {
     @Override
     public byte[] encode(Manifest manifest) {
-      Writer out = Writer.of(Format.CLOSE).raw(manifest.idBytes());
+      ByteWriter out = Format.CLOSE.writer().raw(manifest.idBytes());
       return (order == null ? out.u8(0) : out.u8(1).raw(order)).bytes();
     }
 
@@ -109,19 +111,19 @@ public sealed interface Close {
   /** Reads a close entry of this election, and checks its signatures but not its heads. */
   static Close decode(Manifest manifest, byte[] entry) {
     return manifest.definition().version() == 1
-        ? Reader.whole(Format.CLOSE, entry, in -> readVersion1(manifest, in))
-        : Reader.whole(Format.SIGNED_CLOSE, entry, in -> read(manifest, in));
+        ? Format.CLOSE.read(entry, in -> readVersion1(manifest, in))
+        : Format.SIGNED_CLOSE.read(entry, in -> read(manifest, in));
   }
 
-  private static Close read(Manifest manifest, Reader in) {
+  private static Close read(Manifest manifest, ByteReader in) {
     boolean byOfficer = in.flag();
-    Instant time = in.instant();
+    Instant time = FieldCodec.instant(in);
     if (!byOfficer) {
       return new Scheduled(
           time,
           Signers.readThreshold(manifest, in, one -> CloseSignature.read(manifest, time, one)));
     }
-    Ordered order = new Ordered(time, in.head(), in.signature());
+    Ordered order = new Ordered(time, FieldCodec.head(in), FieldCodec.signature(in));
     checkOrder(
         manifest,
         Label.ORDER,
@@ -130,14 +132,14 @@ public sealed interface Close {
     return order;
   }
 
-  private static Close readVersion1(Manifest manifest, Reader in) {
+  private static Close readVersion1(Manifest manifest, ByteReader in) {
     if (!Arrays.equals(in.bytes32(), manifest.idBytes())) {
       throw in.malformed("it is for another election");
     }
     if (!in.flag()) {
       return new Version1(null);
     }
-    byte[] order = in.signature();
+    byte[] order = FieldCodec.signature(in);
     checkOrder(manifest, Label.CLOSE, manifest.idBytes(), order);
     return new Version1(order);
   }

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.time.Instant;
 import org.quorate.tlog.TreeHead;
 
@@ -19,11 +21,11 @@ public record CloseSignature(int authority, Instant deadline, TreeHead head, byt
 
   /** Reads one, and checks that its authority signed it for this election. */
   public static CloseSignature decode(Manifest manifest, byte[] bytes) {
-    return Reader.whole(Format.CLOSE_SIGNATURE, bytes, in -> read(manifest, in.instant(), in));
+    return Format.CLOSE_SIGNATURE.read(bytes, in -> read(manifest, FieldCodec.instant(in), in));
   }
 
-  static CloseSignature read(Manifest manifest, Instant deadline, Reader in) {
-    CloseSignature read = new CloseSignature(in.u8(), deadline, in.head(), in.signature());
+  static CloseSignature read(Manifest manifest, Instant deadline, ByteReader in) {
+    CloseSignature read = new CloseSignature(in.u8(), deadline, FieldCodec.head(in), FieldCodec.signature(in));
     byte[] statement = statement(manifest, deadline, read.head);
     Signers.verify(manifest, read.authority, Label.DEADLINE, statement, read.signature);
     return read;
@@ -31,15 +33,15 @@ public record CloseSignature(int authority, Instant deadline, TreeHead head, byt
 
   @Override
   public byte[] encode() {
-    return write(Writer.of(Format.CLOSE_SIGNATURE).u64(deadline.toEpochMilli())).bytes();
+    return write(Format.CLOSE_SIGNATURE.writer().u64(deadline.toEpochMilli())).bytes();
   }
 
-  Writer write(Writer out) {
-    return out.u8(authority).head(head).raw(signature);
+  ByteWriter write(ByteWriter out) {
+    return out.u8(authority).raw(FieldCodec.encode(head)).raw(signature);
   }
 
   /** What an authority or the officer signs, each under a label of its own. */
   static byte[] statement(Manifest manifest, Instant time, TreeHead head) {
-    return manifest.statement(new Writer().u64(time.toEpochMilli()).head(head).bytes());
+    return manifest.statement(new ByteWriter().u64(time.toEpochMilli()).raw(FieldCodec.encode(head)).bytes());
   }
 }

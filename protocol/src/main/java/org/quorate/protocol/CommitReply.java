@@ -8,7 +8,7 @@ public sealed interface CommitReply {
   record Accepted(FirstMove first, byte[] n) implements CommitReply {
     @Override
     public byte[] encode() {
-      return Writer.of(Format.COMMIT_REPLY).u8(0).raw(first.points()).raw(n).bytes();
+      return Format.COMMIT_REPLY.writer().u8(0).raw(first.points()).raw(n).bytes();
     }
   }
 
@@ -16,17 +16,15 @@ public sealed interface CommitReply {
   record Mismatch(Scalar k) implements CommitReply {
     @Override
     public byte[] encode() {
-      return Writer.of(Format.COMMIT_REPLY).u8(1).scalar(k).bytes();
+      return Format.COMMIT_REPLY.writer().u8(1).raw(k.encode()).bytes();
     }
   }
 
   /** Its size is the same in every election; the parameters keep all replies' decoders alike. */
   static CommitReply decode(Parameters parameters, byte[] bytes) {
-    return Reader.<CommitReply>whole(
-        Format.COMMIT_REPLY,
-        bytes,
+    return Format.COMMIT_REPLY.<CommitReply>read(bytes,
         in ->
-            in.flag() ? new Mismatch(in.scalar()) : new Accepted(FirstMove.read(in), in.bytes32()));
+            in.flag() ? new Mismatch(FieldCodec.scalar(in)) : new Accepted(FirstMove.read(in), in.bytes32()));
   }
 
   byte[] encode();

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Arrays;
 import java.util.List;
 import org.quorate.group.Scalar;
@@ -15,14 +17,14 @@ record CommitRequest(
     List<Slot> slots, List<byte[]> residues, FirstMove first, byte[] challengeHash) {
 
   static CommitRequest decode(Parameters parameters, byte[] body) {
-    return Reader.field(
+    return ByteReader.whole(
         "commit",
         body,
         in -> {
           List<Slot> slots = Slot.readAll(parameters, in, false);
           return new CommitRequest(
               slots,
-              in.list(Slot.countFresh(slots), Reader::bytes32),
+              in.list(Slot.countFresh(slots), ByteReader::bytes32),
               FirstMove.read(in),
               in.bytes32());
         });
@@ -35,12 +37,12 @@ record CommitRequest(
   }
 
   static byte[] hashChallenge(Manifest manifest, SessionName name, Scalar c, byte[] salt) {
-    Writer input = name.write(Label.VOTER_CHALLENGE.begin().raw(manifest.idBytes()));
-    return Arrays.copyOf(Hashes.hash(input.scalar(c).raw(salt)), Sizes.HASH);
+    ByteWriter input = name.write(Label.VOTER_CHALLENGE.begin().raw(manifest.idBytes()));
+    return Arrays.copyOf(Hashes.hash(input.raw(c.encode()).raw(salt)), Sizes.HASH);
   }
 
   byte[] encode() {
-    Writer out = Slot.writeAll(new Writer(Format.REQUEST.typicalBytes()), slots, false);
+    ByteWriter out = Slot.writeAll(new ByteWriter(Format.REQUEST.typicalBytes()), slots, false);
     return out.raw(residues).raw(first.points()).raw(challengeHash).bytes();
   }
 }

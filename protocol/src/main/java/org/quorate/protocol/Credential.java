@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,7 +90,7 @@ public final class Credential {
     byte[] bytes = TypedCode.parse(typed);
     if (bytes[0] >= 0) {
       Credential credential =
-          Reader.field(
+          ByteReader.whole(
               "code",
               Arrays.copyOf(bytes, bytes.length - CHECK_BYTES),
               in -> new Credential(in.u32(), in.raw(SECRET_BYTES)));
@@ -144,7 +146,7 @@ public final class Credential {
   private byte[] tiedTo(Manifest manifest) {
     byte[] check =
         Hashes.hash(Label.CODE_CHECK.begin().raw(manifest.idBytes()).u32(member).raw(secret));
-    return new Writer(TypedCode.BYTES)
+    return new ByteWriter(TypedCode.BYTES)
         .u32(member)
         .raw(secret)
         .raw(Arrays.copyOf(check, CHECK_BYTES))

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.time.Duration;
 import java.time.Instant;
 import org.quorate.protocol.Definition.Authority;
@@ -11,7 +13,7 @@ final class DefinitionCodec {
   private DefinitionCodec() {}
 
   static byte[] encode(Definition definition) {
-    Writer out = Writer.of(Format.DEFINITION, definition.version()).text(definition.title());
+    ByteWriter out = Format.DEFINITION.writer(definition.version()).text(definition.title());
     out.u16(definition.questions().size());
     definition.questions().forEach(out::text);
     out.u8(definition.threshold()).u8(definition.answersPerLane()).u32(definition.members());
@@ -34,13 +36,11 @@ final class DefinitionCodec {
   }
 
   static Definition decode(byte[] bytes) {
-    return Reader.whole(
-        Format.DEFINITION,
-        bytes,
+    return Format.DEFINITION.read(bytes,
         in ->
             new Definition(
                 in.text(),
-                in.list(in.u16(), Reader::text),
+                in.list(in.u16(), ByteReader::text),
                 in.u8(),
                 in.u8(),
                 in.u32(),
@@ -52,11 +52,11 @@ final class DefinitionCodec {
                 in.flag() ? in.bytes32() : null,
                 in.list(in.u8(), DefinitionCodec::authority),
                 in.list(in.u8(), DefinitionCodec::replica),
-                in.version(),
-                in.version() > 1 ? Terms.read(in) : Terms.NONE));
+                bytes[0],
+                bytes[0] > 1 ? Terms.read(in) : Terms.NONE));
   }
 
-  private static void write(Writer out, Authority authority) {
+  private static void write(ByteWriter out, Authority authority) {
     AuthorityKeys keys = authority.keys();
     out.text(authority.name()).raw(keys.signing()).raw(keys.standby()).raw(keys.session());
     out.raw(authority.pin()).u8(authority.servers().size());
@@ -64,23 +64,23 @@ final class DefinitionCodec {
     out.text(authority.counter());
   }
 
-  private static Authority authority(Reader in) {
+  private static Authority authority(ByteReader in) {
     return new Authority(
         in.text(),
         new AuthorityKeys(in.bytes32(), in.bytes32(), in.bytes32()),
         in.bytes32(),
-        in.list(in.u8(), Reader::text),
+        in.list(in.u8(), ByteReader::text),
         in.text());
   }
 
-  private static void write(Writer out, Replica replica) {
+  private static void write(ByteWriter out, Replica replica) {
     out.text(replica.name()).raw(replica.signingKey()).raw(replica.logKey());
     out.raw(replica.cosignerKey()).raw(replica.pin()).u8(replica.workers().size());
     replica.workers().forEach(worker -> out.text(worker.address()).text(worker.peerAddress()));
     out.text(replica.sequencer());
   }
 
-  private static Replica replica(Reader in) {
+  private static Replica replica(ByteReader in) {
     return new Replica(
         in.text(),
         in.bytes32(),

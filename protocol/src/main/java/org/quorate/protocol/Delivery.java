@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -16,9 +18,7 @@ public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[
   /** Reads the reply to a request of this step. */
   public static Delivery decode(Parameters parameters, BoothRequest.Step step, byte[] bytes) {
     boolean open = step == BoothRequest.Step.OPEN;
-    return Reader.whole(
-        open ? Format.OPEN_DELIVERY : Format.DELIVERY,
-        bytes,
+    return (open ? Format.OPEN_DELIVERY : Format.DELIVERY).read(bytes,
         in -> {
           byte[] openReply = open ? in.raw(in.u16()) : new byte[0];
           SortedMap<Integer, byte[]> notes = new TreeMap<>();
@@ -40,10 +40,10 @@ public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[
   }
 
   public byte[] encode() {
-    Writer out =
+    ByteWriter out =
         openReply.length == 0
-            ? Writer.of(Format.DELIVERY)
-            : Writer.of(Format.OPEN_DELIVERY).u16(openReply.length).raw(openReply);
+            ? Format.DELIVERY.writer()
+            : Format.OPEN_DELIVERY.writer().u16(openReply.length).raw(openReply);
     out.u8(notes.size());
     notes.forEach((authority, note) -> out.u8(authority).u16(note.length).raw(note));
     return out.u16(standby.length).raw(standby).bytes();

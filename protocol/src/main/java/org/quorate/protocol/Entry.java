@@ -50,7 +50,7 @@ public final class Entry {
    * @throws IllegalArgumentException if the entry does not begin as a ballot
    */
   public static int member(byte[] ballotEntry) {
-    return Reader.of(Format.BALLOT, ballotEntry).u32();
+    return Format.BALLOT.reader(ballotEntry).u32();
   }
 
   /**
@@ -59,6 +59,6 @@ public final class Entry {
    * @throws IllegalArgumentException if the entry does not begin as an opening
    */
   public static int authority(byte[] openingEntry) {
-    return Reader.of(Format.OPENING, openingEntry).u8();
+    return Format.OPENING.reader(openingEntry).u8();
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.time.Instant;
 import java.util.List;
 
@@ -16,11 +17,9 @@ public record Extension(Instant deadline, List<ExtensionSignature> signatures) {
 
   /** Reads an extension, and checks that t authorities signed it for this election. */
   public static Extension decode(Manifest manifest, byte[] entry) {
-    return Reader.whole(
-        Format.EXTENSION,
-        entry,
+    return Format.EXTENSION.read(entry,
         in -> {
-          Instant deadline = in.instant();
+          Instant deadline = FieldCodec.instant(in);
           return new Extension(
               deadline,
               Signers.readThreshold(
@@ -29,11 +28,11 @@ public record Extension(Instant deadline, List<ExtensionSignature> signatures) {
   }
 
   static LogEvent event(byte[] entry) {
-    return new LogEvent.Extended(Reader.of(Format.EXTENSION, entry).instant().toEpochMilli());
+    return new LogEvent.Extended(FieldCodec.instant(Format.EXTENSION.reader(entry)).toEpochMilli());
   }
 
   public byte[] encode() {
-    Writer out = Writer.of(Format.EXTENSION).u64(deadline.toEpochMilli());
+    ByteWriter out = Format.EXTENSION.writer().u64(deadline.toEpochMilli());
     signatures.forEach(signature -> signature.write(out));
     return out.bytes();
   }

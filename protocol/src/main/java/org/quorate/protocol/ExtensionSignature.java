@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.time.Instant;
 
 /** One authority's part of an {@link Extension}. */
@@ -16,11 +18,11 @@ public record ExtensionSignature(int authority, Instant deadline, byte[] signatu
 
   /** Reads one, and checks that its authority signed it for this election. */
   public static ExtensionSignature decode(Manifest manifest, byte[] bytes) {
-    return Reader.whole(Format.EXTENSION_SIGNATURE, bytes, in -> read(manifest, in.instant(), in));
+    return Format.EXTENSION_SIGNATURE.read(bytes, in -> read(manifest, FieldCodec.instant(in), in));
   }
 
-  static ExtensionSignature read(Manifest manifest, Instant deadline, Reader in) {
-    ExtensionSignature read = new ExtensionSignature(in.u8(), deadline, in.signature());
+  static ExtensionSignature read(Manifest manifest, Instant deadline, ByteReader in) {
+    ExtensionSignature read = new ExtensionSignature(in.u8(), deadline, FieldCodec.signature(in));
     Signers.verify(
         manifest, read.authority, Label.EXTENSION, statement(manifest, deadline), read.signature);
     return read;
@@ -28,14 +30,14 @@ public record ExtensionSignature(int authority, Instant deadline, byte[] signatu
 
   @Override
   public byte[] encode() {
-    return write(Writer.of(Format.EXTENSION_SIGNATURE).u64(deadline.toEpochMilli())).bytes();
+    return write(Format.EXTENSION_SIGNATURE.writer().u64(deadline.toEpochMilli())).bytes();
   }
 
-  Writer write(Writer out) {
+  ByteWriter write(ByteWriter out) {
     return out.u8(authority).raw(signature);
   }
 
   private static byte[] statement(Manifest manifest, Instant deadline) {
-    return manifest.statement(new Writer().u64(deadline.toEpochMilli()).bytes());
+    return manifest.statement(new ByteWriter().u64(deadline.toEpochMilli()).bytes());
   }
 }

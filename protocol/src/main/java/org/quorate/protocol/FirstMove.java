@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.quorate.group.Point;
 
@@ -16,7 +17,7 @@ public record FirstMove(byte[] t, byte[] x, byte[] y, byte[] z) {
         points.get(3).encode());
   }
 
-  static FirstMove read(Reader in) {
+  static FirstMove read(ByteReader in) {
     return new FirstMove(in.bytes32(), in.bytes32(), in.bytes32(), in.bytes32());
   }
 

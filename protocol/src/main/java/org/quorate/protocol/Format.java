@@ -1,5 +1,9 @@
 package org.quorate.protocol;
 
+import java.util.function.Function;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+
 /** Every stored or sent format. Each begins with its version and then its tag. */
 enum Format {
   MANIFEST(0x00, "manifest", 8192),
@@ -33,7 +37,10 @@ enum Format {
   static final int VERSION = 1;
 
   private final int tag;
+
+  /** What error messages call it. */
   private final String noun;
+
   private final int typicalBytes;
 
   Format(int tag, String noun, int typicalBytes) {
@@ -51,14 +58,39 @@ enum Format {
     return bytes.length >= Sizes.HEADER && bytes[0] == VERSION && bytes[1] == tag;
   }
 
+  /** Starts on these bytes, having checked their version and tag. */
+  ByteReader reader(byte[] bytes) {
+    ByteReader in = new ByteReader(noun, bytes);
+    int version = in.u8();
+    if (version < VERSION || version > latestVersion()) {
+      throw in.malformed(
+          "its version is %d, and this program reads none later than version %d"
+              .formatted(version, latestVersion()));
+    }
+    if (in.u8() != tag) {
+      throw in.malformed("these bytes are of another kind");
+    }
+    return in;
+  }
+
+  /** Reads exactly one value of this format. */
+  <T> T read(byte[] bytes, Function<ByteReader, T> read) {
+    return reader(bytes).rest(read);
+  }
+
+  /** Starts with the version, then the byte that tells this format from every other. */
+  ByteWriter writer() {
+    return writer(VERSION);
+  }
+
+  ByteWriter writer(int version) {
+    return new ByteWriter(typicalBytes).u8(version).u8(tag);
+  }
+
   int latestVersion() {
     return this == DEFINITION ? Definition.VERSION : VERSION;
   }
 
-  /** What error messages call it. */
-  String noun() {
-    return noun;
-  }
 
   /** A first buffer size, not a limit. */
   int typicalBytes() {

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,7 +74,7 @@ public final class Generators {
     return BASES.computeIfAbsent(
         new Name(letter, authority, index),
         _ -> {
-          Writer input = Label.GENERATOR.begin().u8(letter).u8(authority).u16(index);
+          ByteWriter input = Label.GENERATOR.begin().u8(letter).u8(authority).u16(index);
           return FixedBase.of(Point.fromUniformBytes(Hashes.hash(input)));
         });
   }

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ final class Hashes {
   private Hashes() {}
 
   /** The specification's {@code Hash}, of an input begun by {@link Label#begin}. */
-  static byte[] hash(Writer input) {
+  static byte[] hash(ByteWriter input) {
     return SHA512.get().digest(input.bytes());
   }
 
@@ -31,7 +32,7 @@ final class Hashes {
   }
 
   /** The specification's {@code HashToScalar}. */
-  static Scalar scalar(Writer input) {
+  static Scalar scalar(ByteWriter input) {
     return Scalar.reduceWide(hash(input));
   }
 

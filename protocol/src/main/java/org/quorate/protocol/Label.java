@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
@@ -44,7 +45,7 @@ enum Label {
   }
 
   /** Starts a hash input with this label, prefixed by its length. */
-  Writer begin() {
-    return new Writer().u8(text.length()).raw(text.getBytes(StandardCharsets.US_ASCII));
+  ByteWriter begin() {
+    return new ByteWriter().u8(text.length()).raw(text.getBytes(StandardCharsets.US_ASCII));
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -39,11 +41,11 @@ public record Languages(String first, List<Wording> translations) {
     }
   }
 
-  static Languages read(Reader in) {
+  static Languages read(ByteReader in) {
     return new Languages(in.text(), in.list(in.u8(), Wording::read));
   }
 
-  void write(Writer out) {
+  void write(ByteWriter out) {
     out.text(first).u8(translations.size());
     translations.forEach(translation -> translation.write(out));
   }

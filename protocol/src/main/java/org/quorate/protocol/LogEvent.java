@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteReader;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 
@@ -46,9 +47,9 @@ public sealed interface LogEvent {
     if (Format.CLOSE.begins(entry)) {
       return new Closed();
     }
-    Reader in = Reader.of(Format.SIGNED_CLOSE, entry);
+    ByteReader in = Format.SIGNED_CLOSE.reader(entry);
     boolean byOfficer = in.flag();
-    long time = in.instant().toEpochMilli();
-    return byOfficer ? new ClosedByOrder(in.head().size()) : new ClosedAtDeadline(time);
+    long time = FieldCodec.instant(in).toEpochMilli();
+    return byOfficer ? new ClosedByOrder(FieldCodec.head(in).size()) : new ClosedAtDeadline(time);
   }
 }

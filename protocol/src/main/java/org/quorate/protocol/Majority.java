@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * The share of the ballots that do not abstain which a motion or an option needs.
  *
@@ -41,11 +44,11 @@ public record Majority(int numerator, int denominator, boolean inclusive) {
     return !inclusive && 2 * numerator == denominator && 2 * votes == voting;
   }
 
-  static Majority read(Reader in) {
+  static Majority read(ByteReader in) {
     return new Majority(in.u16(), in.u16(), in.flag());
   }
 
-  void write(Writer out) {
+  void write(ByteWriter out) {
     out.u16(numerator).u16(denominator).u8(inclusive ? 1 : 0);
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,11 +31,11 @@ public final class Manifest {
     }
 
     public static Draft decode(byte[] bytes) {
-      return Reader.whole(Format.DRAFT, bytes, Draft::read);
+      return Format.DRAFT.read(bytes, Draft::read);
     }
 
     public byte[] encode() {
-      return write(Writer.of(Format.DRAFT)).bytes();
+      return write(Format.DRAFT.writer()).bytes();
     }
 
     /**
@@ -67,16 +69,16 @@ public final class Manifest {
         throw new IllegalArgumentException("a manifest needs every authority's signature");
       }
       signatures.forEach(signature -> Sizes.require(signature, Sizes.SIGNATURE, "a signature"));
-      return Manifest.decode(write(Writer.of(Format.MANIFEST)).raw(signatures).bytes());
+      return Manifest.decode(write(Format.MANIFEST.writer()).raw(signatures).bytes());
     }
 
-    private static Draft read(Reader in) {
+    private static Draft read(ByteReader in) {
       Definition definition = Definition.decode(in.raw(in.u32()));
       return new Draft(
-          definition, in.bytes32(), in.list(definition.authorities().size(), Reader::bytes32));
+          definition, in.bytes32(), in.list(definition.authorities().size(), ByteReader::bytes32));
     }
 
-    private Writer write(Writer out) {
+    private ByteWriter write(ByteWriter out) {
       byte[] encoded = definition.encode();
       return out.u32(encoded.length).raw(encoded).raw(rollRoot).raw(tableRoots);
     }
@@ -131,13 +133,11 @@ public final class Manifest {
   public static Manifest decode(byte[] entry) {
     requireFits(entry.length);
     Draft signed =
-        Reader.whole(
-            Format.MANIFEST,
-            entry,
+        Format.MANIFEST.read(entry,
             in -> {
               Draft draft = Draft.read(in);
               for (int j = 1; j <= draft.tableRoots().size(); j++) {
-                draft.verify(j, in.signature());
+                draft.verify(j, FieldCodec.signature(in));
               }
               return draft;
             });

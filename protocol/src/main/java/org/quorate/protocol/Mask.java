@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
 
   /** A fresh slot's m_j and whole blinding r_j, which only its authority can compute. */
   static Mask fresh(Manifest manifest, AuthoritySecrets secrets, SessionName name, byte[] serial) {
-    Writer input = name.write(Label.MASK.begin().raw(manifest.idBytes()).raw(secrets.seed()));
+    ByteWriter input = name.write(Label.MASK.begin().raw(manifest.idBytes()).raw(secrets.seed()));
     return expand(input.raw(serial), manifest.parameters(), 1).getFirst();
   }
 
@@ -29,7 +30,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
    */
   static Scalar sigma(
       Manifest manifest, SessionName name, int authority, byte[] serial, Point shared) {
-    Writer input = name.write(Label.SIGMA.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.SIGMA.begin().raw(manifest.idBytes()));
     return Hashes.scalar(input.u8(authority).raw(serial).raw(shared.encode()));
   }
 
@@ -40,7 +41,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
    */
   static List<Mask> standby(
       byte[] definitionHash, Parameters parameters, int member, int authority, Point shared) {
-    Writer input = Label.STANDBY.begin().raw(definitionHash).u32(member).u8(authority);
+    ByteWriter input = Label.STANDBY.begin().raw(definitionHash).u32(member).u8(authority);
     return expand(input.raw(shared.encode()), parameters, parameters.pads());
   }
 
@@ -52,7 +53,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
     return new Mask(values.stream().map(factor::multiply).toList(), factor.multiply(blinding));
   }
 
-  private static List<Mask> expand(Writer input, Parameters parameters, int count) {
+  private static List<Mask> expand(ByteWriter input, Parameters parameters, int count) {
     int lanes = parameters.lanes();
     List<Scalar> scalars = Hashes.expand(Hashes.hash(input), count * (lanes + 1));
     List<Mask> masks = new ArrayList<>(count);

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class MaskIssuer {
 
   /** What lets a member open a session at this authority in the grace period. */
   public byte[] pass(int member) {
-    Writer input = Label.PASS.begin().raw(manifest.idBytes()).raw(secrets.seed()).u32(member);
+    ByteWriter input = Label.PASS.begin().raw(manifest.idBytes()).raw(secrets.seed()).u32(member);
     return Arrays.copyOf(Hashes.hash(input), MaskNote.PASS_BYTES);
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 
 /**
@@ -22,7 +24,7 @@ public record MaskNote(byte[] pass, List<Integer> silent, byte[] mask) {
   }
 
   public static MaskNote decode(Parameters parameters, byte[] bytes) {
-    return Reader.field(
+    return ByteReader.whole(
         "note",
         bytes,
         in ->
@@ -37,6 +39,6 @@ public record MaskNote(byte[] pass, List<Integer> silent, byte[] mask) {
   }
 
   public byte[] encode() {
-    return AuthoritySet.write(new Writer(256).raw(pass), silent).raw(mask).bytes();
+    return AuthoritySet.write(new ByteWriter(256).raw(pass), silent).raw(mask).bytes();
   }
 }

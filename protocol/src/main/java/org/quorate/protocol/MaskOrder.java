@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,7 @@ public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
   /**
    * Refuses an order that would show a mask to a relay, or that asks any but the sealer to be one.
    */
-  static MaskOrder read(Parameters parameters, Reader in, int recipient, int sealer) {
+  static MaskOrder read(Parameters parameters, ByteReader in, int recipient, int sealer) {
     MaskOrder order =
         new MaskOrder(AuthoritySet.read(parameters, in), in.flag() ? WrapKey.read(in) : null);
     if (order.wanted.isEmpty()) {
@@ -46,7 +48,7 @@ public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
     return order;
   }
 
-  Writer write(Writer out) {
+  ByteWriter write(ByteWriter out) {
     AuthoritySet.write(out, wanted);
     return key == null ? out.u8(0) : key.write(out.u8(1));
   }

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.quorate.group.Scalar;
 
@@ -10,20 +11,18 @@ import org.quorate.group.Scalar;
 public record MaskReply(
     byte[] serial, List<Scalar> mask, Scalar rho, byte[] commitment, byte[] signature) {
   public static MaskReply decode(Parameters parameters, byte[] bytes) {
-    return Reader.whole(
-        Format.MASK_REPLY,
-        bytes,
+    return Format.MASK_REPLY.read(bytes,
         in ->
             new MaskReply(
                 in.raw(Sizes.SERIAL),
-                in.scalars(parameters.lanes()),
-                in.scalar(),
+                FieldCodec.scalars(in, parameters.lanes()),
+                FieldCodec.scalar(in),
                 in.bytes32(),
-                in.signature()));
+                FieldCodec.signature(in)));
   }
 
   public byte[] encode() {
-    Writer out = Writer.of(Format.MASK_REPLY).raw(serial).scalars(mask).scalar(rho);
+    ByteWriter out = Format.MASK_REPLY.writer().raw(serial).raw(FieldCodec.encode(mask)).raw(rho.encode());
     return out.raw(commitment).raw(signature).bytes();
   }
 

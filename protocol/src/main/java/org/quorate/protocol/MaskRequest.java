@@ -1,10 +1,13 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /** What a voter says in step 2. */
 public record MaskRequest(int sealer, MaskOrder order) {
   /** Reads the content of a request whose step is mask. */
   public static MaskRequest of(Parameters parameters, BoothRequest request) {
-    return Reader.field(
+    return ByteReader.whole(
         "mask request",
         request.body(),
         in -> {
@@ -24,6 +27,6 @@ public record MaskRequest(int sealer, MaskOrder order) {
   }
 
   byte[] encode() {
-    return order.write(new Writer().u8(sealer)).bytes();
+    return order.write(new ByteWriter().u8(sealer)).bytes();
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.quorate.group.Point;
@@ -32,7 +33,7 @@ public final class MemberKey {
       Credential credential = credentials.get(i);
       scalars[i] = Scalar.ZERO;
       for (byte[] secret : credential.secrets()) {
-        Writer input = Label.CREDENTIAL_KEY.begin().raw(definitionHash);
+        ByteWriter input = Label.CREDENTIAL_KEY.begin().raw(definitionHash);
         scalars[i] = scalars[i].add(Hashes.scalar(input.u32(credential.member()).raw(secret)));
       }
     }

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -12,11 +14,11 @@ import org.quorate.tlog.TreeHead;
 final class MerklePath {
   private MerklePath() {}
 
-  static List<byte[]> read(Reader in) {
-    return in.list(in.u8(), Reader::bytes32);
+  static List<byte[]> read(ByteReader in) {
+    return in.list(in.u8(), ByteReader::bytes32);
   }
 
-  static Writer write(Writer out, List<byte[]> path) {
+  static ByteWriter write(ByteWriter out, List<byte[]> path) {
     return out.u8(path.size()).raw(path);
   }
 

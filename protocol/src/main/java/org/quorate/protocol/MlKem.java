@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -65,7 +66,7 @@ final class MlKem {
    */
   static Encapsulated encapsulate(byte[] publicKey) {
     try {
-      var spec = new X509EncodedKeySpec(new Writer().raw(KEY_INFO).raw(publicKey).bytes());
+      var spec = new X509EncodedKeySpec(new ByteWriter().raw(KEY_INFO).raw(publicKey).bytes());
       KEM.Encapsulated made =
           SCHEME.newEncapsulator(KEYS.generatePublic(spec), SECURE).encapsulate();
       return new Encapsulated(made.encapsulation(), made.key().getEncoded());

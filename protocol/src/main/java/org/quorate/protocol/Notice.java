@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -111,8 +113,8 @@ public final class Notice {
 
   /** Throws IllegalArgumentException if a change is not possible after those before it. */
   public static Notice sign(Manifest manifest, Party party, List<Change> changes, SigningKey key) {
-    Writer out =
-        Writer.of(Format.NOTICE)
+    ByteWriter out =
+        Format.NOTICE.writer()
             .u8(party.isAuthority() ? 1 : 0)
             .u8(party.number())
             .u16(changes.size());
@@ -129,10 +131,10 @@ public final class Notice {
 
   /** Checks everything, the signature too, or throws IllegalArgumentException. */
   public static Notice decode(Manifest manifest, byte[] bytes) {
-    return Reader.whole(Format.NOTICE, bytes, in -> read(manifest, in, bytes.clone()));
+    return Format.NOTICE.read(bytes, in -> read(manifest, in, bytes.clone()));
   }
 
-  private static Notice read(Manifest manifest, Reader in, byte[] bytes) {
+  private static Notice read(Manifest manifest, ByteReader in, byte[] bytes) {
     Definition definition = manifest.definition();
     Party party = new Party(in.flag(), in.u8());
     int parties =
@@ -148,7 +150,7 @@ public final class Notice {
             default -> throw in.malformed("it has a change of an unknown kind");
           });
     }
-    byte[] signature = in.signature();
+    byte[] signature = FieldCodec.signature(in);
     VerifyingKey key =
         party.isAuthority()
             ? manifest.signingKey(party.number())

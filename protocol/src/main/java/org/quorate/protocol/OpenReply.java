@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteReader;
 import java.util.List;
 
 /**
@@ -10,13 +11,11 @@ import java.util.List;
  */
 public record OpenReply(byte[] session, List<byte[]> blinders) {
   public static OpenReply decode(Parameters parameters, byte[] bytes) {
-    return Reader.whole(
-        Format.OPEN_REPLY,
-        bytes,
-        in -> new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), Reader::bytes32)));
+    return Format.OPEN_REPLY.read(bytes,
+        in -> new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), ByteReader::bytes32)));
   }
 
   public byte[] encode() {
-    return Writer.of(Format.OPEN_REPLY).raw(session).raw(blinders).bytes();
+    return Format.OPEN_REPLY.writer().raw(session).raw(blinders).bytes();
   }
 }

@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * What a voter says in step 1.
  *
@@ -11,8 +14,8 @@ public record OpenRequest(long stamp, byte[] pass, MaskOrder order) {
   public static OpenRequest of(Parameters parameters, BoothRequest request) {
     int sealer = request.recipient();
     MaskOrder order =
-        Reader.field("open", request.body(), in -> MaskOrder.read(parameters, in, sealer, sealer));
-    return Reader.field(
+        ByteReader.whole("open", request.body(), in -> MaskOrder.read(parameters, in, sealer, sealer));
+    return ByteReader.whole(
         "open",
         request.session(),
         in -> new OpenRequest(in.u64(), in.raw(MaskNote.PASS_BYTES), order));
@@ -24,8 +27,8 @@ public record OpenRequest(long stamp, byte[] pass, MaskOrder order) {
   }
 
   Signed.Draft draft(MemberKey key, int sealer) {
-    byte[] field = new Writer().u64(stamp).raw(pass).bytes();
-    byte[] body = order.write(new Writer()).bytes();
+    byte[] field = new ByteWriter().u64(stamp).raw(pass).bytes();
+    byte[] body = order.write(new ByteWriter()).bytes();
     return BoothRequest.draft(key, BoothRequest.Step.OPEN, sealer, field, body);
   }
 }

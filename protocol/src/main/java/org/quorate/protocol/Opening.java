@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.quorate.group.Scalar;
 
@@ -21,21 +22,19 @@ public record Opening(
   /** Reads an opening, and checks that the authority it names signed it for this election. */
   public static Opening decode(Manifest manifest, byte[] entry) {
     Parameters parameters = manifest.parameters();
-    return Reader.whole(
-        Format.OPENING,
-        entry,
+    return Format.OPENING.read(entry,
         in -> {
           Opening opening =
               new Opening(
                   parameters.checkAuthority(in.u8()),
                   in.u64(),
                   in.bytes32(),
-                  in.scalars(parameters.lanes()),
-                  in.scalar());
+                  FieldCodec.scalars(in, parameters.lanes()),
+                  FieldCodec.scalar(in));
           byte[] statement = manifest.statement(opening.unsigned().bytes());
           if (!manifest
               .signingKey(opening.authority)
-              .verifies(Label.OPENING.text(), statement, in.signature())) {
+              .verifies(Label.OPENING.text(), statement, FieldCodec.signature(in))) {
             throw new IllegalArgumentException(
                 "the opening is not signed by authority " + opening.authority);
           }
@@ -45,13 +44,13 @@ public record Opening(
 
   /** Returns the log entry. Each call gives another signature, so keep the bytes to post again. */
   public byte[] sign(Manifest manifest, AuthoritySecrets secrets) {
-    Writer out = unsigned();
+    ByteWriter out = unsigned();
     byte[] statement = manifest.statement(out.bytes());
     return out.raw(secrets.signing().sign(Label.OPENING.text(), statement)).bytes();
   }
 
-  private Writer unsigned() {
-    Writer out = Writer.of(Format.OPENING).u8(authority).u64(closeSize).raw(closeRoot);
-    return out.scalars(masks).scalar(blinding);
+  private ByteWriter unsigned() {
+    ByteWriter out = Format.OPENING.writer().u8(authority).u64(closeSize).raw(closeRoot);
+    return out.raw(FieldCodec.encode(masks)).raw(blinding.encode());
   }
 }

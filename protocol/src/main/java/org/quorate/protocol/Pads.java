@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.quorate.group.Scalar;
@@ -28,7 +29,7 @@ final class Pads {
     if (slots.stream().allMatch(slot -> slot.commitments().size() <= 1)) {
       return Scalar.ZERO;
     }
-    Writer input = name.write(Label.STANDBY_POINT.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.STANDBY_POINT.begin().raw(manifest.idBytes()));
     for (int j = 1; j <= slots.size(); j++) {
       Slot slot = slots.get(j - 1);
       if (slot.isFresh()) {

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,24 +28,22 @@ public final class PrivateSums {
 
   public static PrivateSums decode(
       Manifest manifest, int authority, AuthoritySecrets secrets, byte[] bytes) {
-    return Reader.whole(
-        Format.PRIVATE_SUMS,
-        bytes,
+    return Format.PRIVATE_SUMS.read(bytes,
         in -> {
           if (!Arrays.equals(in.bytes32(), manifest.idBytes()) || in.u8() != authority) {
             throw in.malformed("they are of another election or authority");
           }
           PrivateSums sums = new PrivateSums(manifest, authority, secrets);
           sums.ballots = in.u64();
-          sums.sum = new Mask(in.scalars(manifest.parameters().lanes()), in.scalar());
+          sums.sum = new Mask(FieldCodec.scalars(in, manifest.parameters().lanes()), FieldCodec.scalar(in));
           return sums;
         });
   }
 
   /** Returns the sums in the clear, for a file that only the authority can read. */
   public byte[] encode() {
-    Writer out = Writer.of(Format.PRIVATE_SUMS).raw(manifest.idBytes()).u8(authority).u64(ballots);
-    return out.scalars(sum.values()).scalar(sum.blinding()).bytes();
+    ByteWriter out = Format.PRIVATE_SUMS.writer().raw(manifest.idBytes()).u8(authority).u64(ballots);
+    return out.raw(FieldCodec.encode(sum.values())).raw(sum.blinding().encode()).bytes();
   }
 
   /** Derives the authority's mask in each ballot again, and adds it. */

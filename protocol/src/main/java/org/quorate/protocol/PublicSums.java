@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -28,22 +29,20 @@ public final class PublicSums {
   }
 
   public static PublicSums decode(Parameters parameters, byte[] bytes) {
-    return Reader.whole(
-        Format.PUBLIC_SUMS,
-        bytes,
+    return Format.PUBLIC_SUMS.read(bytes,
         in -> {
           PublicSums sums = new PublicSums(parameters);
           sums.add(
               in.u64(),
               in.list(parameters.authorities(), _ -> Point.decode(in.bytes32())),
-              in.scalars(sums.shares.size()));
+              FieldCodec.scalars(in, sums.shares.size()));
           return sums;
         });
   }
 
   public byte[] encode() {
-    Writer out = Writer.of(Format.PUBLIC_SUMS).u64(ballots);
-    return out.raw(List.of(Point.encodeAll(commitments))).scalars(shares).bytes();
+    ByteWriter out = Format.PUBLIC_SUMS.writer().u64(ballots);
+    return out.raw(List.of(Point.encodeAll(commitments))).raw(FieldCodec.encode(shares)).bytes();
   }
 
   public void add(List<VerifiedBallot> verified) {

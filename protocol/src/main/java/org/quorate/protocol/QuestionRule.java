@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 
 /**
@@ -63,11 +65,11 @@ public record QuestionRule(boolean abstain, List<String> options, int choose, Ma
             : "; a winner needs " + needs);
   }
 
-  static QuestionRule read(Reader in) {
-    return new QuestionRule(in.flag(), in.list(in.u8(), Reader::text), in.u8(), Majority.read(in));
+  static QuestionRule read(ByteReader in) {
+    return new QuestionRule(in.flag(), in.list(in.u8(), ByteReader::text), in.u8(), Majority.read(in));
   }
 
-  void write(Writer out) {
+  void write(ByteWriter out) {
     out.u8(abstain ? 1 : 0).u8(options.size());
     options.forEach(out::text);
     majority.write(out.u8(choose));

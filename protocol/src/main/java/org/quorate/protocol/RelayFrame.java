@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 
@@ -14,9 +15,7 @@ public record RelayFrame(int sealer, List<MaskJob> jobs) {
   public static final int MAX_BYTES = Sizes.HEADER + 2 + MAX_JOBS * JOB_BYTES;
 
   public static RelayFrame decode(Parameters parameters, byte[] bytes) {
-    return Reader.whole(
-        Format.RELAY_FRAME,
-        bytes,
+    return Format.RELAY_FRAME.read(bytes,
         in -> {
           int sealer = parameters.checkAuthority(in.u8());
           int count = Parameters.within(in.u8(), 0, MAX_JOBS, "the number of voters in a frame");
@@ -34,7 +33,7 @@ public record RelayFrame(int sealer, List<MaskJob> jobs) {
   }
 
   public byte[] encode() {
-    Writer out = Writer.of(Format.RELAY_FRAME).u8(sealer).u8(jobs.size());
+    ByteWriter out = Format.RELAY_FRAME.writer().u8(sealer).u8(jobs.size());
     for (MaskJob job : jobs) {
       Objects.requireNonNull(job.key()).write(out.u32(job.member()).raw(job.session()));
     }
@@ -43,7 +42,7 @@ public record RelayFrame(int sealer, List<MaskJob> jobs) {
 
   /** The reply: a wrapped note for each job, or no bytes where the job was refused. */
   public static byte[] encodeReply(List<byte[]> notes) {
-    Writer out = Writer.of(Format.RELAY_REPLY).u8(notes.size());
+    ByteWriter out = Format.RELAY_REPLY.writer().u8(notes.size());
     notes.forEach(note -> out.u16(note.length).raw(note));
     return out.bytes();
   }
@@ -51,9 +50,7 @@ public record RelayFrame(int sealer, List<MaskJob> jobs) {
   /** Reads the reply to this frame. */
   public List<byte[]> decodeReply(Parameters parameters, byte[] bytes) {
     int longest = Wrapping.OVERHEAD + MaskNote.maxBytes(parameters);
-    return Reader.whole(
-        Format.RELAY_REPLY,
-        bytes,
+    return Format.RELAY_REPLY.read(bytes,
         in -> {
           if (in.u8() != jobs.size()) {
             throw in.malformed("it answers another frame");

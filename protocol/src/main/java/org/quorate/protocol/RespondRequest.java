@@ -1,14 +1,16 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import org.quorate.group.Scalar;
 
 /** The body of step 4: f~, z1~ and z2~, and the opening of her own challenge c. */
 record RespondRequest(Responses responses, Scalar c, byte[] salt) {
   static RespondRequest decode(Parameters parameters, byte[] body) {
-    return Reader.field(
+    return ByteReader.whole(
         "response",
         body,
-        in -> new RespondRequest(Responses.read(parameters, in), in.scalar(), in.bytes32()));
+        in -> new RespondRequest(Responses.read(parameters, in), FieldCodec.scalar(in), in.bytes32()));
   }
 
   static int bytes(Parameters parameters) {
@@ -16,6 +18,6 @@ record RespondRequest(Responses responses, Scalar c, byte[] salt) {
   }
 
   byte[] encode() {
-    return responses.write(new Writer(Format.REQUEST.typicalBytes())).scalar(c).raw(salt).bytes();
+    return responses.write(new ByteWriter(Format.REQUEST.typicalBytes())).raw(c.encode()).raw(salt).bytes();
   }
 }

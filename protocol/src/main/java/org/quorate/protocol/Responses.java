@@ -1,12 +1,14 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.quorate.group.Scalar;
 
 /** The proof's answers to the challenge: one f per bit that is not implied, then z1 and z2. */
 public record Responses(List<Scalar> f, Scalar z1, Scalar z2) {
-  static Responses read(Parameters parameters, Reader in) {
-    return new Responses(in.scalars(parameters.layout().sent()), in.scalar(), in.scalar());
+  static Responses read(Parameters parameters, ByteReader in) {
+    return new Responses(FieldCodec.scalars(in, parameters.layout().sent()), FieldCodec.scalar(in), FieldCodec.scalar(in));
   }
 
   /** Every bit's f. */
@@ -14,7 +16,7 @@ public record Responses(List<Scalar> f, Scalar z1, Scalar z2) {
     return parameters.layout().complete(f, e);
   }
 
-  Writer write(Writer out) {
-    return out.scalars(f).scalar(z1).scalar(z2);
+  ByteWriter write(ByteWriter out) {
+    return out.raw(FieldCodec.encode(f)).raw(z1.encode()).raw(z2.encode());
   }
 }

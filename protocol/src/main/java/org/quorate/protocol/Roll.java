@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
@@ -10,7 +11,7 @@ public final class Roll {
 
   /** Returns the credentials' public keys, one after another. */
   public static byte[] keys(Definition definition, List<Credential> credentials) {
-    Writer out = new Writer(credentials.size() * Sizes.POINT);
+    ByteWriter out = new ByteWriter(credentials.size() * Sizes.POINT);
     MemberKey.derive(definition, credentials).forEach(key -> out.raw(key.publicKey()));
     return out.bytes();
   }
@@ -40,7 +41,7 @@ public final class Roll {
       }
       sums[i] = subtract ? one.subtract(other) : one.add(other);
     }
-    return new Writer(first.length).raw(List.of(Point.encodeAll(sums))).bytes();
+    return new ByteWriter(first.length).raw(List.of(Point.encodeAll(sums))).bytes();
   }
 
   /** The Diffie-Hellman value of two registrars' keys. */

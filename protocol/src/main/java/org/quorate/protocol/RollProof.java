@@ -5,12 +5,11 @@ import java.util.List;
 /** A member's key in the roll, with its path to the manifest. */
 public record RollProof(int member, byte[] key, List<byte[]> path) {
   public static RollProof decode(byte[] bytes) {
-    return Reader.whole(
-        Format.ROLL_PROOF, bytes, in -> new RollProof(in.u32(), in.bytes32(), MerklePath.read(in)));
+    return Format.ROLL_PROOF.read(bytes, in -> new RollProof(in.u32(), in.bytes32(), MerklePath.read(in)));
   }
 
   public byte[] encode() {
-    return MerklePath.write(Writer.of(Format.ROLL_PROOF).u32(member).raw(key), path).bytes();
+    return MerklePath.write(Format.ROLL_PROOF.writer().u32(member).raw(key), path).bytes();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.quorate.group.Scalar;
 
@@ -13,20 +14,18 @@ import org.quorate.group.Scalar;
 public record SealReply(
     Responses responses, Scalar u, Scalar tau, List<Scalar> delta, byte[] seal) {
   public static SealReply decode(Parameters parameters, byte[] bytes) {
-    return Reader.whole(
-        Format.SEAL_REPLY,
-        bytes,
+    return Format.SEAL_REPLY.read(bytes,
         in ->
             new SealReply(
                 Responses.read(parameters, in),
-                in.scalar(),
-                in.scalar(),
-                in.scalars(Sharing.coefficients(parameters)),
-                in.signature()));
+                FieldCodec.scalar(in),
+                FieldCodec.scalar(in),
+                FieldCodec.scalars(in, Sharing.coefficients(parameters)),
+                FieldCodec.signature(in)));
   }
 
   public byte[] encode() {
-    Writer out = responses.write(Writer.of(Format.SEAL_REPLY));
-    return out.scalar(u).scalar(tau).scalars(delta).raw(seal).bytes();
+    ByteWriter out = responses.write(Format.SEAL_REPLY.writer());
+    return out.raw(u.encode()).raw(tau.encode()).raw(FieldCodec.encode(delta)).raw(seal).bytes();
   }
 }

@@ -1,17 +1,20 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * What ties masks, challenges and the seal to one attempt by one member.
  *
  * @param id the session id E
  */
 record SessionName(int member, int sealer, byte[] id) {
-  static SessionName read(Parameters parameters, Reader in) {
+  static SessionName read(Parameters parameters, ByteReader in) {
     return new SessionName(
         parameters.checkMember(in.u32()), parameters.checkAuthority(in.u8()), in.bytes32());
   }
 
-  Writer write(Writer out) {
+  ByteWriter write(ByteWriter out) {
     return out.u32(member).u8(sealer).raw(id);
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -17,7 +18,7 @@ final class Signers {
   }
 
   static <T extends AuthoritySignature> List<T> readThreshold(
-      Manifest manifest, Reader in, Function<Reader, T> read) {
+      Manifest manifest, ByteReader in, Function<ByteReader, T> read) {
     List<T> signatures = in.list(manifest.definition().threshold(), read);
     for (int i = 1; i < signatures.size(); i++) {
       if (signatures.get(i - 1).authority() >= signatures.get(i).authority()) {

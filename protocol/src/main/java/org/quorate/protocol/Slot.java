@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.quorate.group.Schnorr;
 
@@ -52,7 +54,7 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
   }
 
   /** Reads every authority's slot, and refuses them if too many are not fresh. */
-  static List<Slot> readAll(Parameters parameters, Reader in, boolean signed) {
+  static List<Slot> readAll(Parameters parameters, ByteReader in, boolean signed) {
     List<Slot> slots = in.list(parameters.authorities(), _ -> read(parameters, in, signed));
     if (slots.size() - countFresh(slots) > parameters.maxStandby()) {
       throw in.malformed("more than " + parameters.maxStandby() + " slots are not fresh");
@@ -69,14 +71,14 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
   }
 
   /** Writes the slots, with signatures for a ballot and without for a commit or a challenge. */
-  static Writer writeAll(Writer out, List<Slot> slots, boolean signed) {
+  static ByteWriter writeAll(ByteWriter out, List<Slot> slots, boolean signed) {
     for (Slot slot : slots) {
       slot.write(out, signed);
     }
     return out;
   }
 
-  void write(Writer out, boolean signed) {
+  void write(ByteWriter out, boolean signed) {
     int code =
         switch (kind) {
           case FRESH -> FRESH;
@@ -89,7 +91,7 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
   /** What an authority signs for a fresh slot. */
   static byte[] statement(
       Manifest manifest, SessionName name, int authority, byte[] serial, byte[] commitment) {
-    Writer out = name.write(new Writer().raw(manifest.idBytes()));
+    ByteWriter out = name.write(new ByteWriter().raw(manifest.idBytes()));
     return out.u8(authority).raw(serial).raw(commitment).bytes();
   }
 
@@ -102,13 +104,13 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
         signature);
   }
 
-  private static Slot read(Parameters parameters, Reader in, boolean signed) {
+  private static Slot read(Parameters parameters, ByteReader in, boolean signed) {
     int code = in.u8();
     if (code == (parameters.pads() == 1 ? ONE_PAD : THREE_PADS)) {
-      return standby(in.list(parameters.pads(), Reader::bytes32));
+      return standby(in.list(parameters.pads(), ByteReader::bytes32));
     }
     return switch (code) {
-      case FRESH -> fresh(in.raw(Sizes.SERIAL), in.bytes32(), signed ? in.signature() : NONE);
+      case FRESH -> fresh(in.raw(Sizes.SERIAL), in.bytes32(), signed ? FieldCodec.signature(in) : NONE);
       case CLEAR -> clear();
       default -> throw in.malformed("a slot's kind is unknown in this election's version");
     };

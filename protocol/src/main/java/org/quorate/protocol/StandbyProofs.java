@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.List;
 
 /** One member's entries in some standby tables, each with its path to the manifest. */
@@ -8,9 +9,7 @@ public record StandbyProofs(int member, List<Item> items) {
   public record Item(int authority, byte[] entry, List<byte[]> path) {}
 
   public static StandbyProofs decode(byte[] bytes) {
-    return Reader.whole(
-        Format.STANDBY_PROOFS,
-        bytes,
+    return Format.STANDBY_PROOFS.read(bytes,
         in ->
             new StandbyProofs(
                 in.u32(),
@@ -18,7 +17,7 @@ public record StandbyProofs(int member, List<Item> items) {
   }
 
   public byte[] encode() {
-    Writer out = Writer.of(Format.STANDBY_PROOFS).u32(member).u8(items.size());
+    ByteWriter out = Format.STANDBY_PROOFS.writer().u32(member).u8(items.size());
     items.forEach(item -> MerklePath.write(out.u8(item.authority).raw(item.entry), item.path));
     return out.bytes();
   }

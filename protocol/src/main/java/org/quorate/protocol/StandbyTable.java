@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +87,7 @@ public final class StandbyTable {
       Definition definition, int authority, byte[] rollRoot, byte[] tableRoot) {
     Sizes.require(rollRoot, Sizes.HASH, "the roll's root");
     Sizes.require(tableRoot, Sizes.HASH, "a table's root");
-    return new Writer().raw(definition.hash()).u8(authority).raw(rollRoot).raw(tableRoot).bytes();
+    return new ByteWriter().raw(definition.hash()).u8(authority).raw(rollRoot).raw(tableRoot).bytes();
   }
 
   private static byte[] commit(
@@ -103,7 +104,7 @@ public final class StandbyTable {
       }
     }
     List<byte[]> commitments = List.of(Point.encodeAll(pads.evaluate()));
-    Writer out = new Writer(shared.length * Sizes.POINT);
+    ByteWriter out = new ByteWriter(shared.length * Sizes.POINT);
     for (int at = 0; at < commitments.size(); at += parameters.pads()) {
       out.raw(Pads.entry(commitments.subList(at, at + parameters.pads())));
     }

@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -13,15 +15,15 @@ import java.util.function.Function;
 public final class Term<T> {
   /** How many ballots the log must hold before the officer may close it. */
   public static final Term<Integer> MINIMUM_TURNOUT =
-      new Term<>(0x01, "minimum turnout", Reader::u32, (out, ballots) -> out.u32(ballots));
+      new Term<>(0x01, "minimum turnout", ByteReader::u32, (out, ballots) -> out.u32(ballots));
 
   /** How many registrars sign amendments. Without this term the roll cannot be amended. */
   public static final Term<Integer> REGISTRARS =
-      new Term<>(0x02, "number of registrars", Reader::u8, (out, count) -> out.u8(count));
+      new Term<>(0x02, "number of registrars", ByteReader::u8, (out, count) -> out.u8(count));
 
   /** How many inactive credentials follow the members' in the roll. */
   public static final Term<Integer> SPARES =
-      new Term<>(0x03, "number of spare codes", Reader::u32, (out, count) -> out.u32(count));
+      new Term<>(0x03, "number of spare codes", ByteReader::u32, (out, count) -> out.u32(count));
 
   /** A rule for each question. Without this term, each is {@link QuestionRule#PLAIN}. */
   public static final Term<List<QuestionRule>> QUESTION_RULES =
@@ -36,7 +38,7 @@ public final class Term<T> {
 
   /** With fewer ballots than this, nothing is decided. */
   public static final Term<Integer> QUORUM =
-      new Term<>(0x11, "quorum", Reader::u32, (out, ballots) -> out.u32(ballots));
+      new Term<>(0x11, "quorum", ByteReader::u32, (out, ballots) -> out.u32(ballots));
 
   public static final Term<Languages> LANGUAGES =
       new Term<>(0x12, "languages", Languages::read, (out, languages) -> languages.write(out));
@@ -49,7 +51,7 @@ public final class Term<T> {
       new Term<>(
           0x38,
           "authorities' own replicas",
-          in -> List.copyOf(in.list(in.u8(), Reader::u8)),
+          in -> List.copyOf(in.list(in.u8(), ByteReader::u8)),
           (out, replicas) -> {
             out.u8(replicas.size());
             replicas.forEach(out::u8);
@@ -60,10 +62,10 @@ public final class Term<T> {
 
   private final int tag;
   private final String noun;
-  private final Function<Reader, T> read;
-  private final BiConsumer<Writer, T> write;
+  private final Function<ByteReader, T> read;
+  private final BiConsumer<ByteWriter, T> write;
 
-  private Term(int tag, String noun, Function<Reader, T> read, BiConsumer<Writer, T> write) {
+  private Term(int tag, String noun, Function<ByteReader, T> read, BiConsumer<ByteWriter, T> write) {
     this.tag = tag;
     this.noun = noun;
     this.read = read;
@@ -75,11 +77,11 @@ public final class Term<T> {
   }
 
   T decode(byte[] bytes) {
-    return Reader.field(noun, bytes, read);
+    return ByteReader.whole(noun, bytes, read);
   }
 
   byte[] encode(T value) {
-    Writer out = new Writer();
+    ByteWriter out = new ByteWriter();
     write.accept(out, value);
     return out.bytes();
   }

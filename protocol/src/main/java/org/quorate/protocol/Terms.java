@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,7 +34,7 @@ public final class Terms {
   }
 
   /** Refuses a term that it does not know, since any term may change what a valid log is. */
-  static Terms read(Reader in) {
+  static Terms read(ByteReader in) {
     Terms terms = NONE;
     int previous = 0;
     for (int left = in.u8(); left > 0; left--) {
@@ -51,7 +53,7 @@ public final class Terms {
     return terms;
   }
 
-  void write(Writer out) {
+  void write(ByteWriter out) {
     out.u8(values.size());
     values.keySet().stream()
         .sorted(Comparator.comparingInt(Term::tag))
@@ -62,8 +64,8 @@ public final class Terms {
     return with(term, term.decode(bytes));
   }
 
-  private <T> void write(Writer out, Term<T> term) {
+  private <T> void write(ByteWriter out, Term<T> term) {
     byte[] bytes = term.encode(get(term).orElseThrow());
-    out.u8(term.tag()).u32(bytes.length).raw(bytes);
+    out.u8(term.tag()).countedBytes(bytes);
   }
 }

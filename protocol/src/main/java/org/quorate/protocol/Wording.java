@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.text.Collator;
 import java.util.List;
 import java.util.Locale;
@@ -47,18 +49,18 @@ public record Wording(
         .findFirst();
   }
 
-  static Wording read(Reader in) {
+  static Wording read(ByteReader in) {
     String language = in.text();
     String title = in.text();
     int count = in.u16();
     return new Wording(
         language,
         title,
-        in.list(count, Reader::text),
-        in.list(count, _ -> in.list(in.u8(), Reader::text)));
+        in.list(count, ByteReader::text),
+        in.list(count, _ -> in.list(in.u8(), ByteReader::text)));
   }
 
-  void write(Writer out) {
+  void write(ByteWriter out) {
     out.text(language).text(title).u16(questions.size());
     questions.forEach(out::text);
     for (List<String> own : options) {

@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 /**
  * The public keys to which authorities wrap one voter's masks.
  *
@@ -9,11 +12,11 @@ package org.quorate.protocol;
 public record WrapKey(byte[] group, byte[] kem) {
   static final int BYTES = Sizes.POINT + MlKem.KEY_BYTES;
 
-  static WrapKey read(Reader in) {
+  static WrapKey read(ByteReader in) {
     return new WrapKey(in.bytes32(), in.raw(MlKem.KEY_BYTES));
   }
 
-  Writer write(Writer out) {
+  ByteWriter write(ByteWriter out) {
     return out.raw(group).raw(kem);
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.base.ByteWriter;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
@@ -36,8 +37,8 @@ public final class Wrapping {
   private final SecretKeySpec key;
 
   private Wrapping(Context context, byte[] serial, byte[] ciphertext, byte[] secret) {
-    head = new Writer(HEAD_BYTES).raw(serial).raw(ciphertext).bytes();
-    Writer input = context.name.write(Label.WRAP.begin().raw(context.manifest.idBytes()));
+    head = new ByteWriter(HEAD_BYTES).raw(serial).raw(ciphertext).bytes();
+    ByteWriter input = context.name.write(Label.WRAP.begin().raw(context.manifest.idBytes()));
     context.to.write(input.u8(context.authority).raw(serial));
     byte[] hash = Hashes.hash(input.raw(context.shared.encode()).raw(secret));
     key = new SecretKeySpec(hash, 0, KEY_BYTES, "AES");

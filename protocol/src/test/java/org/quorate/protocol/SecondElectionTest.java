@@ -8,6 +8,7 @@ import static org.quorate.protocol.Fixtures.ELECTION;
 import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
+import org.quorate.base.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,14 +80,14 @@ class SecondElectionTest {
     byte[] secret = ELECTION.credential(5).secret();
     byte[] check =
         Hashes.hash(
-            new Writer()
+            new ByteWriter()
                 .u8(26)
                 .raw("quorate/1/credential-check".getBytes(StandardCharsets.US_ASCII))
                 .raw(MANIFEST.definition().hash())
                 .u32(5)
                 .raw(secret));
     String code =
-        TypedCode.format(new Writer().u32(5).raw(secret).raw(Arrays.copyOf(check, 5)).bytes());
+        TypedCode.format(new ByteWriter().u32(5).raw(secret).raw(Arrays.copyOf(check, 5)).bytes());
     assertThrows(IllegalArgumentException.class, () -> Credential.parse(MANIFEST, code));
   }
 

@@ -10,6 +10,7 @@ import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 import static org.quorate.protocol.Fixtures.shifted;
 
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -174,7 +175,7 @@ class VoterTest {
     SealReply seal = attempt.sendResponse(response).value();
     shares.addAll(Ballot.decode(STANDARD, attempt.finish(seal).value()).shares());
 
-    Writer all = new Writer().raw(attempt.openRequest).raw(attempt.maskRequests).raw(commit);
+    ByteWriter all = new ByteWriter().raw(attempt.openRequest).raw(attempt.maskRequests).raw(commit);
     String sent =
         HexFormat.of()
             .formatHex(all.raw(accepted.encode()).raw(response).raw(seal.encode()).bytes());

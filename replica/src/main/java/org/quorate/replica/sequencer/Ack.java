@@ -1,8 +1,9 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Arrays;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 
@@ -17,21 +18,21 @@ public record Ack(int replica, boolean verified, byte[] signature) {
   static final int BYTES = 1 + Signatures.BYTES;
 
   public Ack {
-    Decoder.require(replica >= 1 && replica <= Membership.MAX_SIZE, "the signer is not a replica");
-    Decoder.require(signature.length == Signatures.BYTES, "a signature has 64 bytes");
+    Require.that(replica >= 1 && replica <= Membership.MAX_SIZE, "the signer is not a replica");
+    Require.that(signature.length == Signatures.BYTES, "a signature has 64 bytes");
   }
 
   public Ack(int replica, byte[] signature) {
     this(replica, true, signature);
   }
 
-  void write(Encoder out) {
-    out.u8(replica + (verified ? 0 : STORED_ONLY)).fixed(signature);
+  void write(ByteWriter out) {
+    out.u8(replica + (verified ? 0 : STORED_ONLY)).raw(signature);
   }
 
-  static Ack read(Decoder in) {
+  static Ack read(ByteReader in) {
     int signer = in.u8();
-    return new Ack(signer % STORED_ONLY, signer < STORED_ONLY, in.fixed(Signatures.BYTES));
+    return new Ack(signer % STORED_ONLY, signer < STORED_ONLY, in.raw(Signatures.BYTES));
   }
 
   @Override

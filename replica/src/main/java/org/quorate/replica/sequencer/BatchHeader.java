@@ -1,10 +1,11 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 
 /** Names the entries of one worker's batch. Immutable; equal headers have equal digests. */
@@ -22,9 +23,9 @@ public final class BatchHeader {
 
   /** Describes a batch made by worker {@code lane} of replica {@code origin}. */
   public BatchHeader(int origin, int lane, List<Item> items) {
-    Decoder.require(origin >= 1 && origin <= Membership.MAX_SIZE, "the origin is not a replica");
-    Decoder.require(lane >= 0 && lane <= MAX_LANE, "the lane is out of range");
-    Decoder.require(!items.isEmpty() && items.size() <= MAX_ITEMS, "a batch has 1 to 512 items");
+    Require.that(origin >= 1 && origin <= Membership.MAX_SIZE, "the origin is not a replica");
+    Require.that(lane >= 0 && lane <= MAX_LANE, "the lane is out of range");
+    Require.that(!items.isEmpty() && items.size() <= MAX_ITEMS, "a batch has 1 to 512 items");
     this.origin = origin;
     this.lane = lane;
     this.items = List.copyOf(items);
@@ -52,14 +53,14 @@ public final class BatchHeader {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder();
+    ByteWriter out = new ByteWriter();
     write(out);
-    return out.toBytes();
+    return out.bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static BatchHeader decode(byte[] bytes) {
-    return Decoder.whole(bytes, BatchHeader::read);
+    return ByteReader.whole(bytes, BatchHeader::read);
   }
 
   int encodedBytes() {
@@ -70,13 +71,13 @@ public final class BatchHeader {
     return bytes;
   }
 
-  void write(Encoder out) {
-    out.u8(VERSION).u8(origin).u16(lane).list(items, Item::write);
+  void write(ByteWriter out) {
+    out.u8(VERSION).u8(origin).u16(lane).countedList(items, Item::write);
   }
 
-  static BatchHeader read(Decoder in) {
+  static BatchHeader read(ByteReader in) {
     in.version(VERSION);
-    return new BatchHeader(in.u8(), in.u16(), in.list(MAX_ITEMS, Item::read));
+    return new BatchHeader(in.u8(), in.u16(), in.countedList(MAX_ITEMS, Item::read));
   }
 
   @Override

@@ -1,9 +1,10 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 
 /**
@@ -12,7 +13,7 @@ import org.quorate.consensus.Membership;
  */
 public record Certificate(BatchHeader header, List<Ack> acks) {
   public Certificate {
-    Decoder.require(acks.size() <= Membership.MAX_SIZE, "there are more acks than replicas");
+    Require.that(acks.size() <= Membership.MAX_SIZE, "there are more acks than replicas");
     acks = List.copyOf(acks);
   }
 
@@ -31,26 +32,26 @@ public record Certificate(BatchHeader header, List<Ack> acks) {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder();
+    ByteWriter out = new ByteWriter();
     write(out);
-    return out.toBytes();
+    return out.bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. Checks no signature. */
   public static Certificate decode(byte[] bytes) {
-    return Decoder.whole(bytes, Certificate::read);
+    return ByteReader.whole(bytes, Certificate::read);
   }
 
   int encodedBytes() {
     return header.encodedBytes() + 4 + acks.size() * Ack.BYTES;
   }
 
-  void write(Encoder out) {
+  void write(ByteWriter out) {
     header.write(out);
-    out.list(acks, Ack::write);
+    out.countedList(acks, Ack::write);
   }
 
-  static Certificate read(Decoder in) {
-    return new Certificate(BatchHeader.read(in), in.list(Membership.MAX_SIZE, Ack::read));
+  static Certificate read(ByteReader in) {
+    return new Certificate(BatchHeader.read(in), in.countedList(Membership.MAX_SIZE, Ack::read));
   }
 }

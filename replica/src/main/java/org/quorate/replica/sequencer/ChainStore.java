@@ -1,5 +1,7 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -8,8 +10,6 @@ import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
 
@@ -229,17 +229,17 @@ final class ChainStore implements AutoCloseable {
   }
 
   private static byte[] encode(History commit) {
-    Encoder out = new Encoder().u8(VERSION);
+    ByteWriter out = new ByteWriter().u8(VERSION);
     commit.write(out);
-    return out.toBytes();
+    return out.bytes();
   }
 
   private static History decode(byte[] record) {
-    Decoder in = new Decoder(record);
+    ByteReader in = new ByteReader(record);
     if (record[0] == 0) {
       // The round, two log positions and a bit for each item: all follow from the blocks.
-      in.fixed(3 * Long.BYTES);
-      in.bytes(Integer.MAX_VALUE);
+      in.raw(3 * Long.BYTES);
+      in.countedBytes(Integer.MAX_VALUE);
     } else {
       in.version(VERSION);
     }

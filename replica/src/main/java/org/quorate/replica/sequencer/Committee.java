@@ -1,11 +1,11 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Signed;
@@ -126,11 +126,11 @@ public final class Committee {
   }
 
   VerifyingKey key(int replica) {
-    Decoder.require(members.contains(replica), "the signer is not a replica of this election");
+    Require.that(members.contains(replica), "the signer is not a replica of this election");
     return keys.get(replica - 1);
   }
 
   private byte[] bind(byte[] statement) {
-    return new Encoder().bytes(electionId).fixed(statement).toBytes();
+    return new ByteWriter().countedBytes(electionId).raw(statement).bytes();
   }
 }

@@ -1,8 +1,8 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Message;
 
 /** All that one sequencer tells another in one turn of its loop. */
@@ -14,24 +14,24 @@ public record Envelope(
   static final int MAX_PER_PART = 4096;
 
   public byte[] encode() {
-    return new Encoder()
+    return new ByteWriter()
         .u8(VERSION)
-        .list(certificates, Certificate::write)
-        .list(consensus, Message::writeTagged)
-        .list(heads, HeadVote::write)
-        .toBytes();
+        .countedList(certificates, Certificate::write)
+        .countedList(consensus, Message::writeTagged)
+        .countedList(heads, HeadVote::write)
+        .bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static Envelope decode(byte[] bytes) {
-    return Decoder.whole(bytes, Envelope::read);
+    return ByteReader.whole(bytes, Envelope::read);
   }
 
-  private static Envelope read(Decoder in) {
+  private static Envelope read(ByteReader in) {
     in.version(VERSION);
     return new Envelope(
-        in.list(MAX_PER_PART, Certificate::read),
-        in.list(MAX_PER_PART, Message::readTagged),
-        in.list(MAX_PER_PART, HeadVote::read));
+        in.countedList(MAX_PER_PART, Certificate::read),
+        in.countedList(MAX_PER_PART, Message::readTagged),
+        in.countedList(MAX_PER_PART, HeadVote::read));
   }
 }

@@ -1,9 +1,9 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 
 /**
  * A stretch of the log, committed and durable, as a sequencer tells it to its workers.
@@ -27,12 +27,12 @@ public record Feed(
           : new Batch(digest, origin, lane, entries.subList(from, to));
     }
 
-    void write(Encoder out) {
-      out.digest(digest).u8(origin).u16(lane).list(entries, Entry::write);
+    void write(ByteWriter out) {
+      out.raw(digest.bytes()).u8(origin).u16(lane).countedList(entries, Entry::write);
     }
 
-    static Batch read(Decoder in) {
-      return new Batch(in.digest(), in.u8(), in.u16(), in.list(BatchHeader.MAX_ITEMS, Entry::read));
+    static Batch read(ByteReader in) {
+      return new Batch(Digest.of(in.bytes32()), in.u8(), in.u16(), in.countedList(BatchHeader.MAX_ITEMS, Entry::read));
     }
   }
 
@@ -46,12 +46,12 @@ public record Feed(
       return item.leafHash();
     }
 
-    private void write(Encoder out) {
+    private void write(ByteWriter out) {
       item.write(out);
       out.u16(index);
     }
 
-    private static Entry read(Decoder in) {
+    private static Entry read(ByteReader in) {
       return new Entry(Item.read(in), in.u16());
     }
   }
@@ -62,23 +62,23 @@ public record Feed(
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder().u8(VERSION).u64(from).list(batches, Batch::write);
-    return out.u64(size).u64(headSize).bytes(head).flag(ready).toBytes();
+    ByteWriter out = new ByteWriter().u8(VERSION).u64(from).countedList(batches, Batch::write);
+    return out.u64(size).u64(headSize).countedBytes(head).flag(ready).bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static Feed decode(byte[] bytes) {
-    return Decoder.whole(bytes, Feed::read);
+    return ByteReader.whole(bytes, Feed::read);
   }
 
-  private static Feed read(Decoder in) {
+  private static Feed read(ByteReader in) {
     in.version(VERSION);
     return new Feed(
         in.u64(),
-        in.list(FeedServer.MAX_ENTRIES, Batch::read),
+        in.countedList(FeedServer.MAX_ENTRIES, Batch::read),
         in.u64(),
         in.u64(),
-        in.bytes(MAX_NOTE_BYTES),
+        in.countedBytes(MAX_NOTE_BYTES),
         in.flag());
   }
 }

@@ -1,7 +1,8 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+
 
 /**
  * The sender's signature on the tree head of a size.
@@ -11,11 +12,11 @@ import org.quorate.consensus.Encoder;
 public record HeadVote(long size, byte[] signature, boolean asking) {
   private static final int MAX_SIGNATURE_BYTES = 256;
 
-  void write(Encoder out) {
-    out.u64(size).bytes(signature).flag(asking);
+  void write(ByteWriter out) {
+    out.u64(size).countedBytes(signature).flag(asking);
   }
 
-  static HeadVote read(Decoder in) {
-    return new HeadVote(in.u64(), in.bytes(MAX_SIGNATURE_BYTES), in.flag());
+  static HeadVote read(ByteReader in) {
+    return new HeadVote(in.u64(), in.countedBytes(MAX_SIGNATURE_BYTES), in.flag());
   }
 }

@@ -1,12 +1,12 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
 
@@ -48,14 +48,14 @@ final class HighWaterMark {
 
   private @Nullable QuorumCertificate read() {
     List<History> found = new ArrayList<>();
-    RecordLog.open(disk, NAME, title, (bytes, _) -> found.add(Decoder.whole(bytes, History::read)))
+    RecordLog.open(disk, NAME, title, (bytes, _) -> found.add(ByteReader.whole(bytes, History::read)))
         .close();
     return found.isEmpty() ? null : found.getLast().finalization();
   }
 
   private void write(QuorumCertificate reached) {
-    Encoder out = new Encoder();
+    ByteWriter out = new ByteWriter();
     new History(List.of(), reached).write(out);
-    RecordLog.rewrite(disk, NAME, title, List.of(out.toBytes())).close();
+    RecordLog.rewrite(disk, NAME, title, List.of(out.bytes())).close();
   }
 }

@@ -1,10 +1,11 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.Arrays;
 import java.util.List;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 import org.quorate.protocol.LogEvent;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -37,8 +38,8 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
   }
 
   public Item {
-    Decoder.require(key >= 0 && value >= 0, "an item's key or value is negative");
-    Decoder.require(leafHash.length == Digest.BYTES, "a leaf hash has 32 bytes");
+    Require.that(key >= 0 && value >= 0, "an item's key or value is negative");
+    Require.that(leafHash.length == Digest.BYTES, "a leaf hash has 32 bytes");
   }
 
   /** An item with no value: a ballot, an opening or a version 1 close. */
@@ -80,20 +81,20 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
     return 5 + Digest.BYTES + (value == 0 ? 0 : Long.BYTES);
   }
 
-  void write(Encoder out) {
+  void write(ByteWriter out) {
     out.u8(kind.code + (value == 0 ? 0 : HAS_VALUE)).u32(key);
-    (value == 0 ? out : out.u64(value)).fixed(leafHash);
+    (value == 0 ? out : out.u64(value)).raw(leafHash);
   }
 
-  static Item read(Decoder in) {
+  static Item read(ByteReader in) {
     int code = in.u8();
-    Decoder.require(code % HAS_VALUE < Kind.BY_CODE.size(), "an item is of an unknown kind");
+    Require.that(code % HAS_VALUE < Kind.BY_CODE.size(), "an item is of an unknown kind");
     Kind kind = Kind.BY_CODE.get(code % HAS_VALUE);
     int key = in.u32();
     long value = code < HAS_VALUE ? 0 : in.u64();
-    Decoder.require(code < HAS_VALUE || value > 0, "an item spells out a value of 0");
-    Decoder.require(kind != Kind.AMENDMENT || value <= Integer.MAX_VALUE, "no such credential");
-    return new Item(kind, key, value, in.fixed(Digest.BYTES));
+    Require.that(code < HAS_VALUE || value > 0, "an item spells out a value of 0");
+    Require.that(kind != Kind.AMENDMENT || value <= Integer.MAX_VALUE, "no such credential");
+    return new Item(kind, key, value, in.raw(Digest.BYTES));
   }
 
   @Override

@@ -1,13 +1,13 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.Vote;
 
@@ -81,10 +81,10 @@ final class Journal implements AutoCloseable {
   }
 
   private static byte[] encode(List<Message> messages) {
-    return new Encoder().list(messages, Message::writeTagged).toBytes();
+    return new ByteWriter().countedList(messages, Message::writeTagged).bytes();
   }
 
   private static List<Message> decode(byte[] record) {
-    return Decoder.whole(record, in -> in.list(Integer.MAX_VALUE, Message::readTagged));
+    return ByteReader.whole(record, in -> in.countedList(Integer.MAX_VALUE, Message::readTagged));
   }
 }

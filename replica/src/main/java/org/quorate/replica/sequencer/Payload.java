@@ -1,9 +1,9 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import org.quorate.consensus.Block;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 
 /** A block's payload: a list of whole certificates, or no bytes at all for none. */
 public final class Payload {
@@ -15,13 +15,13 @@ public final class Payload {
   public static byte[] encode(List<Certificate> certificates) {
     return certificates.isEmpty()
         ? new byte[0]
-        : new Encoder().list(certificates, Certificate::write).toBytes();
+        : new ByteWriter().countedList(certificates, Certificate::write).bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static List<Certificate> decode(byte[] payload) {
     return payload.length == 0
         ? List.of()
-        : Decoder.whole(payload, in -> in.list(Integer.MAX_VALUE, Certificate::read));
+        : ByteReader.whole(payload, in -> in.countedList(Integer.MAX_VALUE, Certificate::read));
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.function.Consumer;
 import org.quorate.base.Chore;
 import org.quorate.base.Disk;
 import org.quorate.base.FolderDisk;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
@@ -52,7 +52,7 @@ public final class Sequencer implements AutoCloseable {
       Heads heads,
       Timing timing) {
     public Config {
-      Decoder.require(
+      Require.that(
           committee.key(self).equals(key.verifyingKey()), "the key is not this replica's");
     }
   }
@@ -164,7 +164,7 @@ public final class Sequencer implements AutoCloseable {
    * larger than the known one, or readiness changes, or a second has passed.
    */
   public CompletableFuture<Feed> feed(long fromPosition, long knownHeadSize) {
-    Decoder.require(fromPosition >= 1, "the feed starts at position 1, after the manifest");
+    Require.that(fromPosition >= 1, "the feed starts at position 1, after the manifest");
     return feeds.poll(fromPosition, knownHeadSize);
   }
 

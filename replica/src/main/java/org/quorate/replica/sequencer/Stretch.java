@@ -1,9 +1,10 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+import org.quorate.consensus.Digest;
 import java.util.List;
 import org.quorate.consensus.BlockId;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 import org.quorate.tlog.Frontier;
 
 /**
@@ -30,27 +31,27 @@ record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches
   }
 
   byte[] encode() {
-    Encoder out = new Encoder().u8(VERSION).u32(number).u64(last.round()).digest(last.digest());
-    return out.bytes(tree.encode()).list(batches, Feed.Batch::write).toBytes();
+    ByteWriter out = new ByteWriter().u8(VERSION).u32(number).u64(last.round()).raw(last.digest().bytes());
+    return out.countedBytes(tree.encode()).countedList(batches, Feed.Batch::write).bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   static Stretch decode(byte[] bytes) {
-    return Decoder.whole(
+    return ByteReader.whole(
         bytes,
         in -> {
           in.version(VERSION);
           return new Stretch(
               in.u32(),
-              new BlockId(in.u64(), in.digest()),
-              Frontier.decode(in.bytes(Short.MAX_VALUE)),
-              in.list(Integer.MAX_VALUE, Feed.Batch::read));
+              new BlockId(in.u64(), Digest.of(in.bytes32())),
+              Frontier.decode(in.countedBytes(Short.MAX_VALUE)),
+              in.countedList(Integer.MAX_VALUE, Feed.Batch::read));
         });
   }
 
   /** Reads no further than the number. */
   static int numberOf(byte[] bytes) {
-    Decoder in = new Decoder(bytes);
+    ByteReader in = new ByteReader(bytes);
     in.version(VERSION);
     return in.u32();
   }

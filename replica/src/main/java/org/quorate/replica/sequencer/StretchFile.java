@@ -1,5 +1,7 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -8,9 +10,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,14 +40,14 @@ final class StretchFile implements AutoCloseable {
   }
 
   private void replay(byte[] record, long offset) {
-    Decoder in = new Decoder(record);
+    ByteReader in = new ByteReader(record);
     if (in.u8() != LABEL) {
       stored.put(Stretch.numberOf(record), new Stored(offset, record.length, digestOf(record)));
       lost.remove(Stretch.numberOf(record));
       return;
     }
     int number = in.u32();
-    if (stored.putIfAbsent(number, new Stored(in.u64(), in.u32(), in.digest())) == null) {
+    if (stored.putIfAbsent(number, new Stored(in.u64(), in.u32(), Digest.of(in.bytes32()))) == null) {
       lost.add(number);
     }
   }
@@ -115,8 +115,8 @@ final class StretchFile implements AutoCloseable {
     int number = Stretch.numberOf(stretch);
     if (!stored.containsKey(number) || lost.contains(number)) {
       Stored one = new Stored(log.size(), stretch.length, digestOf(stretch));
-      Encoder label = new Encoder().u8(LABEL).u32(number).u64(one.offset()).u32(one.length());
-      log.append(List.of(stretch, label.digest(one.digest()).toBytes()));
+      ByteWriter label = new ByteWriter().u8(LABEL).u32(number).u64(one.offset()).u32(one.length());
+      log.append(List.of(stretch, label.raw(one.digest().bytes()).bytes()));
       stored.put(number, one);
       lost.remove(number);
     }

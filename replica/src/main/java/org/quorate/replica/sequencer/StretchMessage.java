@@ -1,9 +1,10 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.Require;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.util.List;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 
 /**
  * A question or an answer about {@link Stretch}es. An answer ends at the first that is lacking.
@@ -28,20 +29,20 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
   private static final List<Kind> BY_CODE = List.of(Kind.values());
 
   public StretchMessage {
-    Decoder.require(first <= MAX_NUMBER && count <= MAX_COUNT, "the range is too large");
-    Decoder.require(
+    Require.that(first <= MAX_NUMBER && count <= MAX_COUNT, "the range is too large");
+    Require.that(
         kind != Kind.DIGESTS || parts.stream().allMatch(part -> part.length == Digest.BYTES),
         "a digest has 32 bytes");
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder().u8(VERSION).u8(BY_CODE.indexOf(kind)).u32(first).u16(count);
-    return out.list(parts, (part, to) -> to.bytes(part)).toBytes();
+    ByteWriter out = new ByteWriter().u8(VERSION).u8(BY_CODE.indexOf(kind)).u32(first).u16(count);
+    return out.countedList(parts, (part, to) -> to.countedBytes(part)).bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static StretchMessage decode(byte[] bytes) {
-    return Decoder.whole(
+    return ByteReader.whole(
         bytes,
         in -> {
           in.version(VERSION);
@@ -49,7 +50,7 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
               in.oneOf(BY_CODE),
               in.u32(),
               in.u16(),
-              in.list(MAX_COUNT, from -> from.bytes(Sequencer.MAX_MESSAGE_BYTES)));
+              in.countedList(MAX_COUNT, from -> from.countedBytes(Sequencer.MAX_MESSAGE_BYTES)));
         });
   }
 }

@@ -1,11 +1,11 @@
 package org.quorate.replica.worker;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.quorate.consensus.Decoder;
-import org.quorate.consensus.Encoder;
 
 /** The routes of the mutual-TLS ports, and the framing of their lists. */
 public final class PeerProtocol {
@@ -53,11 +53,11 @@ public final class PeerProtocol {
   private PeerProtocol() {}
 
   static byte[] encodeSize(long size) {
-    return new Encoder().u64(size).toBytes();
+    return new ByteWriter().u64(size).bytes();
   }
 
   static long decodeSize(byte[] body) {
-    return Decoder.whole(body, Decoder::u64);
+    return ByteReader.whole(body, ByteReader::u64);
   }
 
   /** Each element after its 32-bit length. */

@@ -1,11 +1,11 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.consensus.Digest;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Signed;
@@ -33,7 +33,7 @@ record FakeKeys(int self) implements Signatures, Heads {
   }
 
   static Ack ack(int replica, Digest batch, boolean verified) {
-    byte[] statement = verified ? batch.bytes() : new Encoder().u8(1).digest(batch).toBytes();
+    byte[] statement = verified ? batch.bytes() : new ByteWriter().u8(1).raw(batch.bytes()).bytes();
     return new Ack(replica, verified, signature(replica, statement));
   }
 
@@ -82,10 +82,10 @@ record FakeKeys(int self) implements Signatures, Heads {
 
   @Override
   public byte[] assemble(TreeHead head, List<byte[]> signatures) {
-    return new Encoder().list(signatures, (signature, out) -> out.fixed(signature)).toBytes();
+    return new ByteWriter().countedList(signatures, (signature, out) -> out.raw(signature)).bytes();
   }
 
   private static byte[] statement(TreeHead head) {
-    return new Encoder().u64(head.size()).fixed(head.root().bytes()).toBytes();
+    return new ByteWriter().u64(head.size()).raw(head.root().bytes()).bytes();
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
-import org.quorate.consensus.Decoder;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Message;
@@ -138,7 +138,7 @@ final class SimChecker {
 
   void served(long size, byte[] note) {
     List<byte[]> signatures =
-        Decoder.whole(note, in -> in.list(members.size(), from -> from.fixed(Signatures.BYTES)));
+        ByteReader.whole(note, in -> in.countedList(members.size(), from -> from.raw(Signatures.BYTES)));
     check(
         members.isQuorum(signatures.stream().map(FakeKeys::signer).toList()),
         "a head is served without a quorum");

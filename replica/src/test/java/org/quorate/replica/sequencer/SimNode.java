@@ -2,11 +2,11 @@ package org.quorate.replica.sequencer;
 
 import static org.quorate.replica.sequencer.SimChecker.check;
 
+import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.quorate.consensus.Block;
-import org.quorate.consensus.Encoder;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Status;
@@ -318,7 +318,7 @@ final class SimNode {
       world.checker.said(replica, disksLost, message);
       if (message instanceof Vote vote) {
         byte[] statement = Vote.statement(vote.kind(), vote.subject());
-        byte[] encoded = new Encoder().fixed(statement).fixed(vote.signature()).toBytes();
+        byte[] encoded = new ByteWriter().raw(statement).raw(vote.signature()).bytes();
         check(sent.inJournal().test(encoded), "a vote is sent before it is durable");
         lastRoundVoted = Math.max(lastRoundVoted, vote.subject().round());
       } else if (message instanceof Status status) {

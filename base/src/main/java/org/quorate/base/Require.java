@@ -1,0 +1,13 @@
+package org.quorate.base;
+
+/** Checks of arguments and of decoded values. */
+public final class Require {
+  private Require() {}
+
+  /** Throws {@link IllegalArgumentException} with the cause unless the condition holds. */
+  public static void that(boolean condition, String cause) {
+    if (!condition) {
+      throw new IllegalArgumentException(cause);
+    }
+  }
+}
