@@ -31,6 +31,16 @@ class LimitsTest {
   }
 
   @Test
+  void aDebtIsAtMostOneBucket() {
+    RateLimit limit = new RateLimit(10, 5, uptime::get);
+    IntStream.range(0, 100).forEach(_ -> limit.charge(1));
+    pass(Duration.ofMillis(599));
+    assertTrue(limit.isEmpty(1));
+    pass(Duration.ofMillis(1));
+    assertEquals(1, IntStream.range(0, 100).filter(_ -> limit.take(1)).count());
+  }
+
+  @Test
   void aSpikeShedsNobodyAndAStandingQueueNarrowsTheWindowUntilItDrains() {
     Admission admission = new Admission(1, uptime::get);
     long late = 2 * Admission.TARGET.toNanos();

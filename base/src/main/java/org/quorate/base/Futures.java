@@ -1,5 +1,9 @@
 package org.quorate.base;
 
+import java.util.concurrent.Future;
+import java.io.UncheckedIOException;
+import java.io.InterruptedIOException;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -7,7 +11,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Helpers for the ends of future chains. */
+/** Waiting for futures, and getting their failures out of the wrappers. */
 public final class Futures {
   private Futures() {}
 
@@ -16,6 +20,37 @@ public final class Futures {
     boolean wrapper =
         failure instanceof CompletionException || failure instanceof ExecutionException;
     return wrapper && failure.getCause() != null ? cause(failure.getCause()) : failure;
+  }
+
+  /** The future's value. Its failure is thrown as it is, or wrapped if it is checked. */
+  public static <T> T await(Future<T> future) throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      switch (cause(e)) {
+        case RuntimeException unchecked -> throw unchecked;
+        case Error error -> throw error;
+        case IOException io -> throw new UncheckedIOException(io.getMessage(), io);
+        default -> throw new IllegalStateException(e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Like {@link #await}, for callers whose only checked exception is {@link IOException}. */
+  public static <T> T awaitIo(Future<T> future) throws IOException {
+    try {
+      return await(future);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Restores the thread's interrupt flag, and gives the exception to throw for it. */
+  public static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting");
   }
 
   /**

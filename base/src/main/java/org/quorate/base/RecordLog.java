@@ -156,21 +156,17 @@ public final class RecordLog implements AutoCloseable {
     }
     ByteBuffer out = ByteBuffer.allocate(bytes);
     for (byte[] record : records) {
-      out.putInt(record.length).putInt(checksum(record.length)).putInt(checksum(record));
+      out.putInt(record.length).putInt(checksum(record.length)).putInt(Checksum.of(record));
       out.put(record);
     }
     return out.array();
   }
 
   private static int checksum(int length) {
-    return checksum(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
+    return Checksum.of(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
   }
 
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
-  }
+
 
   /** A buffered reader of records, for one thread. */
   public final class Cursor {
@@ -229,7 +225,7 @@ public final class RecordLog implements AutoCloseable {
       }
       ByteBuffer frame = ByteBuffer.wrap(read(offset + 2L * Integer.BYTES, Integer.BYTES));
       byte[] record = read(offset + FRAME_BYTES, length);
-      if (frame.getInt() != checksum(record)) {
+      if (frame.getInt() != Checksum.of(record)) {
         return null;
       }
       start = offset;

@@ -23,15 +23,25 @@ public final class TokenBucket {
     tokens = Math.min(most, tokens + amount);
   }
 
-  /** Takes the whole amount if anything is left, which may leave a debt. */
-  public synchronized boolean trySpend(long amount) {
+  /** What is left now, which is negative during a debt. */
+  public synchronized long balance() {
     long due = (nanos.getAsLong() - trickledAt) / trickleNanos;
     trickledAt += due * trickleNanos;
     earn(due);
-    if (tokens <= 0) {
+    return tokens;
+  }
+
+  /** Takes the whole amount if anything is left, which may leave a debt. */
+  public synchronized boolean trySpend(long amount) {
+    if (balance() <= 0) {
       return false;
     }
     tokens -= amount;
     return true;
+  }
+
+  /** Takes one even if nothing is left, running into a debt of at most a full bucket. */
+  public synchronized void charge() {
+    tokens = Math.max(-most, balance() - 1);
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.base.Futures;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -51,13 +52,11 @@ final class Failures {
   }
 
   private static Throwable unwrap(Throwable thrown) {
-    boolean wrapper =
-        thrown instanceof CompletionException
-            || thrown instanceof ExecutionException
-            || (thrown instanceof UncheckedIOException
-                && String.valueOf(thrown.getCause()).equals(thrown.getMessage()));
-    Throwable cause = thrown.getCause();
-    return wrapper && cause != null ? unwrap(cause) : thrown;
+    Throwable cause = Futures.cause(thrown);
+    return cause instanceof UncheckedIOException io
+            && String.valueOf(io.getCause()).equals(io.getMessage())
+        ? io.getCause()
+        : cause;
   }
 
   private static String describe(Throwable cause) {

@@ -1,5 +1,6 @@
 package org.quorate.election;
 
+import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -190,9 +191,7 @@ public final class Column {
   }
 
   private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue() | 1;
+    return Checksum.of(bytes) | 1;
   }
 
   private static Levels tree(byte[] block) {

@@ -3,6 +3,7 @@ package org.quorate.organiser;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -65,8 +66,6 @@ final class CheckedLines {
   }
 
   private static byte[] check(byte[] bytes, int from, int to) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, from, to - from);
-    return HexFormat.of().toHexDigits((int) crc.getValue()).getBytes(US_ASCII);
+    return HexFormat.of().toHexDigits(Checksum.of(bytes, from, to)).getBytes(US_ASCII);
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.client.casting;
 
+import org.quorate.base.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +54,7 @@ final class Curve implements AutoCloseable {
 
     O run(I input) throws InterruptedException {
       Job<I, O> job = new Job<>(this, input, new CompletableFuture<>());
-      org.quorate.base.Futures.then(
+      Futures.then(
           batcher.submit(job),
           (_, failure) -> {
             if (failure != null) {

@@ -1,5 +1,6 @@
 package org.quorate.client.casting;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -49,7 +49,7 @@ public record BoardQuery(Manifest manifest, Network network) {
     } catch (ExecutionException | TimeoutException e) {
       // The caller sees that there are too few.
     } catch (InterruptedException e) {
-      throw Waiting.interrupted();
+      throw Futures.interrupted();
     } finally {
       round.done.complete(null);
     }

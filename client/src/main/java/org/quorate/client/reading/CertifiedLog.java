@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -99,7 +100,7 @@ public final class CertifiedLog {
             pending.add(fetch(next, to).thenApplyAsync(work, workers));
             next = endOfBundle(next);
           } else {
-            inOrder.accept(Waiting.get(pending.remove()));
+            inOrder.accept(Futures.awaitIo(pending.remove()));
           }
         }
       } catch (UncheckedIOException e) {

@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -129,7 +130,7 @@ public final class HeadTracker {
         LOG.debug("{} sources have not shown a head in time", sources.getCount());
       }
     } catch (InterruptedException e) {
-      throw Waiting.interrupted();
+      throw Futures.interrupted();
     }
   }
 

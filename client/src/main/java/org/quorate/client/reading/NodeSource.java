@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -90,12 +91,12 @@ public final class NodeSource implements RecordSource {
       return answer.get(LONGEST.toSeconds(), TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       answer.cancel(false);
-      throw Waiting.interrupted();
+      throw Futures.interrupted();
     } catch (TimeoutException e) {
       answer.cancel(false);
       throw new IOException(name + " sends too slowly", e);
     } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      Throwable cause = Futures.cause(e);
       throw new IOException("cannot reach " + name + ": " + cause.getMessage(), cause);
     }
   }

@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -173,7 +174,7 @@ public final class PublicRecord implements AutoCloseable {
       }
       return answer;
     } catch (InterruptedException e) {
-      throw Waiting.interrupted();
+      throw Futures.interrupted();
     } finally {
       asked.forEach(loser -> loser.cancel(true));
     }
@@ -231,12 +232,12 @@ public final class PublicRecord implements AutoCloseable {
         }
         pending--;
         try {
-          return Waiting.get(done);
+          return Futures.awaitIo(done);
         } catch (IOException e) {
           failure = worse(failure, e);
         }
       } catch (InterruptedException e) {
-        throw Waiting.interrupted();
+        throw Futures.interrupted();
       } catch (RejectedExecutionException e) {
         throw new InterruptedIOException("the record has been closed");
       }

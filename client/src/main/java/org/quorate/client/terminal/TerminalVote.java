@@ -1,5 +1,6 @@
 package org.quorate.client.terminal;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
-import org.quorate.client.casting.Futures;
 import org.quorate.client.casting.Observer.Delay;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.Verdict;

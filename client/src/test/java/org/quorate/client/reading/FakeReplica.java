@@ -2,6 +2,7 @@ package org.quorate.client.reading;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.quorate.base.Futures;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -90,7 +91,7 @@ final class FakeReplica implements RecordSource {
       in.skipNBytes(offset);
       return in;
     } catch (InterruptedException e) {
-      throw Waiting.interrupted();
+      throw Futures.interrupted();
     }
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.lab.drill;
 
+import java.io.UncheckedIOException;
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -22,13 +24,9 @@ public final class Background<T> implements AutoCloseable {
   /** Waits for the task's result, or throws what it threw. */
   public T join() throws IOException, InterruptedException {
     try {
-      return task.get();
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException io -> throw io;
-        case RuntimeException runtime -> throw runtime;
-        case null, default -> throw new IllegalStateException(thread.getName() + " failed", e);
-      }
+      return Futures.await(task);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

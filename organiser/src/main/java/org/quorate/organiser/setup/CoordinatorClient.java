@@ -3,6 +3,7 @@ package org.quorate.organiser.setup;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -148,7 +149,7 @@ final class CoordinatorClient {
         }
         trouble = "it answers " + response.status();
       } catch (ExecutionException e) {
-        trouble = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        trouble = String.valueOf(Futures.cause(e).getMessage());
       }
       waitBecause("Waiting for the coordinator at " + invitation.coordinator() + ": " + trouble);
     }

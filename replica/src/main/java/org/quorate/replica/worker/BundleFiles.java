@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,18 +64,13 @@ final class BundleFiles {
   /** Tells whether these are the bytes that were last written or {@link #checked}. */
   boolean isKnownGood(long bundle, byte[] bytes) {
     Integer known = checksums.get(bundle);
-    return known != null && known == checksum(bytes);
+    return known != null && known == Checksum.of(bytes);
   }
 
   void checked(long bundle, byte[] bytes) {
-    checksums.put(bundle, checksum(bytes));
+    checksums.put(bundle, Checksum.of(bytes));
   }
 
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
-  }
 
   /** Takes a bundle that has been checked, and returns once it is durable. */
   void write(long bundle, byte[] bytes) throws IOException {

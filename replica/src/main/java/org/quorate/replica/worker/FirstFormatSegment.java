@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -59,8 +60,6 @@ final class FirstFormatSegment {
     }
     byte[] record =
         all.asSlice(at + CHECKED_FROM, (long) Digest.BYTES + length).toArray(ValueLayout.JAVA_BYTE);
-    CRC32C crc = new CRC32C();
-    crc.update(record);
-    return (int) crc.getValue() == all.get(INT, at + 8) ? record : null;
+    return Checksum.of(record) == all.get(INT, at + 8) ? record : null;
   }
 }

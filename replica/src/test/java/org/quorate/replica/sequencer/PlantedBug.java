@@ -68,7 +68,7 @@ enum PlantedBug {
   ACCEPTS_FORGED_CERTIFICATES(
       "replica/sequencer", "Gossip", "if (!check(unknown, now))", "if (false)"),
   LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
-  IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != checksum(record)", "false");
+  IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != Checksum.of(record)", "false");
 
   private final Path source;
   private final String right;
