@@ -46,36 +46,8 @@ import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Opening;
 import org.quorate.tlog.ForkEvidence;
 
-/** Whole authority nodes against a board that certifies whatever the test likes. */
-class CounterTest {
-  private static final int BALLOTS = 2100;
-  private static Fixture fixture;
-  private static List<byte[]> ballots;
-
-  @TempDir Path folder;
-  private final MemoryNetwork network = new MemoryNetwork();
-  private final TestClock clock = new TestClock(Fixture.OPENS);
-  private final Map<Integer, AuthorityNode> nodes = new HashMap<>();
-  private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
-  private MockBoard board;
-
-  @BeforeAll
-  static void castBallots(@TempDir Path shared) throws IOException {
-    fixture = new Fixture(shared, BALLOTS);
-    ballots = fixture.ballots(0, BALLOTS);
-  }
-
-  @BeforeEach
-  void startBoard() {
-    useBoard(boardWith(0));
-  }
-
-  @AfterEach
-  void stopAll() {
-    nodes.values().forEach(AuthorityNode::close);
-    network.close();
-  }
-
+/** Counting, opening and repair, in running nodes. */
+class CounterTest extends CounterHarness {
   @Test
   void theResultWaitsForFourRightOpeningsNamesTheWrongOneAndThenAppears() throws IOException {
     board.append(ballots.subList(0, 20));
@@ -468,86 +440,4 @@ class CounterTest {
     }
   }
 
-  private MockBoard boardWith(int count) {
-    return new MockBoard(fixture.election).append(ballots.subList(0, count));
-  }
-
-  private void useBoard(MockBoard next) {
-    board = next;
-    for (int replica = 1; replica <= 4; replica++) {
-      network.handlers.put(workerAddress(replica), next);
-    }
-  }
-
-  private static Handler checkpointOnly(MockBoard source) {
-    return request ->
-        request.path().equals("/checkpoint")
-            ? source.handle(request)
-            : Response.text(404, "").now();
-  }
-
-  private static byte[] spoiled(byte[] bytes) {
-    byte[] copy = bytes.clone();
-    copy[copy.length - 20] ^= 1;
-    return copy;
-  }
-
-  private void start(int authority) throws IOException {
-    var config = fixture.config(authority, data(authority), clock);
-    nodes.put(authority, AuthorityNode.start(config, network, fatal::add));
-  }
-
-  private void stop(int authority) {
-    nodes.remove(authority).close();
-  }
-
-  private Path data(int authority) {
-    return folder.resolve("authority-" + authority);
-  }
-
-  private Path file(int authority, String kind) {
-    return data(authority).resolve(kind + "-" + fixture.manifest.idHex().substring(0, 16));
-  }
-
-  private static String workerAddress(int replica) {
-    return fixture.definition.replica(replica).workers().getFirst().address();
-  }
-
-  private static String counterAddress(int authority) {
-    return fixture.definition.authority(authority).counter();
-  }
-
-  private Handler counter(int authority) {
-    return network.handlers.get(counterAddress(authority));
-  }
-
-  private Response get(int authority, String path) {
-    return counter(authority).handle(Request.get(path)).join();
-  }
-
-  private AuthorityStatus status(int authority) {
-    return Json.read(get(authority, "/status").body(), AuthorityStatus.class);
-  }
-
-  private Outcome result(int authority) {
-    return Json.read(get(authority, "/result").body(), Outcome.class);
-  }
-
-  private void awaitSize(int authority, int size) {
-    eventually("counting to " + size, () -> status(authority).size() >= size);
-  }
-
-  private boolean halted(int authority) {
-    return get(authority, "/health").status() == 503;
-  }
-
-  private void awaitHalt(int authority) {
-    eventually("a halt", () -> halted(authority));
-  }
-
-  /** Lets the counter go round often enough to have opened, had it meant to. */
-  private void awaitMoreRounds() {
-    int served = board.headsServed.get();
-    eventually("more rounds", () -> board.headsServed.get() > served + 12);
-  }
 }

@@ -74,7 +74,7 @@ public final class Site {
   }
 
   /** Pages that reach a node at {@code relay + host:port} on their own host. */
-  static Site relayed(Manifest manifest, String relay) throws IOException {
+  public static Site relayed(Manifest manifest, String relay) throws IOException {
     return new Site(manifest, englishTexts(), relay, "");
   }
 
@@ -95,12 +95,12 @@ public final class Site {
     }
   }
 
-  Map<String, byte[]> files() {
+  public Map<String, byte[]> files() {
     return Map.copyOf(files);
   }
 
   /** Every server that a page may call. */
-  static List<Endpoint> nodes(Definition definition) {
+  public static List<Endpoint> nodes(Definition definition) {
     List<Endpoint> nodes = new ArrayList<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
       nodes.addAll(Endpoints.servers(definition, j));

@@ -1,2 +1,2 @@
-/** The members' web pages as static files, and a loopback server for demonstrations. */
+/** The members' web pages as static files. */
 package org.quorate.client.site;

@@ -52,26 +52,6 @@ class SiteTest {
     assertThrows(IllegalArgumentException.class, () -> Translation.read(huge));
   }
 
-  @Test
-  void theDemoRelaysToTheElectionsNodesAndNowhereElse() throws Exception {
-    FakeCluster cluster = new FakeCluster(TestElection.SHARED);
-    try (DemoSite site = DemoSite.start(manifest, cluster, 0);
-        HttpClient http = HttpClient.newHttpClient()) {
-      assertEquals(200, status(http, site, ""));
-      assertEquals(404, status(http, site, "page.html"));
-      assertEquals(404, status(http, site, "relay/r1:2/checkpoint"));
-      assertTrue(cluster.calls.isEmpty());
-      assertEquals(200, status(http, site, "relay/r1:1/checkpoint"));
-      cluster.conduct = (_, _) -> FakeCluster.dead();
-      assertEquals(502, status(http, site, "relay/a1:1/nonce"));
-    }
-  }
-
-  private static int status(HttpClient http, DemoSite site, String path) throws Exception {
-    var request = HttpRequest.newBuilder(site.address().resolve("/" + path)).build();
-    return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-  }
-
   private void assertRefused(String texts, String named) {
     var refusal = assertThrows(IllegalArgumentException.class, () -> Translation.parse(texts));
     assertTrue(refusal.getMessage().contains(named), refusal.getMessage());

@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.CountTable;
-import org.quorate.client.site.DemoSite;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.report.Report;

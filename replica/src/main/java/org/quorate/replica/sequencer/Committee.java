@@ -50,10 +50,6 @@ public final class Committee {
     return members.quorum();
   }
 
-  public byte[] signAck(SigningKey key, Digest batch) {
-    return key.sign(ACK, bind(batch.bytes()));
-  }
-
   public byte[][] signAcks(SigningKey key, List<Digest> batches, boolean verified) {
     return key.signAll(
         verified ? ACK : STORED, batches.stream().map(batch -> bind(batch.bytes())).toList());

@@ -132,7 +132,7 @@ final class LocalBoard implements AutoCloseable {
     return new Certificate(
         header,
         IntStream.rangeClosed(1, committee.quorum())
-            .mapToObj(r -> new Ack(r, committee.signAck(keys.get(r - 1), header.digest())))
+            .mapToObj(r -> new Ack(r, committee.signAcks(keys.get(r - 1), List.of(header.digest()), true)[0]))
             .toList());
   }
 

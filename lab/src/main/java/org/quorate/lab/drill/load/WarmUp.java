@@ -32,16 +32,26 @@ public final class WarmUp {
   /** Blocks for up to six seconds. Nothing that it computes is of use in the real election. */
   public static void run(Parameters real) {
     Group.warmUp();
-    Duration time =
-        Duration.ofMillis(Math.min(LONGEST.toMillis(), real.members() / MEMBERS_PER_MILLISECOND));
-    if (time.compareTo(SHORTEST) >= 0) {
+    Duration time = time(real);
+    if (!time.isZero()) {
       long end = System.nanoTime() + time.toNanos();
       Thread.ofPlatform().name("warm-up").daemon().start(() -> LoopbackExercise.run(time));
-      castUntil(end, real);
+      Rehearsal rehearsal = rehearsal(real);
+      BallotVerifier verifier = new BallotVerifier(rehearsal.manifest(), rehearsal);
+      for (int round = 0; System.nanoTime() - end < 0; round++) {
+        var _ = verifier.verify(ballots(rehearsal, round));
+      }
     }
   }
 
-  private static void castUntil(long end, Parameters real) {
+  static Duration time(Parameters real) {
+    Duration time =
+        Duration.ofMillis(Math.min(LONGEST.toMillis(), real.members() / MEMBERS_PER_MILLISECOND));
+    return time.compareTo(SHORTEST) < 0 ? Duration.ZERO : time;
+  }
+
+  /** A small election of the real one's shape. */
+  static Rehearsal rehearsal(Parameters real) {
     Parameters small =
         new Parameters(
             real.authorities(),
@@ -50,16 +60,18 @@ public final class WarmUp {
             real.answersPerLane(),
             MEMBERS,
             real.version());
-    Rehearsal rehearsal = Rehearsal.create(small, Entropy.secure());
-    BallotVerifier verifier = new BallotVerifier(rehearsal.manifest(), rehearsal);
-    for (int round = 0; System.nanoTime() - end < 0; round++) {
-      Set<Integer> absent =
-          IntStream.rangeClosed(1, round % 2 == 0 ? 0 : real.maxStandby())
-              .boxed()
-              .collect(Collectors.toSet());
-      List<boolean[]> answers =
-          Collections.nCopies(1 + round / 2 % MEMBERS, real.layout().unmarked());
-      var _ = verifier.verify(rehearsal.ballots(0, answers, absent));
-    }
+    return Rehearsal.create(small, Entropy.secure());
+  }
+
+  /** Batches grow from round to round, and every other one is made in the worst outage allowed. */
+  static List<byte[]> ballots(Rehearsal rehearsal, int round) {
+    Parameters parameters = rehearsal.manifest().parameters();
+    Set<Integer> absent =
+        IntStream.rangeClosed(1, round % 2 == 0 ? 0 : parameters.maxStandby())
+            .boxed()
+            .collect(Collectors.toSet());
+    List<boolean[]> answers =
+        Collections.nCopies(1 + round / 2 % MEMBERS, parameters.layout().unmarked());
+    return rehearsal.ballots(0, answers, absent);
   }
 }

@@ -1,5 +1,6 @@
-package org.quorate.client.site;
+package org.quorate.lab.drill;
 
+import org.quorate.client.site.Site;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
