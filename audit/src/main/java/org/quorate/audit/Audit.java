@@ -21,7 +21,6 @@ import org.quorate.election.Progress;
 import org.quorate.group.Group;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Manifest;
-import org.quorate.tlog.Hash;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
@@ -31,16 +30,9 @@ import org.quorate.tlog.Tile;
  * core.
  */
 public final class Audit {
-  /** Hears of each valid ballot in log order. A later entry may still fail the audit. */
-  @FunctionalInterface
-  public interface BallotListener {
-    void accept(long position, long member, Hash leaf);
-  }
-
   private final PublicRecord record;
   private Optional<String> id = Optional.empty();
   private Progress progress = Progress.NONE;
-  private BallotListener listener = (_, _, _) -> {};
 
   public Audit(PublicRecord record) {
     this.record = record;
@@ -54,11 +46,6 @@ public final class Audit {
 
   public Audit progress(Progress progress) {
     this.progress = progress;
-    return this;
-  }
-
-  public Audit onBallot(BallotListener listener) {
-    this.listener = listener;
     return this;
   }
 
@@ -137,7 +124,7 @@ public final class Audit {
   private Outcome walk(ElectionFolder files, CertifiedLog log) throws IOException {
     Manifest manifest = files.manifest();
     BallotVerifier verifier = new BallotVerifier(manifest, files);
-    LogWalk walk = new LogWalk(files, log, listener);
+    LogWalk walk = new LogWalk(files, log);
     try (Progress.Task task = progress.start("Verifying the log's entries", log.size())) {
       log.read(
           0,

@@ -19,12 +19,10 @@ import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
 import org.quorate.protocol.PublicSums;
 import org.quorate.protocol.Tally;
-import org.quorate.tlog.Hash;
 
 /** Checks how the entries relate to each other. It takes the bundles in order, on one thread. */
 final class LogWalk {
   private final Manifest manifest;
-  private final Audit.BallotListener listener;
   private final ElectionFolder files;
   private final CertifiedLog log;
   private final VotingPeriod period;
@@ -34,12 +32,11 @@ final class LogWalk {
   /** The log's size just after the close entry, or 0 before it. */
   private long closeSize;
 
-  LogWalk(ElectionFolder files, CertifiedLog log, Audit.BallotListener listener) {
+  LogWalk(ElectionFolder files, CertifiedLog log) {
     this.manifest = files.manifest();
     this.files = files;
     this.log = log;
     this.period = new VotingPeriod(manifest.definition());
-    this.listener = listener;
     this.sums = new PublicSums(manifest.parameters());
   }
 
@@ -51,7 +48,7 @@ final class LogWalk {
       try {
         String fault = bundle.faults().get(position);
         require(fault == null, String.valueOf(fault));
-        step(position, entries.get(i), bundle.entries().leaves().get(i));
+        step(position, entries.get(i));
       } catch (IllegalArgumentException e) {
         throw new UncheckedIOException(
             new BadRecordException(position, String.valueOf(e.getMessage())));
@@ -62,7 +59,7 @@ final class LogWalk {
     sums.merge(bundle.sums());
   }
 
-  private void step(long position, byte[] entry, Hash leaf) throws IOException {
+  private void step(long position, byte[] entry) throws IOException {
     if (position == 0) {
       require(Arrays.equals(entry, manifest.encode()), "the first entry is not the manifest");
       return;
@@ -71,11 +68,7 @@ final class LogWalk {
       case MANIFEST -> throw new IllegalArgumentException("a second manifest");
       case AMENDMENT -> period.amendment(position, Amendment.decode(manifest, files, entry));
       case EXTENSION -> period.extension(position, Extension.decode(manifest, entry));
-      case BALLOT -> {
-        int member = Entry.member(entry);
-        period.ballot(member);
-        listener.accept(position, member, leaf);
-      }
+      case BALLOT -> period.ballot(Entry.member(entry));
       case CLOSE -> {
         period.close(position, Close.decode(manifest, entry), log);
         closeSize = position + 1;

@@ -12,10 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,18 +104,5 @@ class AuditTest {
     assertTrue(inFolder("valid-no-ballots").election(id).run().ok());
     assertFalse(inFolder("valid-no-ballots").election("0".repeat(64)).run().ok());
     assertThrows(IllegalArgumentException.class, inFolder("valid").election("abc")::run);
-  }
-
-  @Test
-  void theListenerHearsEveryBallotInOrder() throws IOException {
-    List<Long> members = new ArrayList<>();
-    inFolder("valid")
-        .onBallot(
-            (position, member, _) -> {
-              assertEquals(member + 1, position);
-              members.add(member);
-            })
-        .run();
-    assertEquals(LongStream.range(0, SpoiledRecords.VOTERS).boxed().toList(), members);
   }
 }

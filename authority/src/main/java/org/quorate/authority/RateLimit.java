@@ -1,13 +1,13 @@
 package org.quorate.authority;
 
-import org.quorate.base.TokenBucket;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
+import org.quorate.base.TokenBucket;
 
 /**
- * A {@link TokenBucket} for each key. A key takes memory only while its bucket is not full, so the table
- * holds no more keys than were charged within one refill time. Thread-safe.
+ * A {@link TokenBucket} for each key. A key takes memory only while its bucket is not full, so the
+ * table holds no more keys than were charged within one refill time. Thread-safe.
  */
 final class RateLimit {
   /** Least recently charged first. */

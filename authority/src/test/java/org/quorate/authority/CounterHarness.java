@@ -1,50 +1,23 @@
 package org.quorate.authority;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
-import org.quorate.base.PendingFile;
 import org.quorate.client.reading.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
-import org.quorate.client.reading.Proceedings;
-import org.quorate.election.AuthorityKeyring;
-import org.quorate.election.ElectionFolder;
-import org.quorate.group.Scalar;
 import org.quorate.net.Handler;
-import org.quorate.net.Health;
-import org.quorate.net.Metrics;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.net.Routes;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Opening;
-import org.quorate.tlog.ForkEvidence;
 
 /** Whole authority nodes against a board that certifies whatever the test likes. */
 abstract class CounterHarness {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,8 +164,6 @@ public final class RecordLog implements AutoCloseable {
   private static int checksum(int length) {
     return Checksum.of(ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
   }
-
-
 
   /** A buffered reader of records, for one thread. */
   public final class Cursor {

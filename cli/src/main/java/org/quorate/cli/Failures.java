@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.base.Futures;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -9,8 +8,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
+import org.quorate.base.Futures;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -55,7 +53,7 @@ final class Failures {
     Throwable cause = Futures.cause(thrown);
     return cause instanceof UncheckedIOException io
             && String.valueOf(io.getCause()).equals(io.getMessage())
-        ? io.getCause()
+        ? Objects.requireNonNullElse(io.getCause(), io)
         : cause;
   }
 

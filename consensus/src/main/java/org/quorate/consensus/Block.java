@@ -1,9 +1,9 @@
 package org.quorate.consensus;
 
-import org.quorate.base.Require;
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
 
 /** A leader's proposal for one round. Consensus never looks inside the payload. */
 public final class Block implements Message {

@@ -1,8 +1,8 @@
 package org.quorate.consensus;
 
-import org.quorate.base.Require;
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
 
 /** Names a block. With the zero digest it names a round's dummy block. */
 public record BlockId(long round, Digest digest) {

@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /** Asks for the blocks that lead from the one committed in round {@code after} to a wanted one. */
 public record Fetch(long after, BlockId wanted) implements Message {

@@ -1,9 +1,9 @@
 package org.quorate.consensus;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * Consecutive blocks of one chain, oldest first. The last is vouched for by the finalization or, in

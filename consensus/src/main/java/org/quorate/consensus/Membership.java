@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import org.quorate.base.Require;
 import java.util.stream.IntStream;
+import org.quorate.base.Require;
 
 /** Quorum arithmetic for replicas numbered 1 to {@code size}. */
 public record Membership(int size) {

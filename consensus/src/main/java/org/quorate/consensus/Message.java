@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * What replicas send each other and keep in their journals. The link names the sender, so only

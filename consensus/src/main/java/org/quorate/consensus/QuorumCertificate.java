@@ -1,8 +1,8 @@
 package org.quorate.consensus;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /** A quorum of like votes: a notarization, a nullification or a finalization. */
 public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<Signed> signatures)
@@ -38,6 +38,7 @@ public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<Signed> si
     return new QuorumCertificate(
         Vote.Kind.read(in),
         BlockId.read(in),
-        in.countedList(Membership.MAX_SIZE, from -> new Signed(from.u8(), from.raw(Signatures.BYTES))));
+        in.countedList(
+            Membership.MAX_SIZE, from -> new Signed(from.u8(), from.raw(Signatures.BYTES))));
   }
 }

@@ -1,8 +1,8 @@
 package org.quorate.consensus;
 
-import org.quorate.base.Require;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.consensus.BlockTree.Chain;
 import org.quorate.consensus.BlockTree.Footing;
 import org.quorate.consensus.Vote.Kind;

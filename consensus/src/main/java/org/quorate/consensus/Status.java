@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * The heartbeat. It asks for what the sender lacks, and tells a starting replica how far things

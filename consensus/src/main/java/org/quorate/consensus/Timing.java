@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import org.quorate.base.Require;
 import java.time.Duration;
+import org.quorate.base.Require;
 
 /**
  * The waits of the protocol, in milliseconds. None but the grace bears on safety.

@@ -1,9 +1,9 @@
 package org.quorate.consensus;
 
-import org.quorate.base.Require;
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
 
 /** The sender's signed vote in one round. */
 public record Vote(Kind kind, BlockId subject, byte[] signature) implements Message {

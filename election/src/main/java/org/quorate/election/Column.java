@@ -1,6 +1,5 @@
 package org.quorate.election;
 
-import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -9,8 +8,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Checksum;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.slf4j.Logger;

@@ -3,14 +3,13 @@ package org.quorate.organiser;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.zip.CRC32C;
+import org.quorate.base.Checksum;
 
 /** The lines of a {@link Register}: fields that each end with a tab, then a CRC-32C in hex. */
 final class CheckedLines {

@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.VerifyingKey;
 
 /**
@@ -42,7 +42,8 @@ public record Amendment(int revoke, int activate) {
   /** Reads an amendment, and checks that every registrar signed it for this election. */
   public static Amendment decode(Manifest manifest, PublicFiles files, byte[] entry) {
     Definition definition = manifest.definition();
-    return Format.AMENDMENT.read(entry,
+    return Format.AMENDMENT.read(
+        entry,
         in -> {
           Amendment amendment = read(in);
           if (definition.registrars() == 0) {

@@ -1,10 +1,10 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
@@ -46,7 +46,8 @@ public final class AuthoritySecrets {
   }
 
   public static AuthoritySecrets decode(byte[] bytes) {
-    return Format.AUTHORITY_SECRETS.read(bytes,
+    return Format.AUTHORITY_SECRETS.read(
+        bytes,
         in ->
             new AuthoritySecrets(
                 key(in), in.flag() ? new Masking(key(in), key(in), in.raw(SEED_BYTES)) : null));

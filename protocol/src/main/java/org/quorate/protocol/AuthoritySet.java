@@ -1,9 +1,9 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.Collection;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /** The encoding of a set of authorities: a count, then their numbers in ascending order. */
 final class AuthoritySet {

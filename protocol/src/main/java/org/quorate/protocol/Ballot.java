@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /**
@@ -25,7 +25,8 @@ public record Ballot(
 
   /** Reads a ballot entry, with no curve arithmetic. */
   public static Ballot decode(Parameters parameters, byte[] entry) {
-    return Format.BALLOT.read(entry,
+    return Format.BALLOT.read(
+        entry,
         in -> {
           SessionName name = SessionName.read(parameters, in);
           Ballot ballot =

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * A voter's request to an authority, signed whole with her credential. It names its recipient, step
@@ -29,7 +29,8 @@ public record BoothRequest(
 
   /** Reads a request with no curve arithmetic, so that a server can shed it cheaply. */
   public static BoothRequest decode(Parameters parameters, byte[] bytes) {
-    return Format.REQUEST.read(bytes,
+    return Format.REQUEST.read(
+        bytes,
         in -> {
           if (bytes.length > maxBytes(parameters)) {
             throw in.malformed("it is longer than " + maxBytes(parameters) + " bytes");
@@ -59,7 +60,8 @@ public record BoothRequest(
     return new Signed.Draft(key, write(step, recipient, key.member(), session, body).bytes());
   }
 
-  private static ByteWriter write(Step step, int recipient, int member, byte[] session, byte[] body) {
+  private static ByteWriter write(
+      Step step, int recipient, int member, byte[] session, byte[] body) {
     ByteWriter out = Format.REQUEST.writer().u8(step.code).u8(recipient).u32(member);
     return out.raw(session).raw(body);
   }

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 import org.quorate.group.Schnorr;
 
@@ -37,7 +37,8 @@ public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
 
   /** What the sealer signs: all that the challenge hashed, and the responses. */
   byte[] sealStatement(Manifest manifest, Responses responses) {
-    ByteWriter out = new ByteWriter(Format.SEAL_REPLY.typicalBytes()).raw(manifest.idBytes()).raw(digest);
+    ByteWriter out =
+        new ByteWriter(Format.SEAL_REPLY.typicalBytes()).raw(manifest.idBytes()).raw(digest);
     return responses.write(out).bytes();
   }
 

@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.time.Instant;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.tlog.TreeHead;
 
 /**
@@ -25,7 +25,8 @@ public record CloseSignature(int authority, Instant deadline, TreeHead head, byt
   }
 
   static CloseSignature read(Manifest manifest, Instant deadline, ByteReader in) {
-    CloseSignature read = new CloseSignature(in.u8(), deadline, FieldCodec.head(in), FieldCodec.signature(in));
+    CloseSignature read =
+        new CloseSignature(in.u8(), deadline, FieldCodec.head(in), FieldCodec.signature(in));
     byte[] statement = statement(manifest, deadline, read.head);
     Signers.verify(manifest, read.authority, Label.DEADLINE, statement, read.signature);
     return read;
@@ -42,6 +43,7 @@ public record CloseSignature(int authority, Instant deadline, TreeHead head, byt
 
   /** What an authority or the officer signs, each under a label of its own. */
   static byte[] statement(Manifest manifest, Instant time, TreeHead head) {
-    return manifest.statement(new ByteWriter().u64(time.toEpochMilli()).raw(FieldCodec.encode(head)).bytes());
+    return manifest.statement(
+        new ByteWriter().u64(time.toEpochMilli()).raw(FieldCodec.encode(head)).bytes());
   }
 }

@@ -22,9 +22,12 @@ public sealed interface CommitReply {
 
   /** Its size is the same in every election; the parameters keep all replies' decoders alike. */
   static CommitReply decode(Parameters parameters, byte[] bytes) {
-    return Format.COMMIT_REPLY.<CommitReply>read(bytes,
+    return Format.COMMIT_REPLY.<CommitReply>read(
+        bytes,
         in ->
-            in.flag() ? new Mismatch(FieldCodec.scalar(in)) : new Accepted(FirstMove.read(in), in.bytes32()));
+            in.flag()
+                ? new Mismatch(FieldCodec.scalar(in))
+                : new Accepted(FirstMove.read(in), in.bytes32()));
   }
 
   byte[] encode();

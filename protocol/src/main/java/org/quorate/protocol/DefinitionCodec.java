@@ -1,9 +1,9 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.time.Duration;
 import java.time.Instant;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.protocol.Definition.Authority;
 import org.quorate.protocol.Definition.Replica;
 import org.quorate.protocol.Definition.Worker;
@@ -36,7 +36,8 @@ final class DefinitionCodec {
   }
 
   static Definition decode(byte[] bytes) {
-    return Format.DEFINITION.read(bytes,
+    return Format.DEFINITION.read(
+        bytes,
         in ->
             new Definition(
                 in.text(),

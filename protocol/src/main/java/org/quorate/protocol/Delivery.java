@@ -1,11 +1,10 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.quorate.base.ByteWriter;
 
 /**
  * The reply to an open or a mask request.
@@ -18,21 +17,23 @@ public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[
   /** Reads the reply to a request of this step. */
   public static Delivery decode(Parameters parameters, BoothRequest.Step step, byte[] bytes) {
     boolean open = step == BoothRequest.Step.OPEN;
-    return (open ? Format.OPEN_DELIVERY : Format.DELIVERY).read(bytes,
-        in -> {
-          byte[] openReply = open ? in.raw(in.u16()) : new byte[0];
-          SortedMap<Integer, byte[]> notes = new TreeMap<>();
-          List<Integer> order = new ArrayList<>();
-          for (int left = in.u8(); left > 0; left--) {
-            order.add(parameters.checkAuthority(in.u8()));
-            notes.put(order.getLast(), in.raw(in.u16()));
-          }
-          var _ = AuthoritySet.ascending(in, order);
-          if (open && openReply.length == 0) {
-            throw in.malformed("it has no open reply");
-          }
-          return new Delivery(openReply, notes, in.raw(in.u16()));
-        });
+    return (open ? Format.OPEN_DELIVERY : Format.DELIVERY)
+        .read(
+            bytes,
+            in -> {
+              byte[] openReply = open ? in.raw(in.u16()) : new byte[0];
+              SortedMap<Integer, byte[]> notes = new TreeMap<>();
+              List<Integer> order = new ArrayList<>();
+              for (int left = in.u8(); left > 0; left--) {
+                order.add(parameters.checkAuthority(in.u8()));
+                notes.put(order.getLast(), in.raw(in.u16()));
+              }
+              var _ = AuthoritySet.ascending(in, order);
+              if (open && openReply.length == 0) {
+                throw in.malformed("it has no open reply");
+              }
+              return new Delivery(openReply, notes, in.raw(in.u16()));
+            });
   }
 
   public Delivery withNotes(SortedMap<Integer, byte[]> others) {

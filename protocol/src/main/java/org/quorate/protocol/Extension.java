@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.time.Instant;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 
 /** The entry that moves the deadline later: t authorities' signatures on the new one. */
 public record Extension(Instant deadline, List<ExtensionSignature> signatures) {
@@ -17,7 +17,8 @@ public record Extension(Instant deadline, List<ExtensionSignature> signatures) {
 
   /** Reads an extension, and checks that t authorities signed it for this election. */
   public static Extension decode(Manifest manifest, byte[] entry) {
-    return Format.EXTENSION.read(entry,
+    return Format.EXTENSION.read(
+        entry,
         in -> {
           Instant deadline = FieldCodec.instant(in);
           return new Extension(

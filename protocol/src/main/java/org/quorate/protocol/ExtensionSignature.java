@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.time.Instant;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /** One authority's part of an {@link Extension}. */
 public record ExtensionSignature(int authority, Instant deadline, byte[] signature)

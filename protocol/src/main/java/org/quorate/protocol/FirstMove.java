@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
 import org.quorate.group.Point;
 
 /** The proof's commitments T, X, Y and Z, fixed before the challenge. */

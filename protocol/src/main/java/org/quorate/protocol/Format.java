@@ -91,7 +91,6 @@ enum Format {
     return this == DEFINITION ? Definition.VERSION : VERSION;
   }
 
-
   /** A first buffer size, not a limit. */
   int typicalBytes() {
     return typicalBytes;

@@ -1,10 +1,10 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;

@@ -1,10 +1,10 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /** The protocol's hash functions. */

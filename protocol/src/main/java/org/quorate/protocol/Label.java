@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import org.quorate.base.ByteWriter;
 
 /**
  * One label for each use of a hash, PRF or signature, so that no value made for one use is valid

@@ -1,12 +1,12 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * The languages of an election.

@@ -1,10 +1,10 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.VerifyingKey;
@@ -133,7 +133,8 @@ public final class Manifest {
   public static Manifest decode(byte[] entry) {
     requireFits(entry.length);
     Draft signed =
-        Format.MANIFEST.read(entry,
+        Format.MANIFEST.read(
+            entry,
             in -> {
               Draft draft = Draft.read(in);
               for (int j = 1; j <= draft.tableRoots().size(); j++) {

@@ -1,9 +1,9 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /**
@@ -11,7 +11,8 @@ import org.quorate.group.Scalar;
 public record MaskReply(
     byte[] serial, List<Scalar> mask, Scalar rho, byte[] commitment, byte[] signature) {
   public static MaskReply decode(Parameters parameters, byte[] bytes) {
-    return Format.MASK_REPLY.read(bytes,
+    return Format.MASK_REPLY.read(
+        bytes,
         in ->
             new MaskReply(
                 in.raw(Sizes.SERIAL),
@@ -22,7 +23,8 @@ public record MaskReply(
   }
 
   public byte[] encode() {
-    ByteWriter out = Format.MASK_REPLY.writer().raw(serial).raw(FieldCodec.encode(mask)).raw(rho.encode());
+    ByteWriter out =
+        Format.MASK_REPLY.writer().raw(serial).raw(FieldCodec.encode(mask)).raw(rho.encode());
     return out.raw(commitment).raw(signature).bytes();
   }
 

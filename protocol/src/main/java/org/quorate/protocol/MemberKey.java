@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;

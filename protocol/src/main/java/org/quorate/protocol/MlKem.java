@@ -1,6 +1,5 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import javax.crypto.KEM;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Entropy;
 
 /** The JDK's ML-KEM-768 (FIPS 203), on raw bytes. An instance is one decapsulation key. */

@@ -1,13 +1,13 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
 
@@ -114,7 +114,8 @@ public final class Notice {
   /** Throws IllegalArgumentException if a change is not possible after those before it. */
   public static Notice sign(Manifest manifest, Party party, List<Change> changes, SigningKey key) {
     ByteWriter out =
-        Format.NOTICE.writer()
+        Format.NOTICE
+            .writer()
             .u8(party.isAuthority() ? 1 : 0)
             .u8(party.number())
             .u16(changes.size());

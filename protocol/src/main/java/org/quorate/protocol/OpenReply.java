@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
 
 /**
  * The sealer's reply in step 1.
@@ -11,8 +11,10 @@ import java.util.List;
  */
 public record OpenReply(byte[] session, List<byte[]> blinders) {
   public static OpenReply decode(Parameters parameters, byte[] bytes) {
-    return Format.OPEN_REPLY.read(bytes,
-        in -> new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), ByteReader::bytes32)));
+    return Format.OPEN_REPLY.read(
+        bytes,
+        in ->
+            new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), ByteReader::bytes32)));
   }
 
   public byte[] encode() {

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * What a voter says in step 1.
@@ -14,7 +14,8 @@ public record OpenRequest(long stamp, byte[] pass, MaskOrder order) {
   public static OpenRequest of(Parameters parameters, BoothRequest request) {
     int sealer = request.recipient();
     MaskOrder order =
-        ByteReader.whole("open", request.body(), in -> MaskOrder.read(parameters, in, sealer, sealer));
+        ByteReader.whole(
+            "open", request.body(), in -> MaskOrder.read(parameters, in, sealer, sealer));
     return ByteReader.whole(
         "open",
         request.session(),

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /**
@@ -22,7 +22,8 @@ public record Opening(
   /** Reads an opening, and checks that the authority it names signed it for this election. */
   public static Opening decode(Manifest manifest, byte[] entry) {
     Parameters parameters = manifest.parameters();
-    return Format.OPENING.read(entry,
+    return Format.OPENING.read(
+        entry,
         in -> {
           Opening opening =
               new Opening(

@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /**

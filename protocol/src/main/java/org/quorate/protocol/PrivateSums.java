@@ -1,9 +1,9 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 
 /**
@@ -28,21 +28,25 @@ public final class PrivateSums {
 
   public static PrivateSums decode(
       Manifest manifest, int authority, AuthoritySecrets secrets, byte[] bytes) {
-    return Format.PRIVATE_SUMS.read(bytes,
+    return Format.PRIVATE_SUMS.read(
+        bytes,
         in -> {
           if (!Arrays.equals(in.bytes32(), manifest.idBytes()) || in.u8() != authority) {
             throw in.malformed("they are of another election or authority");
           }
           PrivateSums sums = new PrivateSums(manifest, authority, secrets);
           sums.ballots = in.u64();
-          sums.sum = new Mask(FieldCodec.scalars(in, manifest.parameters().lanes()), FieldCodec.scalar(in));
+          sums.sum =
+              new Mask(
+                  FieldCodec.scalars(in, manifest.parameters().lanes()), FieldCodec.scalar(in));
           return sums;
         });
   }
 
   /** Returns the sums in the clear, for a file that only the authority can read. */
   public byte[] encode() {
-    ByteWriter out = Format.PRIVATE_SUMS.writer().raw(manifest.idBytes()).u8(authority).u64(ballots);
+    ByteWriter out =
+        Format.PRIVATE_SUMS.writer().raw(manifest.idBytes()).u8(authority).u64(ballots);
     return out.raw(FieldCodec.encode(sum.values())).raw(sum.blinding().encode()).bytes();
   }
 

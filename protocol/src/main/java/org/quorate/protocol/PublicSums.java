@@ -1,11 +1,11 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -29,7 +29,8 @@ public final class PublicSums {
   }
 
   public static PublicSums decode(Parameters parameters, byte[] bytes) {
-    return Format.PUBLIC_SUMS.read(bytes,
+    return Format.PUBLIC_SUMS.read(
+        bytes,
         in -> {
           PublicSums sums = new PublicSums(parameters);
           sums.add(

@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * How a question is answered and decided.
@@ -66,7 +66,8 @@ public record QuestionRule(boolean abstain, List<String> options, int choose, Ma
   }
 
   static QuestionRule read(ByteReader in) {
-    return new QuestionRule(in.flag(), in.list(in.u8(), ByteReader::text), in.u8(), Majority.read(in));
+    return new QuestionRule(
+        in.flag(), in.list(in.u8(), ByteReader::text), in.u8(), Majority.read(in));
   }
 
   void write(ByteWriter out) {

@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
 import java.util.Objects;
+import org.quorate.base.ByteWriter;
 
 /**
  * A sealer's request to another authority for its voters' wrapped masks. It holds nothing that a
@@ -15,7 +15,8 @@ public record RelayFrame(int sealer, List<MaskJob> jobs) {
   public static final int MAX_BYTES = Sizes.HEADER + 2 + MAX_JOBS * JOB_BYTES;
 
   public static RelayFrame decode(Parameters parameters, byte[] bytes) {
-    return Format.RELAY_FRAME.read(bytes,
+    return Format.RELAY_FRAME.read(
+        bytes,
         in -> {
           int sealer = parameters.checkAuthority(in.u8());
           int count = Parameters.within(in.u8(), 0, MAX_JOBS, "the number of voters in a frame");
@@ -50,7 +51,8 @@ public record RelayFrame(int sealer, List<MaskJob> jobs) {
   /** Reads the reply to this frame. */
   public List<byte[]> decodeReply(Parameters parameters, byte[] bytes) {
     int longest = Wrapping.OVERHEAD + MaskNote.maxBytes(parameters);
-    return Format.RELAY_REPLY.read(bytes,
+    return Format.RELAY_REPLY.read(
+        bytes,
         in -> {
           if (in.u8() != jobs.size()) {
             throw in.malformed("it answers another frame");

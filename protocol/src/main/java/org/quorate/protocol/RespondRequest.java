@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /** The body of step 4: f~, z1~ and z2~, and the opening of her own challenge c. */
@@ -10,7 +10,9 @@ record RespondRequest(Responses responses, Scalar c, byte[] salt) {
     return ByteReader.whole(
         "response",
         body,
-        in -> new RespondRequest(Responses.read(parameters, in), FieldCodec.scalar(in), in.bytes32()));
+        in ->
+            new RespondRequest(
+                Responses.read(parameters, in), FieldCodec.scalar(in), in.bytes32()));
   }
 
   static int bytes(Parameters parameters) {
@@ -18,6 +20,10 @@ record RespondRequest(Responses responses, Scalar c, byte[] salt) {
   }
 
   byte[] encode() {
-    return responses.write(new ByteWriter(Format.REQUEST.typicalBytes())).raw(c.encode()).raw(salt).bytes();
+    return responses
+        .write(new ByteWriter(Format.REQUEST.typicalBytes()))
+        .raw(c.encode())
+        .raw(salt)
+        .bytes();
   }
 }

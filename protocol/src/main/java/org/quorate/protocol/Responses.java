@@ -1,14 +1,17 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /** The proof's answers to the challenge: one f per bit that is not implied, then z1 and z2. */
 public record Responses(List<Scalar> f, Scalar z1, Scalar z2) {
   static Responses read(Parameters parameters, ByteReader in) {
-    return new Responses(FieldCodec.scalars(in, parameters.layout().sent()), FieldCodec.scalar(in), FieldCodec.scalar(in));
+    return new Responses(
+        FieldCodec.scalars(in, parameters.layout().sent()),
+        FieldCodec.scalar(in),
+        FieldCodec.scalar(in));
   }
 
   /** Every bit's f. */

@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 
 /** The roll: one 32-byte public key per member. The calls take any stretch of it. */

@@ -5,7 +5,8 @@ import java.util.List;
 /** A member's key in the roll, with its path to the manifest. */
 public record RollProof(int member, byte[] key, List<byte[]> path) {
   public static RollProof decode(byte[] bytes) {
-    return Format.ROLL_PROOF.read(bytes, in -> new RollProof(in.u32(), in.bytes32(), MerklePath.read(in)));
+    return Format.ROLL_PROOF.read(
+        bytes, in -> new RollProof(in.u32(), in.bytes32(), MerklePath.read(in)));
   }
 
   public byte[] encode() {

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 
 /**
@@ -14,7 +14,8 @@ import org.quorate.group.Scalar;
 public record SealReply(
     Responses responses, Scalar u, Scalar tau, List<Scalar> delta, byte[] seal) {
   public static SealReply decode(Parameters parameters, byte[] bytes) {
-    return Format.SEAL_REPLY.read(bytes,
+    return Format.SEAL_REPLY.read(
+        bytes,
         in ->
             new SealReply(
                 Responses.read(parameters, in),

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * What ties masks, challenges and the seal to one attempt by one member.

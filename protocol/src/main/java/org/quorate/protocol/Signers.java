@@ -1,9 +1,9 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import org.quorate.base.ByteReader;
 
 /** The list of t authorities' signatures that ends an extension or a scheduled close. */
 final class Signers {

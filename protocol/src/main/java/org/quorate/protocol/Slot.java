@@ -1,8 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Schnorr;
 
 /**
@@ -110,7 +110,8 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
       return standby(in.list(parameters.pads(), ByteReader::bytes32));
     }
     return switch (code) {
-      case FRESH -> fresh(in.raw(Sizes.SERIAL), in.bytes32(), signed ? FieldCodec.signature(in) : NONE);
+      case FRESH ->
+          fresh(in.raw(Sizes.SERIAL), in.bytes32(), signed ? FieldCodec.signature(in) : NONE);
       case CLEAR -> clear();
       default -> throw in.malformed("a slot's kind is unknown in this election's version");
     };

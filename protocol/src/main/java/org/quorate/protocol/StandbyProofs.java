@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.List;
+import org.quorate.base.ByteWriter;
 
 /** One member's entries in some standby tables, each with its path to the manifest. */
 public record StandbyProofs(int member, List<Item> items) {
@@ -9,7 +9,8 @@ public record StandbyProofs(int member, List<Item> items) {
   public record Item(int authority, byte[] entry, List<byte[]> path) {}
 
   public static StandbyProofs decode(byte[] bytes) {
-    return Format.STANDBY_PROOFS.read(bytes,
+    return Format.STANDBY_PROOFS.read(
+        bytes,
         in ->
             new StandbyProofs(
                 in.u32(),

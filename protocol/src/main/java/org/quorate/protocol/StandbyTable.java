@@ -1,11 +1,11 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Sums;
@@ -87,7 +87,12 @@ public final class StandbyTable {
       Definition definition, int authority, byte[] rollRoot, byte[] tableRoot) {
     Sizes.require(rollRoot, Sizes.HASH, "the roll's root");
     Sizes.require(tableRoot, Sizes.HASH, "a table's root");
-    return new ByteWriter().raw(definition.hash()).u8(authority).raw(rollRoot).raw(tableRoot).bytes();
+    return new ByteWriter()
+        .raw(definition.hash())
+        .u8(authority)
+        .raw(rollRoot)
+        .raw(tableRoot)
+        .bytes();
   }
 
   private static byte[] commit(

@@ -1,10 +1,10 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * One kind of field at the end of a version 2 definition. To add one, declare it here, list it in
@@ -65,7 +65,8 @@ public final class Term<T> {
   private final Function<ByteReader, T> read;
   private final BiConsumer<ByteWriter, T> write;
 
-  private Term(int tag, String noun, Function<ByteReader, T> read, BiConsumer<ByteWriter, T> write) {
+  private Term(
+      int tag, String noun, Function<ByteReader, T> read, BiConsumer<ByteWriter, T> write) {
     this.tag = tag;
     this.noun = noun;
     this.read = read;

@@ -1,11 +1,11 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /** The fields at the end of a version 2 definition, each at most once. Immutable. */
 public final class Terms {

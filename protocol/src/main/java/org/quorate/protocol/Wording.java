@@ -1,7 +1,5 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.text.Collator;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +7,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * What members read, in one language.

@@ -1,7 +1,7 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * The public keys to which authorities wrap one voter's masks.

@@ -1,12 +1,12 @@
 package org.quorate.protocol;
 
-import org.quorate.base.ByteWriter;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 
 /**

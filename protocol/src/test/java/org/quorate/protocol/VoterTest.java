@@ -10,7 +10,6 @@ import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 import static org.quorate.protocol.Fixtures.shifted;
 
-import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
@@ -175,7 +175,8 @@ class VoterTest {
     SealReply seal = attempt.sendResponse(response).value();
     shares.addAll(Ballot.decode(STANDARD, attempt.finish(seal).value()).shares());
 
-    ByteWriter all = new ByteWriter().raw(attempt.openRequest).raw(attempt.maskRequests).raw(commit);
+    ByteWriter all =
+        new ByteWriter().raw(attempt.openRequest).raw(attempt.maskRequests).raw(commit);
     String sent =
         HexFormat.of()
             .formatHex(all.raw(accepted.encode()).raw(response).raw(seal.encode()).bytes());

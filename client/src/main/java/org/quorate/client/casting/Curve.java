@@ -1,6 +1,5 @@
 package org.quorate.client.casting;
 
-import org.quorate.base.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.quorate.base.Batcher;
+import org.quorate.base.Futures;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;

@@ -1,6 +1,5 @@
 package org.quorate.client.casting;
 
-import org.quorate.base.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.quorate.base.Futures;
 import org.quorate.group.Entropy;
 import org.quorate.net.Network;
 import org.quorate.protocol.Credential;

@@ -1,6 +1,5 @@
 package org.quorate.client.reading;
 
-import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.quorate.base.Futures;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;

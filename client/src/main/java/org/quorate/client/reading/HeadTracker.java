@@ -1,6 +1,5 @@
 package org.quorate.client.reading;
 
-import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.protocol.Manifest;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Policy;

@@ -1,6 +1,5 @@
 package org.quorate.client.reading;
 
-import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.protocol.Definition;

@@ -1,6 +1,5 @@
 package org.quorate.client.terminal;
 
-import org.quorate.base.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
+import org.quorate.base.Futures;
 import org.quorate.client.casting.Observer.Delay;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.Verdict;

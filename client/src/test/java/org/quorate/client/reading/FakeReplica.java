@@ -2,7 +2,6 @@ package org.quorate.client.reading;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.quorate.base.Futures;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.quorate.base.Futures;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;

@@ -1,11 +1,10 @@
 package org.quorate.lab.drill;
 
-import java.io.UncheckedIOException;
-import org.quorate.base.Futures;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.quorate.base.Futures;
 
 /** A blocking task on its own daemon thread. Closing interrupts it and waits for it to end. */
 public final class Background<T> implements AutoCloseable {

@@ -3,7 +3,6 @@ package org.quorate.organiser.setup;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
-import org.quorate.base.Futures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.Progress;

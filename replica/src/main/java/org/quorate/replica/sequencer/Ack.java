@@ -1,9 +1,9 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.Require;
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.Arrays;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 

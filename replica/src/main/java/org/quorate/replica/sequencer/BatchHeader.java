@@ -1,10 +1,10 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.Require;
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 

@@ -1,10 +1,10 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.Require;
-import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;

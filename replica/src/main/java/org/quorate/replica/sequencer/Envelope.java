@@ -1,8 +1,8 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Message;
 
 /** All that one sequencer tells another in one turn of its loop. */

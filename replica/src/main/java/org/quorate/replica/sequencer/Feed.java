@@ -1,8 +1,8 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Digest;
 
 /**
@@ -32,7 +32,11 @@ public record Feed(
     }
 
     static Batch read(ByteReader in) {
-      return new Batch(Digest.of(in.bytes32()), in.u8(), in.u16(), in.countedList(BatchHeader.MAX_ITEMS, Entry::read));
+      return new Batch(
+          Digest.of(in.bytes32()),
+          in.u8(),
+          in.u16(),
+          in.countedList(BatchHeader.MAX_ITEMS, Entry::read));
     }
   }
 

@@ -1,8 +1,7 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
-
+import org.quorate.base.ByteWriter;
 
 /**
  * The sender's signature on the tree head of a size.

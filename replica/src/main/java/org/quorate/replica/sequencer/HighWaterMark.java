@@ -1,10 +1,10 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
 import org.quorate.consensus.History;
@@ -48,7 +48,8 @@ final class HighWaterMark {
 
   private @Nullable QuorumCertificate read() {
     List<History> found = new ArrayList<>();
-    RecordLog.open(disk, NAME, title, (bytes, _) -> found.add(ByteReader.whole(bytes, History::read)))
+    RecordLog.open(
+            disk, NAME, title, (bytes, _) -> found.add(ByteReader.whole(bytes, History::read)))
         .close();
     return found.isEmpty() ? null : found.getLast().finalization();
   }

@@ -1,11 +1,11 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
 import org.quorate.consensus.Message;

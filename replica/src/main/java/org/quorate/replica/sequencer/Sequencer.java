@@ -1,6 +1,5 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.Require;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import org.quorate.base.Chore;
 import org.quorate.base.Disk;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.Require;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
@@ -52,8 +52,7 @@ public final class Sequencer implements AutoCloseable {
       Heads heads,
       Timing timing) {
     public Config {
-      Require.that(
-          committee.key(self).equals(key.verifyingKey()), "the key is not this replica's");
+      Require.that(committee.key(self).equals(key.verifyingKey()), "the key is not this replica's");
     }
   }
 

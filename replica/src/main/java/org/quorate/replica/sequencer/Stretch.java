@@ -1,10 +1,10 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
-import org.quorate.consensus.Digest;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Digest;
 import org.quorate.tlog.Frontier;
 
 /**
@@ -31,7 +31,8 @@ record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter().u8(VERSION).u32(number).u64(last.round()).raw(last.digest().bytes());
+    ByteWriter out =
+        new ByteWriter().u8(VERSION).u32(number).u64(last.round()).raw(last.digest().bytes());
     return out.countedBytes(tree.encode()).countedList(batches, Feed.Batch::write).bytes();
   }
 

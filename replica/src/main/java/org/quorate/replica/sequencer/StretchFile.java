@@ -1,13 +1,13 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
 import org.quorate.consensus.Digest;
@@ -47,7 +47,8 @@ final class StretchFile implements AutoCloseable {
       return;
     }
     int number = in.u32();
-    if (stored.putIfAbsent(number, new Stored(in.u64(), in.u32(), Digest.of(in.bytes32()))) == null) {
+    if (stored.putIfAbsent(number, new Stored(in.u64(), in.u32(), Digest.of(in.bytes32())))
+        == null) {
       lost.add(number);
     }
   }

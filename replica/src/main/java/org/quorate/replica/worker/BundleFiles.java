@@ -1,13 +1,12 @@
 package org.quorate.replica.worker;
 
-import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
+import org.quorate.base.Checksum;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.SignedHead;
@@ -70,7 +69,6 @@ final class BundleFiles {
   void checked(long bundle, byte[] bytes) {
     checksums.put(bundle, Checksum.of(bytes));
   }
-
 
   /** Takes a bundle that has been checked, and returns once it is durable. */
   void write(long bundle, byte[] bytes) throws IOException {

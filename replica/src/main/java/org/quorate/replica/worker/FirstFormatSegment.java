@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.base.Checksum;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -11,8 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Checksum;
 import org.quorate.consensus.Digest;
 
 /**

@@ -1,11 +1,11 @@
 package org.quorate.replica.worker;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /** The routes of the mutual-TLS ports, and the framing of their lists. */
 public final class PeerProtocol {

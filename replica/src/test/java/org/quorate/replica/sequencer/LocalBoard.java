@@ -132,7 +132,10 @@ final class LocalBoard implements AutoCloseable {
     return new Certificate(
         header,
         IntStream.rangeClosed(1, committee.quorum())
-            .mapToObj(r -> new Ack(r, committee.signAcks(keys.get(r - 1), List.of(header.digest()), true)[0]))
+            .mapToObj(
+                r ->
+                    new Ack(
+                        r, committee.signAcks(keys.get(r - 1), List.of(header.digest()), true)[0]))
             .toList());
   }
 

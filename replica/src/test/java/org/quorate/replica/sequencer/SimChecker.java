@@ -1,12 +1,12 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.base.ByteReader;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
@@ -138,7 +138,8 @@ final class SimChecker {
 
   void served(long size, byte[] note) {
     List<byte[]> signatures =
-        ByteReader.whole(note, in -> in.countedList(members.size(), from -> from.raw(Signatures.BYTES)));
+        ByteReader.whole(
+            note, in -> in.countedList(members.size(), from -> from.raw(Signatures.BYTES)));
     check(
         members.isQuorum(signatures.stream().map(FakeKeys::signer).toList()),
         "a head is served without a quorum");

@@ -2,10 +2,10 @@ package org.quorate.replica.sequencer;
 
 import static org.quorate.replica.sequencer.SimChecker.check;
 
-import org.quorate.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.Simplex;

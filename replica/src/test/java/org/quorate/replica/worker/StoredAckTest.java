@@ -32,7 +32,10 @@ class StoredAckTest {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       Committee committee = committee(board);
       Batch batch = Batch.of(LIAR, 0, List.of(spoiled(board.ballot(0))));
-      byte[] own = committee.signAcks(board.election.replicaKeys(LIAR).signing(), List.of(batch.digest()), true)[0];
+      byte[] own =
+          committee
+              .signAcks(board.election.replicaKeys(LIAR).signing(), List.of(batch.digest()), true)[
+              0];
       List<Ack> honest = new ArrayList<>();
       for (int replica = 1; replica <= 2; replica++) {
         honest.add(new Ack(replica, false, store(board, replica, batch).body()));
