@@ -46,9 +46,10 @@ public final class Zones {
 
   /** A time in this zone and in UTC, in words. */
   public static String text(Instant time, ZoneId zone) {
-    return "%s %s = %s UTC"
-        .formatted(
-            TIME.format(at(time, zone)), zone.getId(), TIME.format(time.atZone(ZoneOffset.UTC)));
+    String utc = TIME.format(time.atZone(ZoneOffset.UTC)) + " UTC";
+    return zone.normalized().equals(ZoneOffset.UTC)
+        ? utc
+        : TIME.format(at(time, zone)) + " " + zone.getId() + " = " + utc;
   }
 
   /** None for a time that the clocks skip, and two, the earlier first, for one that they repeat. */
