@@ -98,12 +98,6 @@ public final class AuthorityNode implements AutoCloseable {
     public Config withShards(List<String> other) {
       return new Config(election, keys, data, clock, part, threads, other, certificate);
     }
-
-    /** Shows browsers this certificate; both files are PEM. */
-    public Config withPublicCertificate(Path chain, Path key) {
-      var other = new PublicCertificate(chain, key);
-      return new Config(election, keys, data, clock, part, threads, shards, other);
-    }
   }
 
   private final Config config;
@@ -156,11 +150,6 @@ public final class AuthorityNode implements AutoCloseable {
       node.close();
       throw e;
     }
-  }
-
-  /** This authority's number in the definition, from 1. */
-  public int number() {
-    return self.number();
   }
 
   /** Stops listening, erases all sessions, checkpoints the sums and frees the data folder. */

@@ -77,29 +77,6 @@ public final class Batcher<I, O> implements AutoCloseable {
     }
   }
 
-  /** How many items have not been started. */
-  public int size() {
-    lock.lock();
-    try {
-      return queue.size();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** How long the oldest of those has waited. */
-  public Duration delay() {
-    lock.lock();
-    try {
-      Job<I, O> oldest = queue.peek();
-      return oldest == null
-          ? Duration.ZERO
-          : Duration.ofNanos(System.nanoTime() - oldest.queuedAt());
-    } finally {
-      lock.unlock();
-    }
-  }
-
   /** Refuses new items. Those already accepted are still done. */
   @Override
   public void close() {

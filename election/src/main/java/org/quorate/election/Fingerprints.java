@@ -38,10 +38,6 @@ public final class Fingerprints {
       this.sorted = sorted;
     }
 
-    public int count() {
-      return sorted.length;
-    }
-
     public boolean isEmpty() {
       return sorted.length == 0;
     }

@@ -210,39 +210,6 @@ public final class Scalar {
     return power;
   }
 
-  /**
-   * Returns every inverse, for the price of one inversion.
-   *
-   * @throws IllegalArgumentException if one of the scalars is zero
-   */
-  public static Scalar[] invertAll(Scalar[] scalars) {
-    Scalar[] inverses = new Scalar[scalars.length];
-    Scalar running = ONE;
-    for (int i = 0; i < scalars.length; i++) {
-      inverses[i] = running;
-      running = running.multiply(scalars[i]);
-    }
-    if (running.isZero()) {
-      throw new IllegalArgumentException("zero has no inverse");
-    }
-    running = running.invert();
-    for (int i = scalars.length - 1; i >= 0; i--) {
-      inverses[i] = inverses[i].multiply(running);
-      running = running.multiply(scalars[i]);
-    }
-    return inverses;
-  }
-
-  /** Returns the sum of {@code a[i] * b[i]}. */
-  public static Scalar dot(Scalar[] a, Scalar[] b) {
-    Lengths.same(a.length, b.length);
-    Scalar sum = ZERO;
-    for (int i = 0; i < a.length; i++) {
-      sum = a[i].multiplyAdd(b[i], sum);
-    }
-    return sum;
-  }
-
   public boolean isZero() {
     return (x0 | x1 | x2 | x3 | x4) == 0;
   }

@@ -31,11 +31,6 @@ public final class Sums {
       this.index = index;
     }
 
-    /** Returns the position of this combination's value among the results. */
-    public int index() {
-      return index;
-    }
-
     public Sum add(Scalar scalar, FixedBase base) {
       fixed.add(new Comb.Term(scalar, base));
       return this;

@@ -100,14 +100,10 @@ class ScalarTest {
   }
 
   @Test
-  void batchHelpers() {
+  void selectPicksByItsBit() {
     Scalar[] scalars = {Scalar.of(3), Scalar.of(-5), Scalar.random(random)};
-    assertEquals(Scalar.of(3), Scalar.dot(scalars, Scalar.invertAll(scalars)));
     assertEquals(scalars[0], Scalar.select(0, scalars[0], scalars[2]));
     assertEquals(scalars[2], Scalar.select(1, scalars[0], scalars[2]));
-    assertThrows(
-        IllegalArgumentException.class,
-        () -> Scalar.invertAll(new Scalar[] {Scalar.ONE, Scalar.ZERO}));
   }
 
   @Test

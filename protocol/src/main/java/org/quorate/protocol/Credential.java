@@ -56,11 +56,6 @@ public final class Credential {
   }
 
   /** Rebuilds a credential from {@link #member} and {@link #secret}. */
-  public static Credential of(Definition definition, int member, byte[] secret) {
-    return of(definition.parameters(), member, secret);
-  }
-
-  /** The same, from a manifest. */
   public static Credential of(Manifest manifest, int member, byte[] secret) {
     return of(manifest.parameters(), member, secret);
   }

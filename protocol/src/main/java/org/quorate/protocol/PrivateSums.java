@@ -76,16 +76,6 @@ public final class PrivateSums {
     ballots += other.ballots;
   }
 
-  public PrivateSums copy() {
-    PrivateSums copy = new PrivateSums(manifest, authority, secrets);
-    copy.merge(this);
-    return copy;
-  }
-
-  public long ballots() {
-    return ballots;
-  }
-
   /**
    * Returns the opening, having checked it. The caller decides when it may be published.
    *

@@ -62,12 +62,6 @@ public final class PublicSums {
     add(other.ballots, List.of(other.commitments), other.shares);
   }
 
-  public PublicSums copy() {
-    PublicSums copy = new PublicSums(parameters);
-    copy.merge(this);
-    return copy;
-  }
-
   public long ballots() {
     return ballots;
   }

@@ -4,14 +4,7 @@ import org.quorate.tlog.ForkEvidence;
 
 /** Two certified heads conflict, so no history of this log can be trusted. */
 public final class ForkException extends Exception {
-  private final transient ForkEvidence evidence;
-
   public ForkException(ForkEvidence evidence) {
     super("the board has forked: replicas " + evidence.doubleSigners() + " signed two histories");
-    this.evidence = evidence;
-  }
-
-  public ForkEvidence evidence() {
-    return evidence;
   }
 }

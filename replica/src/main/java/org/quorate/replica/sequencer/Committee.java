@@ -38,10 +38,6 @@ public final class Committee {
     return members;
   }
 
-  public int size() {
-    return members.size();
-  }
-
   public int faults() {
     return members.faults();
   }

@@ -76,12 +76,10 @@ public final class FaultPlayer implements AutoCloseable {
         .toList();
   }
 
-  /** Whether every fault has started, and every one with an end has ended. */
-  public boolean isDone() {
-    return players.stream().allMatch(Background::isDone);
-  }
-
-  /** Waits until {@link #isDone}, and throws if a fault could not be applied. */
+  /**
+   * Waits until every fault has started and, if it has an end, ended. Throws if one could not be
+   * applied.
+   */
   public void await() throws IOException, InterruptedException {
     for (Background<Boolean> player : players) {
       player.join();

@@ -23,11 +23,9 @@ public final class OutputFolder implements AutoCloseable {
           "report.json",
           "report.html");
 
-  private final Path root;
   private final FileChannel lock;
 
-  private OutputFolder(Path root, FileChannel lock) {
-    this.root = root;
+  private OutputFolder(FileChannel lock) {
     this.lock = lock;
   }
 
@@ -51,11 +49,7 @@ public final class OutputFolder implements AutoCloseable {
     for (String name : NAMES) {
       Folders.delete(root.resolve(name));
     }
-    return new OutputFolder(root, lock);
-  }
-
-  public Path root() {
-    return root;
+    return new OutputFolder(lock);
   }
 
   @Override
