@@ -5,11 +5,19 @@ import { type Folder, nodeHash } from "./files.ts";
 import { fromBase64, type Head, type Policy } from "./head.ts";
 
 const MAX_PROOF_BYTES = 4096;
+const FIRST_LINE = "c2sp.org/tlog-proof@v1\n";
 const PROOF = /^c2sp\.org\/tlog-proof@v1\n(?:extra [^\n]*\n)?index (0|[1-9]\d*)((?:\n[^\n]+)*)$/;
 
+/** The voting page saves some words above the proof, and an editor may change the line endings. */
+function proofIn(file: Bytes): Buffer {
+  const text = Buffer.from(file).toString("latin1").replaceAll("\r\n", "\n");
+  return Buffer.from(text.slice(Math.max(0, text.lastIndexOf(FIRST_LINE))), "latin1");
+}
+
 /** Returns the position of the entry that a receipt proves, in a record that has been audited. */
-export function checkReceipt(bytes: Bytes, policy: Policy, folder: Folder, record: Head): number {
-  const gap = Buffer.from(bytes).indexOf("\n\n");
+export function checkReceipt(file: Bytes, policy: Policy, folder: Folder, record: Head): number {
+  const bytes = proofIn(file);
+  const gap = bytes.indexOf("\n\n");
   demand(0 <= gap && gap < MAX_PROOF_BYTES, "the receipt is not a tlog-proof");
   const [, index, lines = ""] = PROOF.exec(decodeText(bytes.subarray(0, gap), "the receipt")) ?? [];
   demand(index, "the receipt is not a tlog-proof");

@@ -17,6 +17,12 @@ test("an election begun on version 1 finishes, and both verifiers pass it and it
   assert.deepEqual(JSON.parse(all.stdout).receipts, [1, 2, 3, 4, 5, 6, 7, 8]);
 
   const good = readFileSync(receipt(5), "utf8");
+  const saved = `Receipt for a ballot in: Assemblée\nSaved on 5 May.\n\n${good}`;
+  for (const text of [saved, `\uFEFF${good}`, saved.replaceAll("\n", "\r\n")]) {
+    writeFileSync(`${folder}/saved`, text);
+    const { stdout } = await verifier(record, `--receipt=${folder}/saved`);
+    assert.deepEqual(JSON.parse(stdout).receipts, [5]);
+  }
   for (const bad of [good.replace("index 5", "index 4"), good.replace(/(index 5\n).*\n/, "$1")]) {
     writeFileSync(`${folder}/changed`, bad);
     const { status, stderr } = await verifier(record, `--receipt=${folder}/changed`);
