@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.terminal.Pasted;
 import org.quorate.client.terminal.ReceiptCheck;
@@ -51,12 +52,12 @@ final class ReceiptCommand {
     public Integer call() throws IOException {
       byte[] receipt = Pasted.receipt(SmallFile.readText(file, Pasted.MAX_BYTES));
       Manifest manifest = election.manifest();
-      try (Network network = election.network(manifest);
-          PublicRecord record =
-              fromCopy
-                  ? PublicRecord.at(election.source)
-                  : PublicRecord.replicas(manifest.definition(), network)) {
-        print(ReceiptCheck.of(receipt, manifest, record));
+      try {
+        if (fromCopy) {
+          checkCopy(receipt, manifest, VotingSite.recordAt(election.source).orElse(election.source));
+        } else {
+          checkBoard(receipt, manifest);
+        }
         return 0;
       } catch (ReceiptCheck.Forked forked) {
         Path evidence = file.resolveSibling(forked.evidence().fileName());
@@ -66,7 +67,27 @@ final class ReceiptCommand {
       }
     }
 
-    private void print(ReceiptCheck check) {
+    /** Once the nodes are stopped, the site's copy answers, as it does for the page. */
+    private void checkBoard(byte[] receipt, Manifest manifest) throws IOException, ReceiptCheck.Forked {
+      try (Network network = election.network(manifest);
+          PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
+        print(ReceiptCheck.of(receipt, manifest, record), false);
+      } catch (BadRecordException wrongAnswer) {
+        throw wrongAnswer;
+      } catch (IOException unanswered) {
+        String copy = VotingSite.recordAt(election.source).orElseThrow(() -> unanswered);
+        System.err.println("note: the replicas do not answer, so this reads " + copy);
+        checkCopy(receipt, manifest, copy);
+      }
+    }
+
+    private void checkCopy(byte[] receipt, Manifest manifest, String place) throws IOException, ReceiptCheck.Forked {
+      try (PublicRecord record = PublicRecord.at(place)) {
+        print(ReceiptCheck.of(receipt, manifest, record), true);
+      }
+    }
+
+    private void print(ReceiptCheck check, boolean ofCopy) {
       PrintWriter out = spec.commandLine().getOut();
       out.printf(
           "On the board: yes, at position %d of %d, for roll index %d.%n",
@@ -74,7 +95,7 @@ final class ReceiptCommand {
       out.println(
           check.inCount()
               ? "In the count: yes, it comes before the close. `quorate audit` checks the totals."
-              : fromCopy
+              : ofCopy
                   ? "In the count: not known, since this copy ends before the close. Check against a later one."
                   : "In the count: not yet, since voting has not closed. Check again afterwards.");
       out.flush();

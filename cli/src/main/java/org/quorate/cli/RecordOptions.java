@@ -47,9 +47,19 @@ final class RecordOptions {
     return replicas;
   }
 
-  /** Refuses an election's folder or site, which has the manifest and no log. */
+  /**
+   * Takes a voting site's address for that of its record. Refuses a site that has none, and a
+   * folder that has the manifest and no log.
+   */
   void requireLog(String command) {
-    if (replicas || place.contains("://")) {
+    if (replicas) {
+      return;
+    }
+    if (place.contains("://")) {
+      if (VotingSite.isAt(place)) {
+        place = VotingSite.recordAt(place).orElseThrow(() -> new IllegalArgumentException(
+            "add --replicas. That is the voting site, and it has no copy of the record under record/ yet."));
+      }
       return;
     }
     Path dir = Path.of(place);
