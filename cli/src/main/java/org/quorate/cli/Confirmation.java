@@ -20,7 +20,8 @@ final class Confirmation {
     Console console = System.console();
     if (console == null || !console.isTerminal()) {
       throw new IllegalStateException(
-          "nothing was done, since there is no terminal to confirm on. To go ahead, add --yes.");
+          "nothing was done, since there is no terminal to confirm on. The question is:\n  "
+              + question + "\nTo go ahead, add --yes.");
     }
     String answer = console.readLine("%s Type yes to go ahead: ", question);
     if (answer == null || !answer.strip().equalsIgnoreCase("yes")) {

@@ -89,7 +89,7 @@ final class ElectionCommand {
           "name either an election file or, with --election, a folder.");
     }
     if (file.isPresent()) {
-      System.out.println(Summary.of(ElectionFile.read(file.get()), Instant.now()));
+      System.out.println(Summary.of(file.get(), Instant.now()));
       return;
     }
     SetUp setUp = SetUp.open(dir.get(), Progress.NONE);

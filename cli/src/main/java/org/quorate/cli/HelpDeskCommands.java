@@ -234,9 +234,12 @@ final class HelpDeskCommands {
         "  quorate roll waiting --election election --secret roll.secret > remind.csv"
       })
   static final class Waiting extends Desk {
+    @Option(names = "--out", paramLabel = "FILE", description = "A file to make, for a spreadsheet, in place of printing.")
+    private @Nullable Path out;
+
     @Override
     int run(HelpDesk desk) throws IOException {
-      int count = desk.writeWaiting(System.out);
+      int count = out == null ? desk.printWaiting(System.out) : desk.saveWaiting(out);
       if (System.out.checkError()) {
         throw new IOException("the list could not be written whole.");
       }

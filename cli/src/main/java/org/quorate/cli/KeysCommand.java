@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.List;
 import java.util.Optional;
 import org.quorate.election.AuthorityKeyring;
@@ -62,12 +63,7 @@ final class KeysCommand {
         throw new FileAlreadyExistsException(path.toString());
       }
     }
-    Keyring keys =
-        switch (role) {
-          case AUTHORITY -> AuthorityKeyring.generate();
-          case REPLICA -> ReplicaKeyring.generate();
-          case OFFICER -> OfficerKeyring.generate();
-        };
+    Keyring keys = Keyring.generate(role.name().toLowerCase(Locale.ROOT));
     KeyFile.create(file, keys, locked ? Passphrase.choose() : null);
     try {
       keys.card().write(card);

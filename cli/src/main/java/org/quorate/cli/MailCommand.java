@@ -4,20 +4,27 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.SmallFile;
+import org.quorate.net.Network;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.mail.Letters;
+import org.quorate.organiser.mail.MailDeadline;
 import org.quorate.organiser.mail.MailMerge;
 import org.quorate.organiser.mail.MailReport;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Mailing;
+import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,14 +59,19 @@ final class MailCommand {
     private @Nullable Path only;
 
     MailMerge checked(MailMerge.Kind kind) throws IOException {
-      MailMerge merge =
-          new MailMerge(members.list(), ElectionFolder.readManifest(folder.dir), kind, templates);
+      Consumer<String> warn = warning -> System.err.println("warning: " + warning);
+      Manifest manifest = ElectionFolder.readManifest(folder.dir);
+      Instant deadline;
+      try (Network network = Directory.open(manifest, folder.dir)) {
+        deadline = MailDeadline.ask(new BoardQuery(manifest, network), warn);
+      }
+      MailMerge merge = new MailMerge(members.list(), manifest, deadline, kind, templates);
       if (only != null) {
         merge.restrictTo(MemberList.of(only));
       }
       merge
           .check(Progress.to(System.err))
-          .forEach(warning -> System.err.println("warning: " + warning));
+          .forEach(warn);
       return merge;
     }
   }

@@ -16,6 +16,16 @@ public sealed interface Keyring permits AuthorityKeyring, ReplicaKeyring, Office
   /** Secret: what the key file holds. */
   Fields fields();
 
+  /** New keys for an "authority", a "replica" or an "officer". */
+  static Keyring generate(String role) {
+    return switch (role) {
+      case "authority" -> AuthorityKeyring.generate();
+      case "replica" -> ReplicaKeyring.generate();
+      case "officer" -> OfficerKeyring.generate();
+      default -> throw new IllegalArgumentException("no party has the role " + role);
+    };
+  }
+
   /** Reads the keys of any kind of party. */
   static Keyring read(Path file) throws IOException {
     return KeyFile.read(

@@ -109,6 +109,7 @@ public final class Amender {
             requestFile, changes.stream().map(change -> request(change, key)).toList());
         return new Report(0, changes.size(), refusals, sparesLeft(register, states));
       }
+      int barred = refusals.size();
       new ChangePoster(desk)
           .post(register, changes, change -> entry(change, key, requests), refusals);
 
@@ -123,8 +124,8 @@ public final class Amender {
       }
       delivery.deliver(codes);
       register.erase(codes.stream().map(code -> code.holder().index()).toList());
-      return new Report(
-          members.size() - refusals.size(), 0, refusals, sparesLeft(register, states));
+      int tried = action == Action.REVOKE ? changes.size() + barred : members.size();
+      return new Report(tried - refusals.size(), 0, refusals, sparesLeft(register, states));
     }
   }
 
@@ -185,6 +186,8 @@ public final class Amender {
         Optional<String> bar = ChangePoster.bar(holder.get(), states);
         if (bar.isPresent()) {
           refusals.add(bar.get());
+        } else if (states.closed()) {
+          throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
         } else {
           changes.add(new Change(holder.get(), takeSpare(holder.get(), spares, requests)));
         }
@@ -204,9 +207,6 @@ public final class Amender {
           "this old copy of the secret cannot tell who has been added already, and nothing was"
               + " changed. Use the newest. If it is lost, and you know that nobody named has a code,"
               + " add --another-person.");
-    }
-    if (states.closed() && !changes.isEmpty()) {
-      throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
     }
     return changes;
   }
@@ -263,6 +263,7 @@ public final class Amender {
       }
     } else if (!holder.hasCode()) {
       if (action == Action.REVOKE) {
+        desk.warn().accept("the code of " + who + " was revoked already.");
         return Optional.empty();
       }
       throw new IllegalArgumentException(

@@ -22,8 +22,15 @@ public final class Csv {
 
   /** There are at least two headings, and the first needs no quotes. */
   public Csv(OutputStream out, String... headings) throws IOException {
+    this(out, true, headings);
+  }
+
+  /** A spreadsheet needs the byte-order mark, which other programs take for part of a heading. */
+  Csv(OutputStream out, boolean marked, String... headings) throws IOException {
     Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
-    text.write('\uFEFF');
+    if (marked) {
+      text.write('\uFEFF');
+    }
     // A reader that does not know the mark would take a quote after it for a stray one.
     text.write(headings[0] + ",");
     printer = new CSVPrinter(text, FORMAT);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.base.PendingFile;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
@@ -35,11 +36,25 @@ public record HelpDesk(
     return new HelpDesk(new BoardQuery(manifest, network), election, secret, patience, warn);
   }
 
-  /** Writes the current members who have not voted as CSV, and returns how many they are. */
-  public int writeWaiting(OutputStream out) throws IOException {
+  /** Prints the current members who have not voted as CSV, and returns how many they are. */
+  public int printWaiting(OutputStream out) throws IOException {
+    return writeWaiting(out, false);
+  }
+
+  /** The same, in a new private file that a spreadsheet can open. */
+  public int saveWaiting(Path out) throws IOException {
+    ElectionFolder.requireOutside(election, out);
+    try (PendingFile file = PendingFile.openSecret(out)) {
+      int count = writeWaiting(file.stream(), true);
+      file.commitNew();
+      return count;
+    }
+  }
+
+  private int writeWaiting(OutputStream out, boolean marked) throws IOException {
     try (Register register = open(List.of())) {
       CredentialStates states = catchUp(register);
-      Csv csv = new Csv(out, "member_id", "name", "email", "language");
+      Csv csv = new Csv(out, marked, "member_id", "name", "email", "language");
       int[] count = {0};
       register.forEachMember(
           holder -> {

@@ -2,6 +2,8 @@ package org.quorate.organiser;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -25,11 +27,24 @@ import org.quorate.protocol.Wording;
 /** A definition in words, for everyone to read before anyone signs. */
 public final class Summary {
   private final List<String> lines = new ArrayList<>();
+  private final StandIns standIns;
 
-  private Summary() {}
+  private Summary(StandIns standIns) {
+    this.standIns = standIns;
+  }
 
   public static String of(Definition definition, Instant now) {
-    Summary summary = new Summary();
+    return of(definition, now, new StandIns());
+  }
+
+  /** An election file, which need not name the parties' cards yet. */
+  public static String of(Path file, Instant now) throws IOException {
+    StandIns standIns = new StandIns();
+    return of(ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]), now, standIns);
+  }
+
+  private static String of(Definition definition, Instant now, StandIns standIns) {
+    Summary summary = new Summary(standIns);
     summary.terms(definition);
     summary.questions(definition);
     summary.parties(definition);
@@ -67,7 +82,7 @@ public final class Summary {
         officer == null
             ? "Officer   none: only the clock closes this election"
             : "Officer   may close it early, once %s have voted; keys %s"
-                .formatted(Text.count(d.minimumTurnout()), Card.officer(officer).fingerprint()));
+                .formatted(Text.count(d.minimumTurnout()), keys(Card.officer(officer))));
     if (officer != null && d.minimumTurnout() < Definition.defaultMinimumTurnout(d.members())) {
       lines.add(
           "          That is fewer than usual. A result of very few ballots shows their answers.");
@@ -150,7 +165,11 @@ public final class Summary {
 
   private void party(int number, String name, Card card, Stream<String> addresses) {
     lines.add("%4d. %s, at %s".formatted(number, name, addresses.distinct().collect(joining(" "))));
-    lines.add("      keys " + card.fingerprint());
+    lines.add("      keys " + keys(card));
+  }
+
+  private String keys(Card card) {
+    return standIns.made(card) ? "to come" : card.fingerprint();
   }
 
   private void warnings(Definition d, Instant now) {

@@ -553,6 +553,7 @@ final class Decoders {
             new MailMerge(
                     MemberList.of(Files.writeString(list, "member_id,name\n1,Al\n")),
                     manifest,
+                    manifest.definition().closes(),
                     MailMerge.Kind.REMINDER,
                     List.of(Files.write(file, input)))
                 .check(Progress.NONE));

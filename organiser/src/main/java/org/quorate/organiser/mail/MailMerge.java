@@ -47,6 +47,7 @@ public final class MailMerge {
   final MemberList list;
   final Kind kind;
   final Manifest manifest;
+  private final Instant deadline;
   private final List<Template> templates = new ArrayList<>();
   private final Map<Template, Map<String, String>> electionValues = new HashMap<>();
   private final Map<String, Integer> columns = new LinkedHashMap<>();
@@ -54,11 +55,12 @@ public final class MailMerge {
   private @Nullable Set<String> only;
 
   /** The first template serves members whose language has none. */
-  public MailMerge(MemberList list, Manifest manifest, Kind kind, List<Path> templateFiles)
+  public MailMerge(MemberList list, Manifest manifest, Instant deadline, Kind kind, List<Path> templateFiles)
       throws IOException {
     this.list = list;
     this.kind = kind;
     this.manifest = manifest;
+    this.deadline = deadline;
     List<String> headings = list.headings();
     for (int column = 0; column < headings.size(); column++) {
       columns.putIfAbsent(Headings.key(headings.get(column)), column);
@@ -91,7 +93,7 @@ public final class MailMerge {
                     .map(Wording::title)
                     .orElse(d.title()),
             "opens", when(d.opens(), d, template.language()),
-            "closes", when(d.closes(), d, template.language()));
+            "closes", when(deadline, d, template.language()));
     Set<String> known = new TreeSet<>(columns.keySet());
     known.addAll(values.keySet());
     known.addAll(

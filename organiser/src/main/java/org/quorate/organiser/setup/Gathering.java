@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.group.Entropy;
 import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.StandIns;
 import org.quorate.organiser.Summary;
 import org.quorate.organiser.setup.Seats.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
@@ -41,9 +41,7 @@ final class Gathering {
   private final Path state;
   private final Consumer<String> say;
   private final Seats seats;
-
-  /** Throwaway cards, with which the file can be checked before anyone has joined. */
-  private final Map<String, Card> standIns = new HashMap<>();
+  private final StandIns standIns = new StandIns();
 
   private @Nullable Mailbox mailbox;
 
@@ -53,7 +51,7 @@ final class Gathering {
     this.state = state;
     this.say = say;
     text = ElectionFile.text(file);
-    Definition sketch = ElectionFile.read(file, text, this::standIn, new byte[SALT_BYTES]);
+    Definition sketch = ElectionFile.read(file, text, standIns, new byte[SALT_BYTES]);
     if (sketch.registrars() == 2) {
       throw new IllegalArgumentException(
           "an election with two registrars is set up by files. Begin with `quorate election define`.");
@@ -69,7 +67,7 @@ final class Gathering {
           unlessStandIn(
               Seat.open(REPLICA, r, replica.name(), replica.sequencer()), Card.of(replica)));
     }
-    if (standIns.containsKey(OFFICER + 1)) {
+    if (standIns.stoodInFor(OFFICER, 1)) {
       wanted.add(Seat.open(OFFICER, 1, "", ""));
     }
     wanted.add(Seat.open(REGISTRAR, 1, "", ""));
@@ -86,12 +84,8 @@ final class Gathering {
     }
   }
 
-  private Card standIn(String role, int number) {
-    return standIns.computeIfAbsent(role + number, _ -> Participant.newKeys(role).card());
-  }
-
   private Seat unlessStandIn(Seat seat, Card card) {
-    return standIns.containsValue(card) ? seat : seat.withCard(card);
+    return standIns.made(card) ? seat : seat.withCard(card);
   }
 
   private Definition define(List<Seat> given, byte[] salt) throws IOException {
@@ -101,7 +95,7 @@ final class Gathering {
                 .filter(seat -> seat.role().equals(role) && seat.number() == number)
                 .flatMap(seat -> seat.joinedWith().stream())
                 .findFirst()
-                .orElseGet(() -> standIn(role, number));
+                .orElseGet(() -> standIns.of(role, number));
     return ElectionFile.read(file, text, cards, salt);
   }
 

@@ -60,7 +60,7 @@ public final class Participant {
       throws IOException, InterruptedException {
     requirePlaces(election, keyFile);
     if (!Files.exists(keyFile)) {
-      newKeys(invitation.role()).write(keyFile);
+      Keyring.generate(invitation.role()).write(keyFile);
       operator.say("Made the keys in " + keyFile + ". Keep them secret, and back them up now.");
     }
     Keyring keys = Keyring.read(keyFile);
@@ -79,14 +79,6 @@ public final class Participant {
       throws IOException, InterruptedException {
     requirePlaces(election, secret);
     return new Participant(election, secret, operator, null, members).run(invitation, new byte[0]);
-  }
-
-  static Keyring newKeys(String role) {
-    return switch (role) {
-      case Invitation.AUTHORITY -> AuthorityKeyring.generate();
-      case Invitation.REPLICA -> ReplicaKeyring.generate();
-      default -> OfficerKeyring.generate();
-    };
   }
 
   private static void requirePlaces(Path election, Path secret) throws IOException {

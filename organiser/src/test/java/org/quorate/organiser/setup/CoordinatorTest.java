@@ -29,6 +29,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.StandIns;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
 import org.quorate.protocol.Manifest;
@@ -278,7 +279,7 @@ class CoordinatorTest {
     byte[] real = Files.readAllBytes(definition);
     Files.write(
         definition,
-        ElectionFile.read(dir, FILE, (role, _) -> Participant.newKeys(role).card(), new byte[32])
+        ElectionFile.read(dir, FILE, new StandIns(), new byte[32])
             .encode());
     join("authority North").assertFails("another definition");
     assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
