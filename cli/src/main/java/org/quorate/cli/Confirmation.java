@@ -21,7 +21,8 @@ final class Confirmation {
     if (console == null || !console.isTerminal()) {
       throw new IllegalStateException(
           "nothing was done, since there is no terminal to confirm on. The question is:\n  "
-              + question + "\nTo go ahead, add --yes.");
+              + question
+              + "\nTo go ahead, add --yes.");
     }
     String answer = console.readLine("%s Type yes to go ahead: ", question);
     if (answer == null || !answer.strip().equalsIgnoreCase("yes")) {

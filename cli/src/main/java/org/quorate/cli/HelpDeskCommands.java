@@ -234,7 +234,10 @@ final class HelpDeskCommands {
         "  quorate roll waiting --election election --secret roll.secret > remind.csv"
       })
   static final class Waiting extends Desk {
-    @Option(names = "--out", paramLabel = "FILE", description = "A file to make, for a spreadsheet, in place of printing.")
+    @Option(
+        names = "--out",
+        paramLabel = "FILE",
+        description = "A file to make, for a spreadsheet, in place of printing.")
     private @Nullable Path out;
 
     @Override

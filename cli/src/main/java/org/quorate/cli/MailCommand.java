@@ -69,9 +69,7 @@ final class MailCommand {
       if (only != null) {
         merge.restrictTo(MemberList.of(only));
       }
-      merge
-          .check(Progress.to(System.err))
-          .forEach(warn);
+      merge.check(Progress.to(System.err)).forEach(warn);
       return merge;
     }
   }

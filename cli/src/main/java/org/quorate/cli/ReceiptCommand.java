@@ -54,7 +54,8 @@ final class ReceiptCommand {
       Manifest manifest = election.manifest();
       try {
         if (fromCopy) {
-          checkCopy(receipt, manifest, VotingSite.recordAt(election.source).orElse(election.source));
+          checkCopy(
+              receipt, manifest, VotingSite.recordAt(election.source).orElse(election.source));
         } else {
           checkBoard(receipt, manifest);
         }
@@ -68,7 +69,8 @@ final class ReceiptCommand {
     }
 
     /** Once the nodes are stopped, the site's copy answers, as it does for the page. */
-    private void checkBoard(byte[] receipt, Manifest manifest) throws IOException, ReceiptCheck.Forked {
+    private void checkBoard(byte[] receipt, Manifest manifest)
+        throws IOException, ReceiptCheck.Forked {
       try (Network network = election.network(manifest);
           PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
         print(ReceiptCheck.of(receipt, manifest, record), false);
@@ -81,7 +83,8 @@ final class ReceiptCommand {
       }
     }
 
-    private void checkCopy(byte[] receipt, Manifest manifest, String place) throws IOException, ReceiptCheck.Forked {
+    private void checkCopy(byte[] receipt, Manifest manifest, String place)
+        throws IOException, ReceiptCheck.Forked {
       try (PublicRecord record = PublicRecord.at(place)) {
         print(ReceiptCheck.of(receipt, manifest, record), true);
       }

@@ -57,8 +57,12 @@ final class RecordOptions {
     }
     if (place.contains("://")) {
       if (VotingSite.isAt(place)) {
-        place = VotingSite.recordAt(place).orElseThrow(() -> new IllegalArgumentException(
-            "add --replicas. That is the voting site, and it has no copy of the record under record/ yet."));
+        place =
+            VotingSite.recordAt(place)
+                .orElseThrow(
+                    () ->
+                        new IllegalArgumentException(
+                            "add --replicas. That is the voting site, and it has no copy of the record under record/ yet."));
       }
       return;
     }

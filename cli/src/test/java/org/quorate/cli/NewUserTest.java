@@ -98,7 +98,9 @@ class NewUserTest {
     small.awaitStatus("3 of 3 authorities have opened");
     assertHolds("has closed", letters(1, "closed"));
     assertFalse(Files.exists(dir.resolve("closed")));
-    assertHolds("has closed", small.command(1, "roll", "add", "06", SITE, "--secret", dir.resolve("roll.secret")));
+    assertHolds(
+        "has closed",
+        small.command(1, "roll", "add", "06", SITE, "--secret", dir.resolve("roll.secret")));
 
     small.stop("r1", "r2", "r3", "r4");
     assertHolds("warning: the board did not answer", notesOf(() -> letters(0, "unasked")));
@@ -111,7 +113,9 @@ class NewUserTest {
     small.command(0, "site", "--out", site);
     String code = SmallElection.codesIn(Files.readString(dir.resolve("codes.csv"))).getFirst();
     String receipt = small.vote(0, code).replaceFirst("(?s).*Receipt: ", "").strip();
-    HttpServer web = SimpleFileServer.createFileServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), site, OutputLevel.NONE);
+    HttpServer web =
+        SimpleFileServer.createFileServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), site, OutputLevel.NONE);
     web.start();
     try {
       String url = "http://127.0.0.1:" + web.getAddress().getPort();
@@ -128,7 +132,9 @@ class NewUserTest {
       for (Object place : List.of(url, site)) {
         String at = "--election=" + place;
         assertHolds("In the count: yes", Cli.run(0, "receipt", "check", receipt, at, small.id()));
-        assertHolds("In the count: yes", Cli.run(0, "receipt", "check", receipt, at, small.id(), "--record"));
+        assertHolds(
+            "In the count: yes",
+            Cli.run(0, "receipt", "check", receipt, at, small.id(), "--record"));
       }
       assertHolds("answered", small.command(1, "receipt", "check", receipt, small.id()));
     } finally {
@@ -149,7 +155,8 @@ class NewUserTest {
   void theWaitingListHasAByteOrderMarkOnlyInAFile() throws Exception {
     open();
     assertEquals(
-        "member_id,\"name\",\"email\",\"language\"", roll("waiting").lines().findFirst().orElseThrow());
+        "member_id,\"name\",\"email\",\"language\"",
+        roll("waiting").lines().findFirst().orElseThrow());
     Path file = dir.resolve("waiting.csv");
     roll("waiting", "--out", file);
     List<String> lines = Files.readAllLines(file);

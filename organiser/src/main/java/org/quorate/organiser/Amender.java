@@ -187,7 +187,8 @@ public final class Amender {
         if (bar.isPresent()) {
           refusals.add(bar.get());
         } else if (states.closed()) {
-          throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
+          throw new IllegalStateException(
+              "the election has closed, so its roll cannot be amended.");
         } else {
           changes.add(new Change(holder.get(), takeSpare(holder.get(), spares, requests)));
         }

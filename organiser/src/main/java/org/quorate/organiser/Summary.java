@@ -40,7 +40,8 @@ public final class Summary {
   /** An election file, which need not name the parties' cards yet. */
   public static String of(Path file, Instant now) throws IOException {
     StandIns standIns = new StandIns();
-    return of(ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]), now, standIns);
+    return of(
+        ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]), now, standIns);
   }
 
   private static String of(Definition definition, Instant now, StandIns standIns) {

@@ -55,7 +55,8 @@ public final class MailMerge {
   private @Nullable Set<String> only;
 
   /** The first template serves members whose language has none. */
-  public MailMerge(MemberList list, Manifest manifest, Instant deadline, Kind kind, List<Path> templateFiles)
+  public MailMerge(
+      MemberList list, Manifest manifest, Instant deadline, Kind kind, List<Path> templateFiles)
       throws IOException {
     this.list = list;
     this.kind = kind;

@@ -14,8 +14,6 @@ import org.quorate.base.DataFolder;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Keyring;
-import org.quorate.election.OfficerKeyring;
-import org.quorate.election.ReplicaKeyring;
 import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
 import org.quorate.net.HttpNetwork;

@@ -157,7 +157,9 @@ class MailingTest {
         Files.writeString(
             dir.resolve("codes.csv"),
             "member_id,name,email,code,link,Language,Street\n" + String.join("", rows));
-    MailMerge merge = new MailMerge(MemberList.of(file), manifest, manifest.definition().closes(), kind, templates);
+    MailMerge merge =
+        new MailMerge(
+            MemberList.of(file), manifest, manifest.definition().closes(), kind, templates);
     merge.check(Progress.NONE);
     return merge;
   }

@@ -29,9 +29,9 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.organiser.ElectionFile;
-import org.quorate.organiser.StandIns;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
+import org.quorate.organiser.StandIns;
 import org.quorate.protocol.Manifest;
 
 @Timeout(180)
@@ -277,10 +277,7 @@ class CoordinatorTest {
 
     Path definition = mailbox().resolve("definition");
     byte[] real = Files.readAllBytes(definition);
-    Files.write(
-        definition,
-        ElectionFile.read(dir, FILE, new StandIns(), new byte[32])
-            .encode());
+    Files.write(definition, ElectionFile.read(dir, FILE, new StandIns(), new byte[32]).encode());
     join("authority North").assertFails("another definition");
     assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
 
