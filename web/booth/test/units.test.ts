@@ -14,7 +14,7 @@ import { combine, share, weights } from "../src/protocol/sharing.ts";
 import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
 import { type Files, TiledLog, tilePath } from "../src/tlog/tiles.ts";
 import { possibleCodes } from "../src/ui/pasted.ts";
-import { percent } from "../src/ui/texts.ts";
+import { moment, percent } from "../src/ui/texts.ts";
 
 test("the committed bundle is up to date: if not, run `npm run bundle`", async () => {
   for (const [name, text] of await bundle()) {
@@ -196,4 +196,11 @@ test("while every sealer keeps her waiting, her tries get rarer", () => {
     pacing.openedPromptly();
     assert.equal(pacing.nextStart(cast), 0);
   }
+});
+
+test("a date follows the device's region, and stays in the page's language", () => {
+  const on = (device: string) => moment(Date.UTC(2030, 4, 14, 19), "Europe/London", device);
+  assert.match(on("en-GB"), /^14 May 2030.* 20:00 BST$/);
+  assert.match(on("en-US"), /^May 14, 2030.* 8:00\sPM/);
+  assert.equal(on("de-DE"), on("en-US"));
 });

@@ -47,8 +47,14 @@ export function listOf(items: string[]): string {
   return new Intl.ListFormat(texts.lang).format(items);
 }
 
-/** A moment in the election's own time zone, or in UTC if this browser does not know that zone. */
-export function moment(millis: number, timeZone: string): string {
+const DEVICE_LOCALE = new Intl.DateTimeFormat().resolvedOptions().locale;
+
+/**
+ * A moment in the election's own time zone, or in UTC if this browser does not know that zone. It is
+ * written as in the device's region, if that has the page's language.
+ */
+export function moment(millis: number, timeZone: string, device = DEVICE_LOCALE): string {
+  const locale = device.startsWith(`${texts.lang}-`) ? device : texts.lang;
   const style = {
     year: "numeric",
     month: "long",
@@ -58,8 +64,8 @@ export function moment(millis: number, timeZone: string): string {
     timeZoneName: "short",
   } as const;
   try {
-    return new Date(millis).toLocaleString(texts.lang, { ...style, timeZone });
+    return new Date(millis).toLocaleString(locale, { ...style, timeZone });
   } catch {
-    return new Date(millis).toLocaleString(texts.lang, { ...style, timeZone: "UTC" });
+    return new Date(millis).toLocaleString(locale, { ...style, timeZone: "UTC" });
   }
 }
