@@ -1,18 +1,16 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.inMinutes;
+import static org.quorate.cli.support.Cli.notesOf;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
 import com.sun.net.httpserver.SimpleFileServer.OutputLevel;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -47,21 +45,6 @@ class NewUserTest {
     Stream<Object> secret = Stream.of("--secret", dir.resolve("roll.secret"));
     return small.command(
         0, Stream.of(Stream.of("roll"), Stream.of(words), secret).flatMap(s -> s).toArray());
-  }
-
-  /** What a command writes to standard error. */
-  private static String notesOf(Runnable command) {
-    ByteArrayOutputStream notes = new ByteArrayOutputStream();
-    synchronized (Cli.class) {
-      PrintStream real = System.err;
-      System.setErr(new PrintStream(notes, true, UTF_8));
-      try {
-        command.run();
-      } finally {
-        System.setErr(real);
-      }
-    }
-    return notes.toString(UTF_8);
   }
 
   private void open() throws Exception {

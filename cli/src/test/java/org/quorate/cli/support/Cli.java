@@ -36,4 +36,17 @@ public final class Cli {
     assertFalse(err.toString().contains("\tat "), err::toString);
     return status == 0 ? printed : printed + err;
   }
+
+  /** The notes and warnings that a command writes to standard error. */
+  public static synchronized String notesOf(Runnable command) {
+    ByteArrayOutputStream notes = new ByteArrayOutputStream();
+    PrintStream real = System.err;
+    System.setErr(new PrintStream(notes, true, UTF_8));
+    try {
+      command.run();
+    } finally {
+      System.setErr(real);
+    }
+    return notes.toString(UTF_8);
+  }
 }
