@@ -2,9 +2,7 @@ package org.quorate.lab.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,13 +17,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.dhatim.fastexcel.Workbook;
-import org.dhatim.fastexcel.Worksheet;
 import org.quorate.client.reading.AddressBook;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.Proven;
 import org.quorate.client.site.Translation;
-import org.quorate.client.terminal.Pasted;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Fetch;
@@ -36,20 +31,12 @@ import org.quorate.consensus.Signed;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.election.Card;
-import org.quorate.election.Fields;
-import org.quorate.election.Progress;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.lab.drill.fleet.HostList;
-import org.quorate.lab.drill.workload.WorkloadFile;
 import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.LocalAuthority;
 import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.net.TlsIdentity;
 import org.quorate.organiser.ElectionFile;
-import org.quorate.organiser.MemberList;
-import org.quorate.organiser.mail.MailMerge;
-import org.quorate.organiser.setup.Invitation;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Authenticator;
@@ -154,7 +141,7 @@ final class Decoders {
     booth();
     log();
     board();
-    files();
+    targets.addAll(FileDecoders.targets(manifest, noise(32)));
     questions();
   }
 
@@ -466,7 +453,7 @@ final class Decoders {
         "ballot-with-pads",
         mixed.ballots(0, List.of(AnswerText.parse(layout, answers)), Set.of(2)).getFirst(),
         input -> verifier.verify(List.of(input)).getFirst().value());
-    Path file = scratchFile();
+    Path file = FileDecoders.scratchFile();
     List<Card> cards =
         List.of(
             Card.of(plain.authority(1)), Card.of(plain.authority(2)), Card.of(plain.replica(1)));
@@ -503,112 +490,17 @@ final class Decoders {
                 new byte[32]));
   }
 
-  private void files() {
-    Path file = scratchFile();
-    add("tls-key", TlsIdentity.generate().encode(), TlsIdentity::decode);
-    add("key-file", new Fields("officer-card").put("signing", noise(32)).encode(), Fields::decode);
-    add(
-        "hosts",
-        utf8("a:7000 replica:1 authority\nb load\n"),
-        input -> HostList.parse(text(input), 4));
-    add(
-        "workload",
-        utf8(
-            """
-            {"name": "n", "seed": 1, "members": 900, "replicas": 4, "yes_share": [0.5], "repeat_share": 0.1,
-             "phases": [{"seconds": 3, "from_per_s": 5, "to_per_s": 25}], "close_at_s": 2,
-             "faults": [{"at_s": 1, "for_s": 1, "kind": "lie", "how": "censor", "target": "replica:leader"}]}
-            """),
-        WorkloadFile::parse);
-    add(
-        "member-list",
-        utf8("Members\r\n\r\nMember ID;Name;E-mail\r\n007;\"Ng; Ada\";a@example.org\r\n8;Bo;\r\n"),
-        input -> MemberList.of(Files.write(file, input)).check(Progress.NONE));
-    add(
-        "member-workbook",
-        workbook(),
-        input -> MemberList.of(Files.write(file, input)).check(Progress.NONE));
-    add(
-        "pasted-code",
-        utf8(
-            "<https://a.example/?u=%2F%23"
-                + Credential.of(manifest, 1, new byte[16]).code(manifest)
-                + "&x>."),
-        input -> Credential.parse(manifest, Pasted.code(new String(input, UTF_8))));
-    add(
-        "pasted-receipt",
-        utf8(
-            "Hi\n> c2sp.org/tlog-proof@v1\n> index 1\n> %1$s=\n>\n> quorate/ab\n> 2\n> %1$s=\n>\n> — quorate/ab %2$s=\n"
-                .formatted("h".repeat(43), "s".repeat(91))),
-        input -> Pasted.receipt(new String(input, UTF_8)));
-    add(
-        "invitation",
-        utf8("quorate://a.example:7000/replica/" + "ab".repeat(32) + "/" + "cd".repeat(16)),
-        input -> Invitation.parse(new String(input, UTF_8)));
-    Path list = scratchFile();
-    add(
-        "mail-template",
-        utf8("Subject: {{title}}\n\nDear {{name|member}}, vote by {{closes}}.\n"),
-        input ->
-            new MailMerge(
-                    MemberList.of(Files.writeString(list, "member_id,name\n1,Al\n")),
-                    manifest,
-                    manifest.definition().closes(),
-                    MailMerge.Kind.REMINDER,
-                    List.of(Files.write(file, input)))
-                .check(Progress.NONE));
-    add(
-        "election-file",
-        utf8(
-            """
-            version = 1
-            title = "t"
-            questions = ["q"]
-            members = 5
-            time_zone = "Europe/Oslo"
-            opens = "2030-01-01T09:00"
-            closes = "2030-01-02T09:00"
-            [[authority]]
-            name = "a"
-            address = "a:1"
-            """),
-        input -> ElectionFile.read(Files.write(file, input)));
-  }
-
-  private static byte[] workbook() {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (Workbook book = new Workbook(bytes, "fuzz", "1.0")) {
-      Worksheet sheet = book.newWorksheet("Members");
-      sheet.value(0, 0, "Member No");
-      sheet.value(1, 0, 41);
-      sheet.style(1, 0).format("0000").set();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
-  }
-
-  private static Path scratchFile() {
-    try {
-      Path file = Files.createTempFile("quorate-fuzz", null);
-      file.toFile().deleteOnExit();
-      return file;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private byte[] noise(int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);
     return bytes;
   }
 
-  private static byte[] utf8(String text) {
+  static byte[] utf8(String text) {
     return text.getBytes(UTF_8);
   }
 
-  private static String text(byte[] input) {
+  static String text(byte[] input) {
     return new String(input, UTF_8);
   }
 }
