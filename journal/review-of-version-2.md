@@ -65,6 +65,16 @@ workload, seed or limit of a fault test was loosened. These had become weaker:
 `WaitingLineTest` is new in this version. Its bound on refusals went from 2.2 to 4 a member when the longest turn went
 from 30 s to 5 s.
 
+A second model, which also wrote none of the code, read the tests that changed from 94bc7d3 to eff506c, and the simulator's
+`Chaos` and `SimNode` since 0.2.0. One test lost something: `WarmUpTest` now verifies the warm-up's ballots, which it did not, but no
+longer calls `WarmUp.run`, so the lab's loop and `LoopbackExercise` have no test of their own. One test of `AuditTest` went with the
+listener that it tested. The suite's new schedule still selects every test class.
+
+`Chaos` keeps its limits and faults, and adds late senders, silent workers and false ballots. Its ballots now pass the workers' real code,
+and 100,000 seeds still log about as many entries, 13.1M against 13.2M. `SimNode` has two more checks, and looks away in one case: at a turn
+that sent only proposals before its disk failed. That is sound, since a real sequencer publishes nothing of such a turn, and the
+proposals are still judged. Random runs are too short to exchange a stretch, so only scripted ones cover that.
+
 ## Not covered
 
 - The transport, storage and repair, restoring, mail, member lists and set-up over the network. Only their changed
