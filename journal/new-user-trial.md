@@ -45,7 +45,7 @@ Worst first. The tests are in `NewUserTest` unless another is named.
 | `audit` on the voting site's address said "The record is NOT valid". | The address stands for the site's `record/`. Without one, the error names `--replicas` and gives no verdict. |
 | With the nodes stopped, the documented `receipt check` failed, and so did `--record` with the same address. | Both read the site's copy. |
 | The organiser could not proofread: `election summary` wanted cards, and the coordinator shows the questions only once all have joined. | `summary` needs no cards. |
-| Correcting a signed election made the coordinator ask a question that the docs did not mention. With no terminal it said only "add --yes", and 18 parties waited for it. | The message shows the question, and the docs say so. The trial went on with its typo, so it did not see a correction through. |
+| Correcting a signed election made the coordinator ask a question that the docs did not mention. With no terminal it said only "add --yes", and 18 parties waited for it. | The message shows the question, and the docs say so. The trial voted with its typo, and corrected it after the count: one command each, 19 in all. |
 | `roll waiting` printed a byte-order mark, so Go read its first heading as `\ufeffmember_id`. | None when printed. `--out` saves a file with one, for spreadsheets. |
 | Revoking a code twice said "Codes revoked: 1" twice. | It says that it was revoked already, and counts 0. |
 | `roll add` after the close complained of no spares. | It names the close. |
@@ -53,7 +53,6 @@ Worst first. The tests are in `NewUserTest` unless another is named.
 | The docs named `mail send --reminder`, which does not exist. They did not say where `waiting.csv` comes from, how to mail a replaced code, or that `vote` run again keeps the first answers. | Corrected. |
 
 The first five are all where two features meet: receipts in words and the second verifier, mail and extensions, the site's mirror and the commands.
-Each feature passed its own tests.
 
 ## Left as it is
 
