@@ -17,6 +17,9 @@ final class RateLimit {
   private final int burst;
   private final LongSupplier uptime;
 
+  /** The buckets' clock, so that one reading serves all that a call looks at. */
+  private long now;
+
   RateLimit(int perSecond, int burst, LongSupplier uptime) {
     this.tokenNanos = Duration.ofSeconds(1).toNanos() / perSecond;
     this.burst = burst;
@@ -25,7 +28,11 @@ final class RateLimit {
 
   synchronized boolean isEmpty(long key) {
     TokenBucket bucket = buckets.get(key);
-    return bucket != null && bucket.balance() <= 0;
+    if (bucket == null) {
+      return false;
+    }
+    now = uptime.getAsLong();
+    return bucket.balance() <= 0;
   }
 
   /** Takes a token if there is one. */
@@ -39,12 +46,13 @@ final class RateLimit {
 
   /** Takes a token even if there is none, running into a debt of at most one bucket. */
   synchronized void charge(long key) {
+    now = uptime.getAsLong();
     while (!buckets.isEmpty() && buckets.firstEntry().getValue().balance() == burst) {
       buckets.pollFirstEntry();
     }
     TokenBucket bucket = buckets.get(key);
     if (bucket == null || bucket.balance() == burst) {
-      bucket = new TokenBucket(burst, tokenNanos, uptime);
+      bucket = new TokenBucket(burst, tokenNanos, () -> now);
     }
     bucket.charge();
     buckets.putLast(key, bucket);
