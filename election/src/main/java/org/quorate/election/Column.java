@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.AwaitingRepair;
 import org.quorate.base.Checksum;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -80,7 +81,7 @@ public final class Column {
   /**
    * A member's 32 bytes.
    *
-   * @throws IllegalStateException if the disk has damaged them, until they are {@link #repair}ed
+   * @throws AwaitingRepair if the disk has damaged them, until they are {@link #repair}ed
    */
   public byte[] entry(int member) {
     int at = member % BLOCK_MEMBERS * ColumnFile.ENTRY_BYTES;
@@ -156,7 +157,7 @@ public final class Column {
   private byte[] blockOf(int member) {
     byte[] bytes = checked(Objects.checkIndex(member, size()) / BLOCK_MEMBERS);
     if (bytes == null) {
-      throw new IllegalStateException(
+      throw new AwaitingRepair(
           "%s is damaged near member %d. A node repairs it from the replicas; or copy it again."
               .formatted(file.path(), member));
     }

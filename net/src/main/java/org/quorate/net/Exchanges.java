@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.AwaitingRepair;
 import org.quorate.base.Futures;
 import org.quorate.base.Overloaded;
 import org.slf4j.Logger;
@@ -72,6 +73,7 @@ final class Exchanges {
   private static Response refusal(@Nullable Throwable failure) {
     return switch (failure) {
       case Overloaded full -> Response.busy(RETRY, String.valueOf(full.getMessage()));
+      case AwaitingRepair _ -> Response.busy(RETRY, "a damaged file awaits repair; try again shortly");
       case IllegalArgumentException bad -> Response.text(400, String.valueOf(bad.getMessage()));
       case null, default -> {
         LOG.error("a request handler failed", failure);

@@ -1,7 +1,9 @@
 package org.quorate.client.reading;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
@@ -9,7 +11,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,7 +22,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.net.TlsIdentity;
 
 @Timeout(60)
 class ElectionRepairTest {
@@ -77,6 +90,33 @@ class ElectionRepairTest {
       awaitSameAsGood("roll");
       assertArrayEquals(key, election.rollKey(MEMBER));
       assertEquals(Health.READY, repair.health());
+    }
+  }
+
+  @Test
+  void aRequestThatMeetsDamageIsToldToWaitUntilTheRepair() throws Exception {
+    flip(own.resolve("roll"), 32 + 32 * MEMBER);
+    flip(own.resolve("tables/2"), 32 + 32 * MEMBER);
+    Routes routes =
+        new Routes()
+            .get("/roll", _ -> Response.ok(election.rollProof(MEMBER).encode()).now())
+            .get("/table", _ -> CompletableFuture.supplyAsync(() -> Response.ok(election.standbyEntry(2, MEMBER))));
+    TlsIdentity identity = TlsIdentity.generate();
+    try (Network network = HttpNetwork.node(identity, 1)) {
+      var listener = network.listen(ListenOptions.peers("127.0.0.1:0", identity, 100, Set.of(identity.pin())), routes);
+      Endpoint node = new Endpoint("127.0.0.1:" + listener.port(), identity.pin());
+      for (String path : List.of("/roll", "/table")) {
+        Response refusal = network.send(node, Request.get(path), Duration.ofSeconds(30)).join();
+        assertEquals(503, refusal.status());
+        assertEquals("1", refusal.headers().get("retry-after"));
+        assertFalse(new String(refusal.body(), UTF_8).contains(own.toString()));
+      }
+      try (var _ = new ElectionRepair(election, List.of(RecordSource.folder(good)), fatal::add)) {
+        awaitSameAsGood("roll", "tables/2");
+      }
+      for (String path : List.of("/roll", "/table")) {
+        assertEquals(200, network.send(node, Request.get(path), Duration.ofSeconds(30)).join().status());
+      }
     }
   }
 
