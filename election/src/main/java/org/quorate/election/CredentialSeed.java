@@ -42,7 +42,7 @@ public final class CredentialSeed {
   }
 
   public static CredentialSeed read(Path file, Definition definition) throws IOException {
-    return Fields.read(
+    CredentialSeed seed = Fields.read(
         file,
         fields -> {
           if (!Arrays.equals(fields.expect(KIND).get("definition"), definition.hash())) {
@@ -50,6 +50,8 @@ public final class CredentialSeed {
           }
           return new CredentialSeed(definition, fields.get("seed"), fields.get("list"));
         });
+    KeyFile.requirePrivate(file, "the registrar's secret");
+    return seed;
   }
 
   /** Writes a file that only its owner can read. It never replaces one. */

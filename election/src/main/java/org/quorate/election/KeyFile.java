@@ -50,18 +50,19 @@ public final class KeyFile {
    */
   static <T> T read(Path file, Function<Fields, T> meaning) throws IOException {
     T keys = Fields.read(file, fields -> meaning.apply(unlocked(file, fields)));
-    requirePrivate(file);
+    requirePrivate(file, "the key file");
     return keys;
   }
 
-  private static void requirePrivate(Path file) throws IOException {
+  /** Refuses a file that others can read, or warns if its disk has no modes. */
+  public static void requirePrivate(Path file, String what) throws IOException {
     Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
     if (mode.contains(PosixFilePermission.GROUP_READ)
         || mode.contains(PosixFilePermission.OTHERS_READ)) {
       if (!WITHOUT_MODES.contains(Files.getFileStore(file).type())) {
         throw new IllegalArgumentException(
-            "others can read the key file %s (%s). Run: chmod 600 %s"
-                .formatted(file, PosixFilePermissions.toString(mode), file));
+            "others can read %s %s (%s). Run: chmod 600 %s"
+                .formatted(what, file, PosixFilePermissions.toString(mode), file));
       }
       LoggerFactory.getLogger(KeyFile.class)
           .warn("others can read {} while its disk is mounted", file);

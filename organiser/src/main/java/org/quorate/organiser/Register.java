@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
+import org.quorate.election.KeyFile;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -114,6 +115,7 @@ final class Register implements AutoCloseable {
       throw new IllegalArgumentException(
           path + " is not the file that `quorate roll issue` leaves. Issue the codes first.");
     }
+    KeyFile.requirePrivate(path, "the registrar's secret");
     FileChannel file = FileChannel.open(path, READ, WRITE);
     try {
       file.lock();

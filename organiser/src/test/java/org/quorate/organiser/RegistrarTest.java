@@ -23,6 +23,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
@@ -107,6 +108,33 @@ class RegistrarTest {
             .getMessage();
     assertTrue(message.contains("issued already"), message);
     assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(codes)));
+  }
+
+  @Test
+  void aSecretThatOthersCanReadIsRefusedBeforeAndAfterTheCodesAreIssued() throws IOException {
+    parties = LocalElection.offline(2, 4).members(MEMBERS).spares(2).create(dir.resolve("others"));
+    Path amendable = dir.resolve("amendable");
+    SetUp.define(amendable, parties.folder().definition(), Progress.NONE);
+    registrar = new Registrar(registrar.list(), amendable, registrar.secret(), Progress.NONE);
+    registrar.publishRoll();
+    assertRefusedWhileShared(registrar::publishRoll);
+    finishSetUp();
+    assertRefusedWhileShared(() -> registrar.issueCodes(SITE, codes));
+    assertFalse(Files.exists(codes));
+
+    registrar.issueCodes(SITE, codes);
+    Manifest manifest = ElectionFolder.open(registrar.election()).manifest();
+    assertRefusedWhileShared(() -> Register.open(registrar.secret(), manifest, List.of()).close());
+    Register.open(registrar.secret(), manifest, List.of()).close();
+  }
+
+  private void assertRefusedWhileShared(Executable use) throws IOException {
+    for (String mode : List.of("rw-r-----", "rw----r--")) {
+      Files.setPosixFilePermissions(registrar.secret(), PosixFilePermissions.fromString(mode));
+      String message = assertThrows(IllegalArgumentException.class, use).getMessage();
+      assertTrue(message.endsWith("chmod 600 " + registrar.secret()), message);
+    }
+    Files.setPosixFilePermissions(registrar.secret(), PosixFilePermissions.fromString("rw-------"));
   }
 
   private List<List<String>> issue() throws IOException {
