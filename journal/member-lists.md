@@ -29,7 +29,20 @@ addresses agree, or if the ids look the same on a screen.
 Writing the tests turned up two ways to lose members in silence that no sample had. A sort that takes in the header leaves members above
 it, where they were taken for a title. Two stray quotes fold the rows between them into one cell. The first is now refused, and the second warns.
 
-The checks cost time: 4.2M rows take 11.8 s against 4.2 s, one run each in a 512 MiB heap on a busy machine. We left that, as a list is read a few times in an election.
+## What the checks cost
+
+At first they tripled the time of `roll check`. In a profile, patterns took about half of the samples (the id's key and the address most),
+and streams over each row's cells and characters about a fifth. Now the key is made in one loop, a plain ASCII address skips the pattern,
+and the streams are loops. No check was dropped: `ShortCutsTest` holds the short cuts to the patterns, and both lists below give the same output as before.
+
+Seconds for 4.2M rows, three runs each in turn, in a 512 MiB heap, on 32 cores with a load of about 50:
+
+| list | 0.2.0 | with the checks, at first | now |
+|---|---|---|---|
+| That of `scripts/measure-set-up`, which was profiled | 4.5, 3.9, 4.6 | 12.7, 12.6, 14.2 | 5.4, 5.9, 7.7 |
+| Not profiled: five columns, semicolons, quoted and accented names, three shapes of shuffled id, 3% with no address and 3% as `Name <address>` | 6.4, 5.3, 7.3 | 14.8, 16.1, 17.7 | 7.4, 8.7, 9.6 |
+
+Not tried: a cheaper hash than SHA-256 for finding repeats, which had about a tenth of the first profile, and checking on several cores.
 
 ## A list that is sorted anew
 

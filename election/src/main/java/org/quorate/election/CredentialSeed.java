@@ -42,14 +42,15 @@ public final class CredentialSeed {
   }
 
   public static CredentialSeed read(Path file, Definition definition) throws IOException {
-    CredentialSeed seed = Fields.read(
-        file,
-        fields -> {
-          if (!Arrays.equals(fields.expect(KIND).get("definition"), definition.hash())) {
-            throw new IllegalArgumentException("it was made for another election's definition");
-          }
-          return new CredentialSeed(definition, fields.get("seed"), fields.get("list"));
-        });
+    CredentialSeed seed =
+        Fields.read(
+            file,
+            fields -> {
+              if (!Arrays.equals(fields.expect(KIND).get("definition"), definition.hash())) {
+                throw new IllegalArgumentException("it was made for another election's definition");
+              }
+              return new CredentialSeed(definition, fields.get("seed"), fields.get("list"));
+            });
     KeyFile.requirePrivate(file, "the registrar's secret");
     return seed;
   }

@@ -73,7 +73,8 @@ final class Exchanges {
   private static Response refusal(@Nullable Throwable failure) {
     return switch (failure) {
       case Overloaded full -> Response.busy(RETRY, String.valueOf(full.getMessage()));
-      case AwaitingRepair _ -> Response.busy(RETRY, "a damaged file awaits repair; try again shortly");
+      case AwaitingRepair _ ->
+          Response.busy(RETRY, "a damaged file awaits repair; try again shortly");
       case IllegalArgumentException bad -> Response.text(400, String.valueOf(bad.getMessage()));
       case null, default -> {
         LOG.error("a request handler failed", failure);

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,7 @@ final class CsvRows implements RowSource {
       RowLimit limited = new RowLimit(text, task);
       CSVParser parser = CSVParser.parse(limited, format);
       for (CSVRecord record : parser) {
-        Cells row = new Cells(line, record.toList(), false);
+        Cells row = new Cells(line, Arrays.asList(record.values()), false);
         if (line > first && row.filledFrom(0) > 0 && !visitor.visit(row)) {
           return;
         }

@@ -27,10 +27,28 @@ public final class MailAddress {
     if (cell.indexOf('@') < 0 || cell.length() > MAX_CELL_CHARS) {
       return Optional.empty();
     }
+    if (isPlain(cell)) {
+      return Optional.of(cell);
+    }
     Matcher parts = CELL.matcher(INVISIBLE.matcher(cell).replaceAll(""));
     if (!parts.matches() || (parts.group(1) == null) != parts.group(4).isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(parts.group(2) + "@" + parts.group(3)).filter(a -> a.length() <= MAX_CHARS);
+  }
+
+  /** Spares most cells the pattern: runs of ASCII letters and digits, with one mark between two. */
+  private static boolean isPlain(String cell) {
+    int at = cell.indexOf('@');
+    boolean afterMark = true;
+    for (int i = 0; i < cell.length(); i++) {
+      char c = cell.charAt(i);
+      boolean mark = i == at || c == '.' || c == '-' || (i < at && (c == '_' || c == '+'));
+      if (mark ? afterMark : c > 127 || !Character.isLetterOrDigit(c)) {
+        return false;
+      }
+      afterMark = mark;
+    }
+    return !afterMark && cell.lastIndexOf('.') > at && cell.length() <= MAX_CHARS;
   }
 }

@@ -35,9 +35,10 @@ final class OddIds {
 
   private final List<Trait> traits =
       List.of(
-          new Trait("has no digit", id -> id.chars().noneMatch(Character::isDigit)),
+          new Trait("has no digit", id -> !Text.has(id, Character::isDigit)),
           new Trait("has several words", id -> id.indexOf(' ') >= 0 || id.indexOf(':') >= 0),
-          new Trait("is a date", DATE.asMatchPredicate()),
+          new Trait(
+              "is a date", id -> Character.isDigit(id.charAt(0)) && DATE.matcher(id).matches()),
           new Trait("is no e-mail address", id -> id.indexOf('@') < 0));
 
   private final Findings findings;

@@ -18,9 +18,7 @@ import org.quorate.election.Fingerprints;
  */
 final class Repeats {
   private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}\\u034F\\uFE00-\\uFE0F]");
-  private static final Pattern SPELLING =
-      Pattern.compile("[.,]0+$|(?<![0-9])0+(?=[0-9])|[^\\p{L}\\p{N}@]");
-  private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]*");
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]0+$");
 
   private record Seen(long line, String id, String name, String address) {}
 
@@ -133,14 +131,39 @@ final class Repeats {
   }
 
   private static String visible(String id) {
-    return INVISIBLE.matcher(Normalizer.normalize(id, Normalizer.Form.NFKC)).replaceAll("");
+    return Text.has(id, c -> c > 127)
+        ? INVISIBLE.matcher(Normalizer.normalize(id, Normalizer.Form.NFKC)).replaceAll("")
+        : id;
   }
 
   /** An id without its letter case, leading zeros, punctuation and invisible marks. */
   static String idKey(String id) {
-    return PLAIN_NUMBER.matcher(id).matches()
-        ? id
-        : SPELLING.matcher(visible(id).toLowerCase(Locale.ROOT)).replaceAll("");
+    String text = visible(id).toLowerCase(Locale.ROOT);
+    if (text.indexOf('.') >= 0 || text.indexOf(',') >= 0) {
+      text = ZERO_FRACTION.matcher(text).replaceFirst("");
+    }
+    StringBuilder key = new StringBuilder(text.length());
+    boolean inNumber = false;
+    for (int at = 0; at < text.length(); ) {
+      int c = text.codePointAt(at);
+      at += Character.charCount(c);
+      boolean leadingZero = c == '0' && !inNumber && at < text.length() && isDigit(text.charAt(at));
+      inNumber = isDigit(c) && !leadingZero;
+      if (!leadingZero && (c == '@' || isLetterOrNumber(c))) {
+        key.appendCodePoint(c);
+      }
+    }
+    return key.toString();
+  }
+
+  private static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
+  }
+
+  private static boolean isLetterOrNumber(int c) {
+    return Character.isLetterOrDigit(c)
+        || Character.getType(c) == Character.LETTER_NUMBER
+        || Character.getType(c) == Character.OTHER_NUMBER;
   }
 
   private static String addressKey(Member row) {

@@ -90,13 +90,14 @@ final class RowChecks {
 
   private boolean isWellFormed(Member row) {
     String fault;
-    if (row.cells.texts().stream().anyMatch(cell -> cell.indexOf('\uFFFD') >= 0)) {
+    if (hasUndecodedBytes(row)) {
       fault =
           "has bytes that are not text in this encoding. Save the list as CSV UTF-8, or give its"
               + " encoding, as in --encoding windows-1252";
-    } else if (row.id().chars().anyMatch(Character::isISOControl)) {
+    } else if (Text.has(row.id(), Character::isISOControl)) {
       fault = "holds a line break or another control character";
-    } else if (row.id().codePoints().noneMatch(Character::isLetterOrDigit)) {
+    } else if (!Character.isLetterOrDigit(row.id().charAt(0))
+        && row.id().codePoints().noneMatch(Character::isLetterOrDigit)) {
       fault = "has no letter or digit. Give this member an id, or delete the row";
     } else if (row.cells.filledFrom(header.width()) > 0) {
       fault =
@@ -108,9 +109,18 @@ final class RowChecks {
     return false;
   }
 
+  private static boolean hasUndecodedBytes(Member row) {
+    for (String cell : row.cells.texts()) {
+      if (cell.indexOf('\uFFFD') >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean looksLikeAMember(Member row, boolean addressed) {
     String id = row.id();
-    boolean digit = id.chars().anyMatch(Character::isDigit);
+    boolean digit = Text.has(id, Character::isDigit);
     String doubt;
     if (NO_VALUE.matcher(id).matches()) {
       doubt = "stands for a missing value, not for an id";
@@ -137,7 +147,7 @@ final class RowChecks {
   }
 
   private void warnOfId(Member row) {
-    if (EXPONENT.matcher(row.id()).matches()) {
+    if (row.id().contains("E+") && EXPONENT.matcher(row.id()).matches()) {
       findings.warnings.add(row.about("looks like a long number that a spreadsheet has rounded"));
     } else if (row.cells.hidden()) {
       findings.warnings.add(row.about("is in a hidden row, and counts as a member"));

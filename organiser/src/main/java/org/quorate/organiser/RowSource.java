@@ -15,7 +15,11 @@ interface RowSource {
    */
   record Cells(long line, List<String> texts, boolean hidden) {
     public Cells {
-      texts = texts.stream().map(RowSource::trimmed).toList();
+      String[] cells = new String[texts.size()];
+      for (int column = 0; column < cells.length; column++) {
+        cells[column] = trimmed(texts.get(column));
+      }
+      texts = List.of(cells);
     }
 
     /** Empty for a column that is absent. */

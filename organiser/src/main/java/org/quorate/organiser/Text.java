@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quorate.election.SafeText;
@@ -64,6 +65,16 @@ public final class Text {
         .limit(MAX_QUOTED_TEXTS)
         .map(Text::quoted)
         .collect(Collectors.joining(", "));
+  }
+
+  /** For checks of every row of a list, where a stream costs several times as much. */
+  static boolean has(String text, IntPredicate kind) {
+    for (int i = 0; i < text.length(); i++) {
+      if (kind.test(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static String count(long number) {

@@ -100,10 +100,16 @@ class ElectionRepairTest {
     Routes routes =
         new Routes()
             .get("/roll", _ -> Response.ok(election.rollProof(MEMBER).encode()).now())
-            .get("/table", _ -> CompletableFuture.supplyAsync(() -> Response.ok(election.standbyEntry(2, MEMBER))));
+            .get(
+                "/table",
+                _ ->
+                    CompletableFuture.supplyAsync(
+                        () -> Response.ok(election.standbyEntry(2, MEMBER))));
     TlsIdentity identity = TlsIdentity.generate();
     try (Network network = HttpNetwork.node(identity, 1)) {
-      var listener = network.listen(ListenOptions.peers("127.0.0.1:0", identity, 100, Set.of(identity.pin())), routes);
+      var listener =
+          network.listen(
+              ListenOptions.peers("127.0.0.1:0", identity, 100, Set.of(identity.pin())), routes);
       Endpoint node = new Endpoint("127.0.0.1:" + listener.port(), identity.pin());
       for (String path : List.of("/roll", "/table")) {
         Response refusal = network.send(node, Request.get(path), Duration.ofSeconds(30)).join();
@@ -115,7 +121,8 @@ class ElectionRepairTest {
         awaitSameAsGood("roll", "tables/2");
       }
       for (String path : List.of("/roll", "/table")) {
-        assertEquals(200, network.send(node, Request.get(path), Duration.ofSeconds(30)).join().status());
+        assertEquals(
+            200, network.send(node, Request.get(path), Duration.ofSeconds(30)).join().status());
       }
     }
   }
