@@ -5,7 +5,8 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * How many connections of strangers may be open. A peer's stops counting once its key is proven.
+ * How many connections of one kind may be open. On a public port, a peer's stops counting once its
+ * key is proven.
  */
 final class ConnectionLimit {
   /** An idle connection's heap is a small part of this, so that they cannot fill it. */
@@ -31,6 +32,11 @@ final class ConnectionLimit {
   /** For handshakes on one peer port. */
   static ConnectionLimit forPeers() {
     return new ConnectionLimit(FILES / 20);
+  }
+
+  /** For a crowd of clients in one process, who would otherwise leave it no file for anything. */
+  static ConnectionLimit forCrowd() {
+    return new ConnectionLimit(FILES * 9 / 10);
   }
 
   /** It allows a few past the limit, since each of those closes an older one on its own loop. */

@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,6 +40,7 @@ final class Dialer {
   final AtomicLong shortages = new AtomicLong();
   private final @Nullable TlsIdentity identity;
   private final Resolver resolver;
+  private final ConnectionLimit crowd;
   private final Map<Pin, SslContext> contexts = new ConcurrentHashMap<>();
 
   /** For each name, the address that last worked, which is tried first. */
@@ -47,6 +49,11 @@ final class Dialer {
   private final AtomicInteger sources = new AtomicInteger();
 
   Dialer(@Nullable TlsIdentity identity, Resolver resolver) {
+    this(identity, resolver, ConnectionLimit.forCrowd());
+  }
+
+  Dialer(@Nullable TlsIdentity identity, Resolver resolver, ConnectionLimit crowd) {
+    this.crowd = crowd;
     this.identity = identity;
     this.resolver = resolver;
   }
@@ -58,7 +65,8 @@ final class Dialer {
   /**
    * Gives a channel whose handshake is done, or why the last address failed, on the loop.
    *
-   * @param spread whether to vary the source address on loopback, where one has too few ports
+   * @param spread whether the caller is one of a crowd. Its source address then varies on loopback,
+   *     where one has too few ports, and it leaves the process some files
    */
   void dial(
       EventLoop loop,
@@ -123,15 +131,25 @@ final class Dialer {
               fail(failure);
             }
           };
+      if (spread && !crowd.tryOpen()) {
+        fail(new IOException("Too many open files"));
+        return;
+      }
       Channel channel;
       try {
         channel = EventLoops.newSocket();
       } catch (ChannelException e) {
+        if (spread) {
+          crowd.closed();
+        }
         fail(e);
         return;
       }
       channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
       var _ = loop.register(channel);
+      if (spread) {
+        var _ = channel.closeFuture().addListener(_ -> crowd.closed());
+      }
       channel
           .connect(new InetSocketAddress(address, port), source(channel, address))
           .addListener(

@@ -34,8 +34,18 @@ public final class FaultPlayer implements AutoCloseable {
     for (int i = 0; i < faults.size(); i++) {
       int index = i;
       if (!hit(faults.get(i), faults.get(i).target()).isEmpty()) {
-        players.add(new Background<>("fault-" + i, () -> play(index, faults.get(index))));
+        players.add(new Background<>("fault-" + i, () -> playOrTell(index, faults.get(index))));
       }
+    }
+  }
+
+  /** A node that was never restarted looks like one that never recovers, so say it at once. */
+  private boolean playOrTell(int index, Fault fault) throws IOException, InterruptedException {
+    try {
+      return play(index, fault);
+    } catch (IOException e) {
+      say.accept("could not play " + fault.label() + ", so the drill will fail: " + e.getMessage());
+      throw e;
     }
   }
 
