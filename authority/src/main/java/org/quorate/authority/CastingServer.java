@@ -302,7 +302,7 @@ final class CastingServer implements AutoCloseable {
     // A probe queues too, so that it takes as long as a voter's mask would.
     Job job = new CastingSteps.Relayed(frame, uptime.getAsLong(), new CompletableFuture<>());
     CompletableFuture<Response> reply =
-        links.enter(frame.sealer(), masks + 1)
+        links.enter(frame.sealer(), masks + 1, peers.silent())
             ? prompt
                 .submit(job, false)
                 .whenComplete((_, _) -> links.leave(frame.sealer(), masks + 1))
