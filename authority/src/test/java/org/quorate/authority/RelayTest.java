@@ -305,11 +305,31 @@ class RelayTest {
   void aSealerWithFarMoreWaitingThanMostIsFloodingEvenWithTwoOthers() {
     LinkShares shares = new LinkShares(7, 3);
     for (int sealer = 1; sealer <= 3; sealer++) {
-      assertTrue(shares.enter(sealer, LinkShares.ALLOWANCE));
-      assertFalse(shares.enter(sealer, 1));
+      assertTrue(shares.enter(sealer, LinkShares.ALLOWANCE, List.of()));
+      assertFalse(shares.enter(sealer, 1, List.of()));
     }
-    assertTrue(shares.enter(4, LinkShares.ALLOWANCE));
-    assertTrue(shares.enter(1, 2 * LinkShares.ALLOWANCE));
+    assertTrue(shares.enter(4, LinkShares.ALLOWANCE, List.of()));
+    assertTrue(shares.enter(1, 2 * LinkShares.ALLOWANCE, List.of()));
+  }
+
+  @Test
+  void sealersThatCarryTheVotersOfThreeSilentOnesAreNotFlooding() {
+    LinkShares shares = new LinkShares(7, 3);
+    List<Integer> silent = List.of(5, 6, 7);
+    for (int turn = 0; turn < 10; turn++) {
+      for (int sealer = 1; sealer <= 3; sealer++) {
+        assertTrue(shares.enter(sealer, LinkShares.ALLOWANCE, silent));
+      }
+    }
+    assertFalse(shares.enter(1, 12 * LinkShares.ALLOWANCE, silent));
+  }
+
+  @Test
+  void floodersGainNothingByKeepingSilent() {
+    LinkShares shares = new LinkShares(7, 3);
+    List<Integer> silent = List.of(5, 6, 7);
+    silent.forEach(sealer -> assertTrue(shares.enter(sealer, LinkShares.ALLOWANCE, silent)));
+    silent.forEach(sealer -> assertFalse(shares.enter(sealer, 1, silent)));
   }
 
   @Test
