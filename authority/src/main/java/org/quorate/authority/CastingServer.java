@@ -307,9 +307,12 @@ final class CastingServer implements AutoCloseable {
                 .submit(job, false)
                 .whenComplete((_, _) -> links.leave(frame.sealer(), masks + 1))
             : slow.submit(job, false);
-    return peers.silent().contains(frame.sealer())
-        ? reply.thenApply(notes -> notes.withHeader(Peers.FINDS_SILENT, "1"))
-        : reply;
+    return reply.thenApply(this::withSilent);
+  }
+
+  private Response withSilent(Response reply) {
+    List<String> silent = peers.silent().stream().map(String::valueOf).toList();
+    return silent.isEmpty() ? reply : reply.withHeader(Peers.FINDS_SILENT, String.join(",", silent));
   }
 
   private void runSlow(List<Job> jobs) {

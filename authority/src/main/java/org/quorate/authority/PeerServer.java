@@ -1,6 +1,7 @@
 package org.quorate.authority;
 
 import java.time.Duration;
+import java.util.List;
 import org.quorate.net.Endpoint;
 
 /**
@@ -27,8 +28,12 @@ final class PeerServer {
   long lastAsked = Long.MIN_VALUE / 2;
   int unanswered;
 
+  /** The authorities that it found silent at its last reply, as it wrote their numbers. */
+  volatile List<String> findsSilent = List.of();
+
   private long baseline = LONGEST_BASELINE;
   private long latest;
+  private long lateness;
   private boolean failed;
   private boolean late;
   private boolean stalled;
@@ -58,7 +63,8 @@ final class PeerServer {
 
   /** By how much it is slower than its best, given the age of its oldest unanswered frame. */
   long excess(long oldest) {
-    return Math.max(0, Math.max(latest, oldest) - baseline);
+    lateness = Math.max(0, Math.max(latest, oldest) - baseline);
+    return lateness;
   }
 
   void judge(boolean lateNow, boolean underLoad, long now) {
@@ -88,6 +94,11 @@ final class PeerServer {
    */
   boolean takesFrame() {
     return !stalled || (!late && unanswered < framesOnTrial);
+  }
+
+  /** Whether it answers, and was within this time of its best when last measured. */
+  boolean answersWithin(long time) {
+    return !failed && lateness <= time;
   }
 
   boolean isSilent() {

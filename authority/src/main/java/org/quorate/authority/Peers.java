@@ -3,6 +3,7 @@ package org.quorate.authority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Peers {
   /** A header on the reply to a frame, from a server that is turning members away. */
   static final String SHEDDING = "shedding";
 
-  /** Another, from a server that finds the frame's own authority silent or far too slow. */
+  /** Another, with the numbers of the authorities that the server finds silent or far too slow. */
   static final String FINDS_SILENT = "finds-silent";
 
   /** Once the others trust it again, a server under load takes ever more voters for this long. */
@@ -117,6 +118,9 @@ final class Peers {
   private long reportedAt = -RAMP;
   private volatile List<Integer> silent = List.of();
 
+  /** Those of the silent that too few others report, so that voters still need their masks. */
+  private List<Integer> disputed = List.of();
+
   Peers(Authority self, Network network, LongSupplier uptime) {
     this.self = self;
     this.network = network;
@@ -172,6 +176,10 @@ final class Peers {
     Call call;
     synchronized (this) {
       PeerServer server = choose(authority, null);
+      if (server == null && disputed.contains(authority)) {
+        // Without its masks each voter would ask it herself, which costs it far more than a frame.
+        server = leastBusy(authority);
+      }
       if (server == null) {
         return CompletableFuture.completedFuture(List.of());
       }
@@ -194,6 +202,7 @@ final class Peers {
       }
       judge(now);
       judgeSelf(now);
+      disputed = silent.stream().filter(j -> !isAgreedSilent(j)).toList();
       for (Call call : List.copyOf(calls)) {
         if (call.notes.isDone()) {
           continue;
@@ -221,9 +230,22 @@ final class Peers {
     }
   }
 
+  /** Whether this server's note and those that it fetches will make t reports of an authority. */
+  private boolean isAgreedSilent(int authority) {
+    String number = Integer.toString(authority);
+    int reports = 1;
+    for (List<PeerServer> all : servers.values()) {
+      List<PeerServer> asked = all.stream().filter(server -> !server.isSilent()).toList();
+      if (!asked.isEmpty() && asked.stream().allMatch(s -> s.findsSilent.contains(number))) {
+        reports++;
+      }
+    }
+    return reports >= self.parameters().threshold();
+  }
+
   /** How long voters wait for this frame. */
   private long patience(Call call) {
-    if (silent.contains(call.authority)) {
+    if (silent.contains(call.authority) && !disputed.contains(call.authority)) {
       return LEAST_LATENESS;
     }
     return call.server.isWell() ? Long.MAX_VALUE : LONGEST_WAIT;
@@ -287,6 +309,13 @@ final class Peers {
     return second;
   }
 
+  private @Nullable PeerServer leastBusy(int authority) {
+    return Objects.requireNonNull(servers.get(authority)).stream()
+        .filter(server -> server.answersWithin(PeerServer.SILENT_AFTER))
+        .min(Comparator.comparingInt(server -> server.unanswered))
+        .orElse(null);
+  }
+
   private @Nullable Call copyElsewhere(Call call) {
     PeerServer other = call.last ? null : choose(call.authority, call.server);
     if (other == null || other.isSilent()) {
@@ -317,7 +346,10 @@ final class Peers {
     if (reply != null && reply.headers().containsKey(SHEDDING)) {
       sheddingAt.put(call.authority, uptime.getAsLong());
     }
-    if (reply != null && reply.headers().containsKey(FINDS_SILENT)) {
+    String named = reply == null ? "" : reply.headers().getOrDefault(FINDS_SILENT, "");
+    List<String> findsSilent = List.of(named.split(",", servers.size() + 1));
+    call.server.findsSilent = findsSilent;
+    if (findsSilent.contains(Integer.toString(self.number()))) {
       foundSilentAt.put(call.authority, uptime.getAsLong());
     } else {
       foundSilentAt.remove(call.authority);
