@@ -224,6 +224,29 @@ class RelayTest {
   }
 
   @Test
+  void anAuthorityOnTrialGetsEveryFrameUntilEnoughOthersReportItToo() {
+    var calm = Map.copyOf(network.handlers);
+    network.handlers.remove(address(5, 0));
+    sealersPeers.issued(100 * Peers.LOAD);
+    watchUntil(_ -> uptime.get() > Duration.ofSeconds(1).toNanos());
+    network.handlers.putAll(calm);
+    var jobs = List.of(new MaskJob(3, 1, key.wrapKey().group(), key.wrapKey()));
+    assertEquals(1, sealersPeers.ask(5, jobs).join().size());
+
+    stall(address(5, 0));
+    for (int j = 2; j <= 4; j++) {
+      assertFalse(sealersPeers.ask(5, jobs).isDone());
+      Handler honest = calm.get(address(j, 0));
+      network.handlers.put(
+          address(j, 0),
+          r -> honest.handle(r).thenApply(ok -> ok.withHeader(Peers.FINDS_SILENT, "5,6")));
+      assertEquals(1, sealersPeers.ask(j, jobs).join().size());
+      sealersPeers.watch();
+    }
+    assertEquals(List.of(), sealersPeers.ask(5, jobs).getNow(null));
+  }
+
+  @Test
   void whenAllComeBackAtOnceNoneIsKeptOnTrial() {
     var handlers = Map.copyOf(network.handlers);
     network.handlers.clear();
