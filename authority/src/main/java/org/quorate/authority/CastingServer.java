@@ -312,7 +312,9 @@ final class CastingServer implements AutoCloseable {
 
   private Response withSilent(Response reply) {
     List<String> silent = peers.silent().stream().map(String::valueOf).toList();
-    return silent.isEmpty() ? reply : reply.withHeader(Peers.FINDS_SILENT, String.join(",", silent));
+    return silent.isEmpty()
+        ? reply
+        : reply.withHeader(Peers.FINDS_SILENT, String.join(",", silent));
   }
 
   private void runSlow(List<Job> jobs) {

@@ -114,6 +114,7 @@ final class Peers {
   private boolean underLoad;
   private final Map<Integer, Long> sheddingAt = new ConcurrentHashMap<>();
   private final Map<Integer, Long> foundSilentAt = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> silentAt = new HashMap<>();
   private volatile double welcome = 1;
   private long reportedAt = -RAMP;
   private volatile List<Integer> silent = List.of();
@@ -254,24 +255,36 @@ final class Peers {
   private void judge(long now) {
     Map<PeerServer, Long> oldest = new HashMap<>();
     calls.forEach(call -> oldest.putIfAbsent(call.server, now - call.sent));
-    List<Long> best = new ArrayList<>(List.of(0L));
-    for (List<PeerServer> all : servers.values()) {
-      best.add(
-          all.stream().mapToLong(s -> s.excess(oldest.getOrDefault(s, 0L))).min().orElseThrow());
-    }
-    // What it takes to hear from enough authorities to cast. If all are slow, none stands out.
-    Collections.sort(best);
-    long usual = best.get(best.size() - self.parameters().maxStandby() - 1);
-    long limit = Math.max(LEAST_LATENESS, LATENESS_FACTOR * usual);
-    for (List<PeerServer> all : servers.values()) {
-      all.forEach(s -> s.judge(s.excess(oldest.getOrDefault(s, 0L)) > limit, underLoad, now));
-    }
+    Map<Integer, Long> excess = new HashMap<>();
+    servers.forEach(
+        (j, all) ->
+            all.forEach(s -> excess.merge(j, s.excess(oldest.getOrDefault(s, 0L)), Math::min)));
+    long limit = limit(excess);
+    // One that has just returned is quick because it is idle. It is no measure for the others.
+    silent.forEach(j -> silentAt.put(j, now));
+    silentAt.values().removeIf(at -> now - at >= RAMP);
+    silentAt.keySet().forEach(j -> excess.put(j, LONGEST_WAIT));
+    long loadedLimit = Math.max(limit, Math.min(LONGEST_WAIT, limit(excess)));
+    servers.forEach(
+        (j, all) -> {
+          long own = silentAt.containsKey(j) ? limit : loadedLimit;
+          all.forEach(s -> s.judge(s.excess(oldest.getOrDefault(s, 0L)) > own, underLoad, now));
+        });
     publish();
     if (silent.size() > self.parameters().maxStandby()) {
       // No ballot can do without so many, so voters may as well wait for those that are back.
       servers.values().forEach(all -> all.forEach(PeerServer::trust));
       publish();
     }
+  }
+
+  /** By what it takes to hear from enough authorities to cast. If all are slow, none stands out. */
+  private long limit(Map<Integer, Long> excess) {
+    List<Long> best = new ArrayList<>(excess.values());
+    best.add(0L);
+    Collections.sort(best);
+    long usual = best.get(best.size() - self.parameters().maxStandby() - 1);
+    return Math.max(LEAST_LATENESS, LATENESS_FACTOR * usual);
   }
 
   private void publish() {
