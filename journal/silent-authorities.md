@@ -31,6 +31,44 @@ In the same run three authorities that were slow by 300 ms gave a p99 of 1.6 s, 
 server cannot tell that it is slow, so its peers now tell it. While `t` do, it sends nine voters in ten elsewhere. It sent all at first,
 until a model review showed that three liars and a few one-way links could then shut every honest server.
 
+## The survivors were punished
+
+Those changes were not measured, and the next run was far worse. All runs: 9,000 a second from home, 21 four-core authority
+servers and 10 replicas, 3 of each failing. Figures are p50/p99 in ms from Cast, of one run each.
+
+| | 501cfbf | e1e37cb | fix 1, shorter workload | fixes 1 to 3 |
+|---|---|---|---|---|
+| before any fault, p99 of most seconds | about 115 | about 110 | about 160 | about 140 |
+| first 10 s of the pause | 154/1,180 | 477/5,596 | 263/2,663 | 300/1,567 |
+| paused, settled | 144/687 | 696/17,867 | 238/2,706 | 241/1,017 |
+| 10 s after they resume | 324/6,416 | 2,952/27,121 | 215/2,907 | 108/818 |
+| slow by 300 ms | 156/1,493 | 376/13,134 | 226/1,125 | 238/1,329 |
+| 10 s after that | 63/842 | 119/11,703 | 164/789 | 139/592 |
+| one of each killed, while down | 64/177 | 70/8,719 | | 88/415 |
+| after their restart | 88/685 | 72/4,065 | 94/532 | 87/426 |
+| direct masks | 178k | 734k | 57k | 18k |
+| busy sealers | 2k | 140k | 161k | 142k |
+| sealer hedges | 147k | 570k | 123k | 123k |
+| ballots | 1,167k | 1,167k | 747k | 1,167k |
+
+The third column paused colder servers, 40 s in and not 70, and read for 4 s and not 5. A run of fixes 1 and 2 was stopped by mistake during
+its audit, so it left no waits, only a log of one server's judgements.
+
+1. **Honest sealers were taken for flooders.** A link's share was 100 masks plus twice the fourth longest queue. With three authorities
+   paused that queue is empty, so the survivors' frames could fall into the slow lane, which has a quarter of a core. Silent authorities now count among
+   the faulty, and the allowance is 256 again. We found this by reading, and the collapse ended with it.
+2. **Disputed silence sent voters direct.** With four notes, one server that ends its trial early leaves her short of `t` reports, while
+   her sealer still leaves the mask out. A sealer now learns who else reports an authority, and relays in full until `t` do. This was not measured alone.
+3. **On resuming, the roles flipped.** The log showed it: within 3 s the idle three, answering in 10 ms, had the loaded four reported, and
+   those sent nine voters in ten away for 5 s. An authority that was silent in the last 5 s is now no measure for the others.
+   The price is that a further failure in that time is found after 900 ms, not 475.
+
+We first guessed that the survivors reported each other during the pause. They cannot: that takes four others, and three are
+left. It happened only on resuming. We also suspected readers who ask again for their masks all at once, but they ask only at review and at Cast.
+
+Twice the healthy p99 is still missed by far, and the pause is worse than at 501cfbf, as is the median while three are slow. The survivors' machines were 81 to 90% busy in the pause,
+with up to 9% stolen by the host, and this run was slower before any fault too. We have not separated that from the reader's earlier hedge, or from the handshake that each refused `/ready` costs.
+
 ## In a booth
 
 Reports do not help against a server that answers its peers and not voters, nor with the choice of a sealer.
