@@ -54,7 +54,7 @@ each. The price of packing is that the roll's size is fixed in the definition.
 ## Batches
 
 Every step takes a list and gives a list, on the voter's side too. The code of a stage speaks of one
-item, and `Batch` pools the curve arithmetic and carries each refusal to the end. Medians from the same
+item, and `StagedBatch` pools the curve arithmetic and carries each refusal to the end. Medians from the same
 runs, with `--batch N`:
 
 | batch | voter | mask | seal | verify |

@@ -86,7 +86,7 @@ Seconds until `replica run` and `authority run` listen, on one core, three runs 
 We expected the AOT cache to win. But an incubator module, as the Vector API is, turns off its linking of classes. Its
 recorded profiles did not help either: all killed drained in 26.4 s with them and 24.5 s without (one run each).
 
-`scripts/list-classes` plays a miniature election (`Miniature`) and keeps only the names of the classes loaded
+`scripts/list-classes` plays a miniature election (`InProcessElection`) and keeps only the names of the classes loaded
 ([why the list is committed](reproducible-release.md)). The launcher turns that list into an
 archive for the JDK at hand, in a JVM that runs none of our code and is given no key. The archive is synced before it gets
 its name, since the start that needs it most follows a power cut. Overwritten, cut short, empty and foreign archives were each tried, and

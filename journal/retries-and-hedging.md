@@ -35,8 +35,8 @@ replica sooner. Their wait still counts from the scheduled arrival.
 
 | class | what it does |
 |---|---|
-| `Window` | Limits a booth's voters between open and masks, narrowing while masks take over 400 ms. |
-| `Pace` | Delays hedges to 4 times the running median, when that is longer. |
+| `SessionWindow` | Limits a booth's voters between open and masks, narrowing while masks take over 400 ms. |
+| `MedianTime` | Delays hedges to 4 times the running median, when that is longer. |
 | `RetryBudget` | A retry, a hedged post or a new round costs a token. A success earns 3, and 20 a second are free. |
 | `ReplicaLoad` | Sends a first post elsewhere when the preferred replica owes 1.5 times as many replies. At 9,000 a second, the busiest booth's replica had 35% of the ballots, and receipts 2 to 3 times slower. |
 
@@ -53,8 +53,8 @@ had left and sent seven more opens. The queue never drained, even after arrivals
 | version | opens | ballots | failed rounds | p99 |
 |---|---|---|---|---|
 | First (a like workload, with no fault) | 393,994 | 53,094 | 36,010 | 36 s |
-| At most t opens, late replies used, `Pace`, and a gate through the event loop (9622b2f) | 138,460 | 45,898 | 10,536 | 50 s |
-| `Window` in place of the gate (8ca036e) | 49,358 | 46,064 | 0 | 20 s |
+| At most t opens, late replies used, `MedianTime`, and a gate through the event loop (9622b2f) | 138,460 | 45,898 | 10,536 | 50 s |
+| `SessionWindow` in place of the gate (8ca036e) | 49,358 | 46,064 | 0 | 20 s |
 
 The last two rows are one workload: 1,500 a second with a replica paused for 6 s, on a machine too
 starved to serve that rate. The gate was a wrong guess. It bounded the loop's task queue, but a request

@@ -24,7 +24,7 @@ Per item, in µs. The last column is a quiet, older EPYC that has only AVX2 (bes
 | verify a signature, 64 at once | 17 | 7.5 | 6.1 | 30 / 13 |
 
 The whole protocol in memory, in µs a ballot, as the best batch in 3 s of a throwaway loop over
-`LocalBooth` and `BallotVerifier`:
+`LocalCaster` and `BallotVerifier`:
 
 | | batch | scalar | AVX2 | AVX-512 |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## Why it runs the files too
 
 The sequencer's promises rest on the order of writes, syncs and sends. So the simulator does not stop at the
-consensus core. It runs `Core`, the whole sequencer but its threads, on a disk in memory that fails before or
+consensus core. It runs `SequencerCore`, the whole sequencer but its threads, on a disk in memory that fails before or
 after any write and tears what was not synced. Only the signatures are fake. A seed costs about 26 ms of CPU.
 
 The checker does not wait for a fork. It counts honest votes, assumes that the liars sign everything, and fails as

@@ -17,12 +17,12 @@ import org.quorate.base.Json;
 import org.quorate.group.Entropy;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.lab.fixture.memory.RehearsalBooth;
+import org.quorate.lab.fixture.memory.RehearsalChannel;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
@@ -180,18 +180,18 @@ public final class MakeVectors {
   }
 
   private void cast(VectorSession session, String answers) {
-    RehearsalBooth booth = new RehearsalBooth(election, VectorSession.AWAY);
+    RehearsalChannel channel = new RehearsalChannel(election, VectorSession.AWAY);
     byte[] ballot =
         session.cast(
             answers,
             (request, reply, step, j, bytes) ->
-                put(reply, booth.ask(step, j, put(request, bytes))));
+                put(reply, channel.ask(step, j, put(request, bytes))));
     add(put("ballot", ballot));
     Parameters parameters = manifest.parameters();
     Delivery opened =
         Delivery.decode(
             parameters,
-            BoothRequest.Step.OPEN,
+            CastingRequest.Step.OPEN,
             HexFormat.of().parseHex(formats.get("open_delivery")));
     byte[] id = OpenReply.decode(parameters, put("open_reply", opened.openReply())).session();
     MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
@@ -200,7 +200,7 @@ public final class MakeVectors {
     put("relay_reply", RelayFrame.encodeReply(List.of(note)));
     byte[] unwrapped = session.key.wrapping(manifest, job, 3, note).unwrap(note);
     put("mask_reply", MaskNote.decode(parameters, unwrapped).mask());
-    put("commit_mismatch", new CommitReply.Mismatch(booth.sealerSecret()).encode());
+    put("commit_mismatch", new CommitReply.Mismatch(channel.sealerSecret()).encode());
   }
 
   private void vote(int member, String answers) {

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.Manifest;
@@ -86,10 +86,10 @@ final class TestElection {
    * New ballots of the members from {@code from} up to {@code to}, with some authorities absent.
    */
   List<byte[]> ballots(int from, int to, Integer... absent) {
-    LocalBooth.Outage outage =
-        new LocalBooth.Outage(
+    LocalCaster.Outage outage =
+        new LocalCaster.Outage(
             Set.of(absent), member -> election.folder().standbyProofs(member, Set.of(absent)));
-    return new LocalBooth(manifest, election.folder(), allSecrets())
+    return new LocalCaster(manifest, election.folder(), allSecrets())
         .cast(
             keys(from, to),
             IntStream.range(from, to).mapToObj(TestElection::answers).toList(),

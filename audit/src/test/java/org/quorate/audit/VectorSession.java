@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.AnswerText;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Manifest;
@@ -32,7 +32,7 @@ final class VectorSession {
 
   /** Takes each request under its name, and gives the reply. */
   interface Authorities {
-    byte[] ask(String request, String reply, BoothRequest.Step step, int authority, byte[] bytes);
+    byte[] ask(String request, String reply, CastingRequest.Step step, int authority, byte[] bytes);
   }
 
   private final Manifest manifest;
@@ -56,20 +56,22 @@ final class VectorSession {
         new OpenRequest(1, MaskNote.NO_PASS, new MaskOrder(List.of(1, 3), key.wrapKey()));
     byte[] reply =
         authorities.ask(
-            "open_request", "open_delivery", BoothRequest.Step.OPEN, 1, step(voter::open, open));
-    Delivery opened = Delivery.decode(parameters, BoothRequest.Step.OPEN, reply);
+            "open_request", "open_delivery", CastingRequest.Step.OPEN, 1, step(voter::open, open));
+    Delivery opened = Delivery.decode(parameters, CastingRequest.Step.OPEN, reply);
     var _ = step(voter::takeOpen, opened.openReply());
     take(opened);
     byte[] mask =
         step(voter::requestMasks, Map.of(2, new MaskOrder(List.of(2), key.wrapKey()))).get(2);
-    reply = authorities.ask("mask_request", "mask_delivery", BoothRequest.Step.MASK, 2, mask);
-    take(Delivery.decode(parameters, BoothRequest.Step.MASK, reply));
+    reply = authorities.ask("mask_request", "mask_delivery", CastingRequest.Step.MASK, 2, mask);
+    take(Delivery.decode(parameters, CastingRequest.Step.MASK, reply));
     session.wantStandby(AWAY);
     var _ = step(voter::takeStandby, opened.standby());
     byte[] commit = step(voter::commit, AnswerText.parse(parameters.layout(), answers));
-    reply = authorities.ask("commit_request", "commit_reply", BoothRequest.Step.COMMIT, 1, commit);
+    reply =
+        authorities.ask("commit_request", "commit_reply", CastingRequest.Step.COMMIT, 1, commit);
     byte[] respond = step(voter::respond, reply);
-    reply = authorities.ask("respond_request", "seal_reply", BoothRequest.Step.RESPOND, 1, respond);
+    reply =
+        authorities.ask("respond_request", "seal_reply", CastingRequest.Step.RESPOND, 1, respond);
     return step(voter::finish, reply);
   }
 

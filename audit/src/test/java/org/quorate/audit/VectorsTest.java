@@ -23,7 +23,7 @@ import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
@@ -118,8 +118,8 @@ class VectorsTest {
                 vectors.answers(),
                 (request, reply, _, j, bytes) -> {
                   sameButSignature(request, bytes);
-                  BoothRequest frozen =
-                      BoothRequest.decode(manifest.parameters(), vectors.bytes(request));
+                  CastingRequest frozen =
+                      CastingRequest.decode(manifest.parameters(), vectors.bytes(request));
                   assertTrue(
                       new Authenticator(manifest, j, files)
                           .authenticate(List.of(frozen))
@@ -140,10 +140,10 @@ class VectorsTest {
     same("seal_reply", SealReply.decode(p, vectors.bytes("seal_reply")).encode());
     same(
         "open_delivery",
-        Delivery.decode(p, BoothRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
+        Delivery.decode(p, CastingRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
     same(
         "mask_delivery",
-        Delivery.decode(p, BoothRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
+        Delivery.decode(p, CastingRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
     Notice notice = Notice.decode(manifest, vectors.bytes("notice"));
     sameButSignature("notice", Notice.sign(manifest, 2, notice.changes(), secrets(2)).encode());
     RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));

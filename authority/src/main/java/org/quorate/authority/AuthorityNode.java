@@ -14,17 +14,31 @@ import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.Chore;
+import org.quorate.authority.counting.Counter;
+import org.quorate.authority.counting.CounterFiles;
+import org.quorate.authority.counting.Dispatcher;
+import org.quorate.authority.counting.HeadComparer;
+import org.quorate.authority.counting.LocalCounting;
+import org.quorate.authority.counting.Opener;
+import org.quorate.authority.counting.Shard;
+import org.quorate.authority.identity.Authority;
+import org.quorate.authority.issuing.AuthorityLinks;
+import org.quorate.authority.issuing.BoardRelay;
+import org.quorate.authority.issuing.CastingServer;
+import org.quorate.authority.issuing.CloseWatch;
+import org.quorate.authority.issuing.SessionTable;
+import org.quorate.authority.issuing.VotingHours;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
+import org.quorate.base.RepeatedTask;
 import org.quorate.client.reading.BallotPoster;
 import org.quorate.client.reading.BoardWatch;
 import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.HealthChecks;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.Surroundings;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.Group;
@@ -35,12 +49,12 @@ import org.quorate.net.Metrics;
 import org.quorate.net.Network;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Parameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running authority, or one {@link Part} of it. */
+/** A running authority, or one {@link AuthorityPart} of it. */
 public final class AuthorityNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityNode.class);
 
@@ -65,7 +79,7 @@ public final class AuthorityNode implements AutoCloseable {
       AuthorityKeyring keys,
       Path data,
       Clock clock,
-      Part part,
+      AuthorityPart part,
       int threads,
       List<String> shards,
       @Nullable PublicCertificate certificate) {
@@ -80,14 +94,14 @@ public final class AuthorityNode implements AutoCloseable {
     public static Config of(ElectionFolder election, AuthorityKeyring keys, Path data) {
       int cores = Runtime.getRuntime().availableProcessors();
       return new Config(
-          election, keys, data, Clock.systemUTC(), new Part.All(), cores, List.of(), null);
+          election, keys, data, Clock.systemUTC(), new AuthorityPart.All(), cores, List.of(), null);
     }
 
     public Config withClock(Clock other) {
       return new Config(election, keys, data, other, part, threads, shards, certificate);
     }
 
-    public Config withPart(Part other) {
+    public Config withPart(AuthorityPart other) {
       return new Config(election, keys, data, clock, other, threads, shards, certificate);
     }
 
@@ -104,7 +118,7 @@ public final class AuthorityNode implements AutoCloseable {
   private final Directory network;
   private final DataFolder data;
   private final Authority self;
-  private final Hours hours;
+  private final VotingHours hours;
   private final long startedAt = System.nanoTime();
 
   /** What to close, last opened first. */
@@ -115,7 +129,7 @@ public final class AuthorityNode implements AutoCloseable {
   private AuthorityNode(Config config, Network sockets) throws IOException {
     this.config = config;
     this.self = Authority.of(config.election(), config.keys());
-    this.hours = new Hours(self.definition(), config.clock());
+    this.hours = new VotingHours(self.definition(), config.clock());
     data = DataFolder.open(config.data());
     try {
       data.claim("authority", self.manifest().idHex(), self.number());
@@ -175,16 +189,16 @@ public final class AuthorityNode implements AutoCloseable {
     if (!config.shards().isEmpty() && !addresses.contains(self.listing().counter())) {
       throw new IllegalArgumentException("only the process that runs the counter takes shards");
     }
-    Archive archive = new Archive(self, data, onFatal);
-    own(Chore.scrubWhole("scrub-data", data::scrub, onFatal));
+    CounterFiles counterFiles = new CounterFiles(self, data, onFatal);
+    own(RepeatedTask.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
     BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
     Group.warmUpInBackground();
     for (String address : addresses) {
-      if (config.part() instanceof Part.Shard) {
+      if (config.part() instanceof AuthorityPart.Shard) {
         serveShard(address);
       } else {
-        serve(address, archive, board, files);
+        serve(address, counterFiles, board, files);
       }
     }
     LOG.info(
@@ -202,12 +216,12 @@ public final class AuthorityNode implements AutoCloseable {
   private Set<String> addresses() {
     List<String> servers = servers();
     return switch (config.part()) {
-      case Part.All() -> {
+      case AuthorityPart.All() -> {
         Set<String> all = new LinkedHashSet<>(self.listing().servers());
         all.add(self.listing().counter());
         yield all;
       }
-      case Part.Server(int index) -> {
+      case AuthorityPart.Server(int index) -> {
         if (index < 0 || index >= servers.size()) {
           throw new IllegalArgumentException(
               "this authority has servers 1 to "
@@ -216,23 +230,25 @@ public final class AuthorityNode implements AutoCloseable {
         }
         yield Set.of(servers.get(index));
       }
-      case Part.Counter() -> Set.of(self.listing().counter());
-      case Part.Shard(String address) -> Set.of(address);
+      case AuthorityPart.Counter() -> Set.of(self.listing().counter());
+      case AuthorityPart.Shard(String address) -> Set.of(address);
     };
   }
 
   /** Runs what the definition puts at one address: a server, the counter, or both. */
-  private void serve(String address, Archive archive, BoardWatch board, ElectionRepair files) {
+  private void serve(
+      String address, CounterFiles counterFiles, BoardWatch board, ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
     CastingServer casting = servers().contains(address) ? startCasting(routes, metrics) : null;
     Supplier<Health> outside =
-        Surroundings.of(
+        HealthChecks.of(
             network.place(address, self.keys().tls()), config.certificate(), board, metrics);
     Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
     if (address.equals(self.listing().counter())) {
-      Counter counter = own(newCounter(archive, metrics, backlog -> allowance(casting, backlog)));
+      Counter counter =
+          own(newCounter(counterFiles, metrics, backlog -> allowance(casting, backlog)));
       counter.addTo(routes, metrics, around);
       counter.start();
       counting = () -> counter.status().health();
@@ -244,7 +260,7 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> health =
         () -> (casting == null ? counting.get() : gate.health()).and(around.get());
     Parameters parameters = self.parameters();
-    int longest = Math.max(BoothRequest.maxBytes(parameters), parameters.maxBallotBytes());
+    int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(CastingServer.peerKeys(self.definition()))
@@ -256,7 +272,7 @@ public final class AuthorityNode implements AutoCloseable {
 
   private CastingServer startCasting(Routes routes, Metrics metrics) {
     LongSupplier uptime = () -> System.nanoTime() - startedAt;
-    Peers peers = new Peers(self, network, uptime);
+    AuthorityLinks peers = new AuthorityLinks(self, network, uptime);
     int sessions = SessionTable.capacityForHeap();
     CastingServer casting =
         own(new CastingServer(self, hours, peers, config.threads(), sessions, uptime, metrics));
@@ -267,10 +283,10 @@ public final class AuthorityNode implements AutoCloseable {
     return casting;
   }
 
-  private void watch(Peers peers) {
+  private void watch(AuthorityLinks peers) {
     if (!closed) {
       peers.watch();
-      network.after(Peers.WATCH_EVERY, () -> watch(peers));
+      network.after(AuthorityLinks.WATCH_EVERY, () -> watch(peers));
     }
   }
 
@@ -284,27 +300,28 @@ public final class AuthorityNode implements AutoCloseable {
 
   /** How many ranges the counter may work on at once, given the voters who share its process. */
   private int allowance(@Nullable CastingServer casting, long backlog) {
-    if (casting == null || hours.phase() != Hours.Phase.OPEN) {
+    if (casting == null || hours.phase() != VotingHours.Phase.OPEN) {
       return Integer.MAX_VALUE;
     }
     return casting.delay().compareTo(VOTERS_FIRST) > 0 ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
   }
 
-  private Counter newCounter(Archive archive, Metrics metrics, LongToIntFunction allowance) {
+  private Counter newCounter(
+      CounterFiles counterFiles, Metrics metrics, LongToIntFunction allowance) {
     HeadTracker heads = newTracker();
     List<Endpoint> shards =
         config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
     LocalCounting local = own(new LocalCounting(self, config.threads(), network));
     metrics.gauge(
         "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
-    Witnesses witnesses = new Witnesses(self, network, heads);
+    HeadComparer headComparer = new HeadComparer(self, network, heads);
     return new Counter(
         self,
         heads,
         new Dispatcher(self, network, local, shards, allowance),
-        archive,
-        witnesses,
-        new Opener(self, config.clock(), network, heads, witnesses, archive));
+        counterFiles,
+        headComparer,
+        new Opener(self, config.clock(), network, heads, headComparer, counterFiles));
   }
 
   private void serveShard(String address) {

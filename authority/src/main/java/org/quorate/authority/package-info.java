@@ -1,2 +1,2 @@
-/** An authority: masks, seals, sums and the opening. */
+/** An authority's process, which runs its issuing part, its counting part, or both. */
 package org.quorate.authority;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.quorate.net.Response;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskOrder;
@@ -19,10 +19,10 @@ import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
 
-/** One booth session from the voter's side, a message at a time. */
-final class Attempt {
+/** One casting session from the voter's side, a message at a time. */
+public final class Attempt {
   /** Posts to an authority. */
-  interface Wire {
+  public interface Wire {
     Response post(int authority, String path, byte[] body);
   }
 
@@ -33,7 +33,7 @@ final class Attempt {
   private final Wire wire;
   private final Parameters parameters;
 
-  Attempt(Fixture fixture, int member, int sealer, Wire wire) {
+  public Attempt(Fixture fixture, int member, int sealer, Wire wire) {
     this.voter = new Voter(fixture.manifest);
     this.session = voter.begin(fixture.key(member), sealer);
     this.wire = wire;
@@ -41,36 +41,36 @@ final class Attempt {
   }
 
   /** Each open has a later stamp than all before it. */
-  byte[] openRequest() {
+  public byte[] openRequest() {
     return openRequest(OpenRequest.plain(STAMPS.incrementAndGet(), session.sealer()));
   }
 
-  byte[] openRequest(OpenRequest request) {
+  public byte[] openRequest(OpenRequest request) {
     return only(voter.open(in(request)));
   }
 
   /** Sends a request to the sealer, which must accept it. */
-  byte[] ask(String path, byte[] request) {
+  public byte[] ask(String path, byte[] request) {
     return accepted(wire.post(session.sealer(), path, request));
   }
 
   /** Takes the reply to her open, and makes a mask request for every authority. */
-  List<byte[]> maskRequests(byte[] opened) {
+  public List<byte[]> maskRequests(byte[] opened) {
     var _ =
         only(
             voter.takeOpen(
-                in(Delivery.decode(parameters, BoothRequest.Step.OPEN, opened).openReply())));
+                in(Delivery.decode(parameters, CastingRequest.Step.OPEN, opened).openReply())));
     return List.copyOf(only(voter.requestMasks(in(MaskOrder.plain(session.missing())))).values());
   }
 
   /** The note in the reply to a plain mask request. */
-  static MaskNote noteIn(Parameters parameters, byte[] reply) {
-    Delivery delivery = Delivery.decode(parameters, BoothRequest.Step.MASK, reply);
+  public static MaskNote noteIn(Parameters parameters, byte[] reply) {
+    Delivery delivery = Delivery.decode(parameters, CastingRequest.Step.MASK, reply);
     return MaskNote.decode(parameters, delivery.notes().firstEntry().getValue());
   }
 
   /** Gathers every mask directly, and makes the commit. */
-  byte[] commitRequest(byte[] opened) {
+  public byte[] commitRequest(byte[] opened) {
     Map<Integer, byte[]> masks = new HashMap<>();
     for (byte[] request : maskRequests(opened)) {
       int authority = masks.size() + 1;
@@ -81,8 +81,8 @@ final class Attempt {
   }
 
   /** Takes the reply to an open that ordered wrapped masks, and gives the notes that open. */
-  Map<Integer, MaskNote> unwrap(UnwrapKey key, byte[] opened) {
-    Delivery delivery = Delivery.decode(parameters, BoothRequest.Step.OPEN, opened);
+  public Map<Integer, MaskNote> unwrap(UnwrapKey key, byte[] opened) {
+    Delivery delivery = Delivery.decode(parameters, CastingRequest.Step.OPEN, opened);
     var _ = only(voter.takeOpen(in(delivery.openReply())));
     Map<Integer, MaskNote> notes = new TreeMap<>();
     only(voter.unwrap(in(new Voter.Wrapped(key, delivery.notes()))))
@@ -90,21 +90,21 @@ final class Attempt {
     return notes;
   }
 
-  byte[] commitRequest(Map<Integer, byte[]> masks) {
+  public byte[] commitRequest(Map<Integer, byte[]> masks) {
     assertEquals(List.of(), only(voter.takeMasks(in(masks))));
     return only(voter.commit(in(Fixture.answers(session.member()))));
   }
 
-  byte[] respondRequest(byte[] commitReply) {
+  public byte[] respondRequest(byte[] commitReply) {
     return only(voter.respond(in(commitReply)));
   }
 
   /** The ballot, which the voter has verified. */
-  byte[] finish(byte[] sealReply) {
+  public byte[] finish(byte[] sealReply) {
     return only(voter.finish(in(sealReply)));
   }
 
-  byte[] finishFrom(byte[] openReply) {
+  public byte[] finishFrom(byte[] openReply) {
     return finish(ask("/respond", respondRequest(ask("/commit", commitRequest(openReply)))));
   }
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.authority.counting.Erasure;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
@@ -292,7 +293,7 @@ class CounterTest extends CounterHarness {
   void shardsGiveTheSameOpeningAndADeadOnesRangesAreRedone() throws IOException {
     board.append(ballots).append(fixture.officersClose());
     var config = fixture.config(1, folder.resolve("shard"), clock);
-    nodes.put(-1, AuthorityNode.start(config.withPart(new Part.Shard("live:1")), network));
+    nodes.put(-1, AuthorityNode.start(config.withPart(new AuthorityPart.Shard("live:1")), network));
     AtomicInteger counted = new AtomicInteger();
     Handler shard = network.handlers.get("live:1");
     network.handlers.put(

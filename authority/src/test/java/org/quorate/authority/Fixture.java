@@ -12,32 +12,33 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quorate.authority.identity.Authority;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
 
 /** An election of 7 authorities and 4 replicas. Authority 7 has two servers and its own counter. */
-final class Fixture {
-  static final Instant OPENS = Instant.parse("2030-05-01T08:00:00Z");
-  static final Instant CLOSES = Instant.parse("2030-05-01T20:00:00Z");
-  static final Duration GRACE = Duration.ofMinutes(5);
+public final class Fixture {
+  public static final Instant OPENS = Instant.parse("2030-05-01T08:00:00Z");
+  public static final Instant CLOSES = Instant.parse("2030-05-01T20:00:00Z");
+  public static final Duration GRACE = Duration.ofMinutes(5);
   static final int QUESTIONS = 18;
 
-  final LocalElection election;
-  final Manifest manifest;
-  final Definition definition;
+  public final LocalElection election;
+  public final Manifest manifest;
+  public final Definition definition;
 
   /** For tests that open no socket: its addresses are only names. */
-  Fixture(Path folder, int members) throws IOException {
+  public Fixture(Path folder, int members) throws IOException {
     this(folder, members, Stream.iterate(1, n -> n + 1).map(n -> "node:" + n).iterator()::next);
   }
 
-  Fixture(Path folder, int members, Supplier<String> addresses) throws IOException {
+  public Fixture(Path folder, int members, Supplier<String> addresses) throws IOException {
     Group.warmUp();
     List<String> free = Stream.generate(addresses).limit(17).toList();
     List<AuthorityAddresses> authorities = new ArrayList<>();
@@ -60,23 +61,23 @@ final class Fixture {
     definition = manifest.definition();
   }
 
-  Authority authority(int number) {
+  public Authority authority(int number) {
     return Authority.of(election.folder(), election.authorityKeys(number));
   }
 
-  AuthorityNode.Config config(int authority, Path data, TestClock clock) {
+  public AuthorityNode.Config config(int authority, Path data, TestClock clock) {
     return AuthorityNode.Config.of(election.folder(), election.authorityKeys(authority), data)
         .withClock(clock)
         .withThreads(2);
   }
 
-  MemberKey key(int member) {
+  public MemberKey key(int member) {
     return MemberKey.derive(definition, List.of(election.credentials().credential(member)))
         .getFirst();
   }
 
   /** Member i answers with the low bits of i. */
-  static boolean[] answers(int member) {
+  public static boolean[] answers(int member) {
     boolean[] answers = new boolean[QUESTIONS];
     for (int q = 0; q < QUESTIONS; q++) {
       answers[q] = (member >> q & 1) != 0;
@@ -84,20 +85,20 @@ final class Fixture {
     return answers;
   }
 
-  static List<Long> yesOfFirst(int members) {
+  public static List<Long> yesOfFirst(int members) {
     return IntStream.range(0, QUESTIONS)
         .mapToObj(q -> IntStream.range(0, members).filter(i -> answers(i)[q]).count())
         .toList();
   }
 
-  List<byte[]> ballots(int from, int to) {
+  public List<byte[]> ballots(int from, int to) {
     var secrets = IntStream.rangeClosed(1, 7).mapToObj(j -> authority(j).secrets()).toList();
-    LocalBooth booth = new LocalBooth(manifest, election.folder(), secrets);
+    LocalCaster caster = new LocalCaster(manifest, election.folder(), secrets);
     return Stream.iterate(from, at -> at < to, at -> at + 64).toList().parallelStream()
         .map(at -> IntStream.range(at, Math.min(to, at + 64)).boxed().toList())
         .flatMap(
             members ->
-                booth
+                caster
                     .cast(
                         members.stream().map(this::key).toList(),
                         members.stream().map(Fixture::answers).toList())
@@ -105,16 +106,16 @@ final class Fixture {
         .toList();
   }
 
-  byte[] scheduledClose() {
+  public byte[] scheduledClose() {
     return election.scheduledClose();
   }
 
-  byte[] officersClose() {
+  public byte[] officersClose() {
     return election.officersClose();
   }
 
   /** Waits for what must happen in the end. The limit only ends a test that has hung. */
-  static void eventually(String what, BooleanSupplier condition) {
+  public static void eventually(String what, BooleanSupplier condition) {
     long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
     while (!condition.getAsBoolean()) {
       assertTrue(System.nanoTime() < deadline, "never happened: " + what);

@@ -19,14 +19,14 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 
 /** A network without sockets, on which a test can put any handler at any address. */
-final class MemoryNetwork implements Network {
+public final class MemoryNetwork implements Network {
   /** Takes requests, and neither answers nor times out. */
-  static final Handler STALLED = _ -> new CompletableFuture<>();
+  public static final Handler STALLED = _ -> new CompletableFuture<>();
 
   /** Requests that a handler is still working on. */
-  final AtomicInteger unanswered = new AtomicInteger();
+  public final AtomicInteger unanswered = new AtomicInteger();
 
-  final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  public final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
 

@@ -45,7 +45,7 @@ final class RebuildBench {
         var config =
             fixture
                 .config(7, Files.createTempDirectory(folder, "data"), new TestClock(Fixture.OPENS))
-                .withPart(new Part.Counter())
+                .withPart(new AuthorityPart.Counter())
                 .withThreads(threads);
         long start = System.nanoTime();
         Duration cpu = cpu();

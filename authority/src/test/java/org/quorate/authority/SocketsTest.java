@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.client.reading.Outcome;
@@ -64,10 +65,10 @@ class SocketsTest {
       start(config(authority, "all"));
     }
     String shard = ports.nextAddress();
-    start(config(7, "first").withPart(new Part.Server(0)));
-    start(config(7, "second").withPart(new Part.Server(1)));
-    start(config(7, "shard").withPart(new Part.Shard(shard)));
-    start(config(7, "counter").withPart(new Part.Counter()).withShards(List.of(shard)));
+    start(config(7, "first").withPart(new AuthorityPart.Server(0)));
+    start(config(7, "second").withPart(new AuthorityPart.Server(1)));
+    start(config(7, "shard").withPart(new AuthorityPart.Shard(shard)));
+    start(config(7, "counter").withPart(new AuthorityPart.Counter()).withShards(List.of(shard)));
 
     for (int member = 0; member < 14; member++) {
       int sealer = 1 + member % 7;
@@ -92,7 +93,7 @@ class SocketsTest {
   @Test
   void aShardAnswersOnlyItsOwnAuthority() throws IOException {
     String address = ports.nextAddress();
-    Network own = start(config(1, "shard").withPart(new Part.Shard(address)));
+    Network own = start(config(1, "shard").withPart(new AuthorityPart.Shard(address)));
     Endpoint shard = new Endpoint(address, fixture.election.authorityKeys(1).tls().pin());
     Request nonsense = Request.post(Shard.PATH, new byte[] {'{', '}'});
     assertEquals(400, own.send(shard, nonsense, TIMEOUT).join().status());

@@ -10,8 +10,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.NodeElection;
 import org.quorate.authority.AuthorityNode;
-import org.quorate.authority.Erasure;
-import org.quorate.authority.Part;
+import org.quorate.authority.AuthorityPart;
+import org.quorate.authority.counting.Erasure;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
@@ -46,14 +46,14 @@ final class AuthorityCommand {
         description = "Run only a shard for the counter, listening here.")
     @Nullable String shard;
 
-    Part part() {
+    AuthorityPart part() {
       if (counter) {
-        return new Part.Counter();
+        return new AuthorityPart.Counter();
       }
       if (server != null) {
-        return new Part.Server(server - 1);
+        return new AuthorityPart.Server(server - 1);
       }
-      return shard != null ? new Part.Shard(shard) : new Part.All();
+      return shard != null ? new AuthorityPart.Shard(shard) : new AuthorityPart.All();
     }
   }
 
@@ -92,7 +92,7 @@ final class AuthorityCommand {
               keys,
               node.data,
               Clock.systemUTC(),
-              only == null ? new Part.All() : only.part(),
+              only == null ? new AuthorityPart.All() : only.part(),
               node.threads,
               shards == null ? List.of() : shards,
               node.publicCertificate());

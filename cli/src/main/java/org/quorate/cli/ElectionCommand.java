@@ -12,8 +12,8 @@ import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
 import org.quorate.organiser.Backup;
+import org.quorate.organiser.DefinitionSummary;
 import org.quorate.organiser.ElectionFile;
-import org.quorate.organiser.Summary;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Command;
@@ -89,7 +89,7 @@ final class ElectionCommand {
           "name either an election file or, with --election, a folder.");
     }
     if (file.isPresent()) {
-      System.out.println(Summary.of(file.get(), Instant.now()));
+      System.out.println(DefinitionSummary.of(file.get(), Instant.now()));
       return;
     }
     SetUp setUp = SetUp.open(dir.get(), Progress.NONE);
@@ -136,7 +136,7 @@ final class ElectionCommand {
     int number = keyring.numberIn(setUp.definition());
     Manifest.Draft draft = setUp.check();
     show(setUp.definition());
-    Summary.reuseWarning(SigningRecord.others(keys.file, draft.definition()))
+    DefinitionSummary.reuseWarning(SigningRecord.others(keys.file, draft.definition()))
         .ifPresent(System.out::println);
     confirmation.require("Sign this as authority " + number + "?");
     if (!SigningRecord.claim(keys.file, draft)) {
@@ -194,8 +194,8 @@ final class ElectionCommand {
   }
 
   private static void show(Definition definition) {
-    System.out.println(Summary.of(definition, Instant.now()));
-    System.out.println("Definition " + Summary.fingerprint(definition));
+    System.out.println(DefinitionSummary.of(definition, Instant.now()));
+    System.out.println("Definition " + DefinitionSummary.fingerprint(definition));
   }
 
   private static void askToSend(List<Path> files) {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.audit.NodeElection;
 import org.quorate.base.Fatal;
 import org.quorate.election.ReplicaKeyring;
-import org.quorate.replica.worker.Part;
 import org.quorate.replica.worker.ReplicaNode;
+import org.quorate.replica.worker.ReplicaPart;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,8 +32,8 @@ final class ReplicaCommand {
     @Option(names = "--sequencer", description = "Only the sequencer.")
     boolean sequencer;
 
-    Part part() {
-      return worker == null ? Part.SEQUENCER : Part.worker(worker);
+    ReplicaPart part() {
+      return worker == null ? ReplicaPart.SEQUENCER : ReplicaPart.worker(worker);
     }
   }
 
@@ -62,7 +62,7 @@ final class ReplicaCommand {
               NodeElection.open(node.election),
               keys,
               node.data,
-              only == null ? Part.WHOLE : only.part(),
+              only == null ? ReplicaPart.WHOLE : only.part(),
               Clock.systemUTC(),
               node.publicCertificate(),
               node.threads,

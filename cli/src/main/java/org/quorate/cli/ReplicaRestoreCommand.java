@@ -13,7 +13,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
-import org.quorate.replica.worker.Part;
+import org.quorate.replica.worker.ReplicaPart;
 import org.quorate.replica.worker.ReplicaRestore;
 import org.quorate.tlog.SignedHead;
 import picocli.CommandLine.ArgGroup;
@@ -63,7 +63,7 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(election);
     int replica = ReplicaKeyring.read(keys).numberIn(manifest.definition());
-    Part part = only == null ? Part.WHOLE : only.part();
+    ReplicaPart part = only == null ? ReplicaPart.WHOLE : only.part();
     try (PublicRecord copy = PublicRecord.at(from);
         Network network = Directory.open(manifest, election)) {
       ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.AuthorityNode;
+import org.quorate.authority.AuthorityPart;
 import org.quorate.cli.support.Cli;
 import org.quorate.client.casting.Verdict;
 import org.quorate.client.casting.VotingClient;
@@ -47,8 +48,8 @@ import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Notice;
-import org.quorate.replica.worker.Part;
 import org.quorate.replica.worker.ReplicaNode;
+import org.quorate.replica.worker.ReplicaPart;
 
 /** Capacity is added and moved under a running election, with no other process restarted. */
 @Timeout(180)
@@ -87,10 +88,10 @@ class NoticeCommandTest {
     operators = dir.resolve("operators");
     election.folder().copyTo(operators);
     for (int r = 1; r <= 4; r++) {
-      replica("replica-" + r, r, Part.WHOLE);
+      replica("replica-" + r, r, ReplicaPart.WHOLE);
     }
     for (int j = 1; j <= 3; j++) {
-      authority("authority-" + j, j, new org.quorate.authority.Part.All());
+      authority("authority-" + j, j, new AuthorityPart.All());
     }
     booth = new VotingClient(election.folder().manifest(), network, 2);
     vote(booth);
@@ -130,7 +131,7 @@ class NoticeCommandTest {
     return served.computeIfAbsent(what, _ -> new AtomicInteger());
   }
 
-  private void replica(String name, int number, Part part) throws IOException {
+  private void replica(String name, int number, ReplicaPart part) throws IOException {
     ReplicaKeyring keys = election.replicaKeys(number);
     Network own = counting(name, keys.tls());
     var config =
@@ -139,8 +140,7 @@ class NoticeCommandTest {
     running.put(name, List.of(ReplicaNode.start(config, own), own));
   }
 
-  private void authority(String name, int number, org.quorate.authority.Part part)
-      throws IOException {
+  private void authority(String name, int number, AuthorityPart part) throws IOException {
     AuthorityKeyring keys = election.authorityKeys(number);
     Network own = counting(name, keys.tls());
     var config = AuthorityNode.Config.of(election.folder(), keys, dir.resolve(name)).withThreads(1);
@@ -180,7 +180,7 @@ class NoticeCommandTest {
       assertTrue(
           notice(0, election.authorityKeyFile(2), "add-server", server).contains("--server 2"));
     }
-    authority("server", 2, new org.quorate.authority.Part.Server(1));
+    authority("server", 2, new AuthorityPart.Server(1));
     assertTrue(
         notice(
                 0,
@@ -189,7 +189,7 @@ class NoticeCommandTest {
                 ports.nextAddress(),
                 ports.nextAddress())
             .contains("--worker 2"));
-    replica("worker", 3, Part.worker(2));
+    replica("worker", 3, ReplicaPart.worker(2));
 
     voteUntilServed(() -> booth, "server respond", "worker ballots");
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
@@ -224,9 +224,9 @@ class NoticeCommandTest {
         ports.nextAddress());
     stop("replica-1");
     stop("authority-1");
-    replica("replica-4", 4, Part.WHOLE);
-    replica("replica-1", 1, Part.WHOLE);
-    authority("authority-1", 1, new org.quorate.authority.Part.All());
+    replica("replica-4", 4, ReplicaPart.WHOLE);
+    replica("replica-1", 1, ReplicaPart.WHOLE);
+    authority("authority-1", 1, new AuthorityPart.All());
     // Now no ballot gets a receipt unless the moved replica and the late one reach each other.
     stop("replica-2");
     voteUntilServed(() -> booth, "authority-1 respond", "replica-1 ballots");

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.cli.support.Cli;
 import org.quorate.election.AuthorityKeyring;
-import org.quorate.election.Fields;
+import org.quorate.election.HexFields;
 import org.quorate.lab.fixture.LocalElection;
 
 /** An authority whose keys serve two elections must not ruin one by tidying up after the other. */
@@ -76,7 +76,7 @@ class ReusedKeysTest {
 
   private void signedByRelease020(String fingerprint) throws IOException {
     Path file = Path.of(keys + ".signed").resolve(fingerprint);
-    new Fields("signing-record").put("draft", new byte[32]).writeSecret(file);
+    new HexFields("signing-record").put("draft", new byte[32]).writeSecret(file);
   }
 
   /** Signs as if the manifest had not been assembled yet. */

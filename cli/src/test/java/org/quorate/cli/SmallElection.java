@@ -26,8 +26,8 @@ import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.replica.worker.Part;
 import org.quorate.replica.worker.ReplicaNode;
+import org.quorate.replica.worker.ReplicaPart;
 
 /**
  * An election that the commands set up, open since a minute ago and for an hour. Its three
@@ -162,7 +162,7 @@ final class SmallElection {
         ReplicaKeyring keys = ReplicaKeyring.read(keyFile);
         Network network = HttpNetwork.node(keys.tls(), 1);
         parts.add(network);
-        var config = new ReplicaNode.Config(folder, keys, data, Part.WHOLE, clock, null);
+        var config = new ReplicaNode.Config(folder, keys, data, ReplicaPart.WHOLE, clock, null);
         parts.addFirst(ReplicaNode.start(config, network));
       }
     }

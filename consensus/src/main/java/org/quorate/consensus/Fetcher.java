@@ -18,7 +18,7 @@ final class Fetcher {
 
   private final int[] others;
   private final BlockTree tree;
-  private final Peers peers;
+  private final PeerStatuses peers;
   private final Pacemaker pacemaker;
   private @Nullable BlockId wanted;
   private long askAt = Timing.NEVER;
@@ -30,7 +30,7 @@ final class Fetcher {
   /** How long a chunk may take before another peer is asked, which would share the link. */
   private long patience;
 
-  Fetcher(int[] others, BlockTree tree, Peers peers, Pacemaker pacemaker) {
+  Fetcher(int[] others, BlockTree tree, PeerStatuses peers, Pacemaker pacemaker) {
     this.others = others;
     this.tree = tree;
     this.peers = peers;

@@ -22,13 +22,13 @@ final class Leaders {
   private static final int ROUNDS_REMEMBERED = 64;
 
   private final Timing timing;
-  private final Peers peers;
+  private final PeerStatuses peers;
   private final int[] faults;
   private final long[] benchedUntil;
   private final int[] lateVotes;
   private final TreeMap<Long, Long> notarizedAt = new TreeMap<>();
 
-  Leaders(Membership members, Timing timing, Peers peers) {
+  Leaders(Membership members, Timing timing, PeerStatuses peers) {
     this.timing = timing;
     this.peers = peers;
     lateVotes = new int[members.size() + 1];

@@ -34,7 +34,7 @@ final class Pacemaker {
   private final int self;
   private final Membership members;
   private final Timing timing;
-  private final Peers peers;
+  private final PeerStatuses peers;
   private final Leaders leaders;
   private final Median proposalWait;
   private final Median voteWait;
@@ -44,7 +44,7 @@ final class Pacemaker {
   private int skipsSinceWait;
   private long workSince = Timing.NEVER;
 
-  Pacemaker(int self, Membership members, Timing timing, Peers peers) {
+  Pacemaker(int self, Membership members, Timing timing, PeerStatuses peers) {
     this.self = self;
     this.members = members;
     this.timing = timing;

@@ -5,7 +5,7 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 
 /** A quorum of like votes: a notarization, a nullification or a finalization. */
-public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<Signed> signatures)
+public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<ReplicaSignature> signatures)
     implements Message {
   public QuorumCertificate {
     Vote.checkSubject(kind, subject);
@@ -17,7 +17,7 @@ public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<Signed> si
   }
 
   boolean verifies(Membership members, Signatures checker) {
-    if (!members.isQuorum(signatures.stream().map(Signed::replica).toList())) {
+    if (!members.isQuorum(signatures.stream().map(ReplicaSignature::replica).toList())) {
       return false;
     }
     for (boolean valid : checker.verify(Vote.statement(kind, subject), signatures)) {
@@ -39,6 +39,7 @@ public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<Signed> si
         Vote.Kind.read(in),
         BlockId.read(in),
         in.countedList(
-            Membership.MAX_SIZE, from -> new Signed(from.u8(), from.raw(Signatures.BYTES))));
+            Membership.MAX_SIZE,
+            from -> new ReplicaSignature(from.u8(), from.raw(Signatures.BYTES))));
   }
 }

@@ -14,7 +14,7 @@ final class Repair {
   private final Membership members;
   private final Timing timing;
   private final BlockTree tree;
-  private final Peers peers;
+  private final PeerStatuses peers;
   private final Recovery recovery;
   private final BooleanSupplier joining;
   private final @Nullable Status[] unanswered;
@@ -30,7 +30,7 @@ final class Repair {
       Membership members,
       Timing timing,
       BlockTree tree,
-      Peers peers,
+      PeerStatuses peers,
       Recovery own,
       BooleanSupplier joining) {
     this.joining = joining;
@@ -44,7 +44,7 @@ final class Repair {
     unanswered = new Status[members.size() + 1];
   }
 
-  /** Notes a status for the next step. Call it before {@link Peers} hears of it. */
+  /** Notes a status for the next step. Call it before {@link PeerStatuses} hears of it. */
   void received(int peer, Status status) {
     unanswered[peer] = status;
     if (status.incarnation() != peers.incarnation(peer)) {

@@ -59,7 +59,7 @@ final class Round {
    * quorum is there, in one batch; a forged vote is not counted again.
    */
   @Nullable QuorumCertificate certify(Kind kind, BlockId subject, Signatures signatures) {
-    List<Signed> matching = matching(kind, subject);
+    List<ReplicaSignature> matching = matching(kind, subject);
     if (matching.size() < members.quorum()) {
       return null;
     }
@@ -88,13 +88,13 @@ final class Round {
     return most;
   }
 
-  private List<Signed> matching(Kind kind, BlockId subject) {
-    List<Signed> matching = new ArrayList<>();
+  private List<ReplicaSignature> matching(Kind kind, BlockId subject) {
+    List<ReplicaSignature> matching = new ArrayList<>();
     for (int replica = 1; replica <= members.size(); replica++) {
       Vote vote = vote(kind, replica);
       boolean spoiled = (forged[kind.code] & (1L << replica)) != 0;
       if (vote != null && !spoiled && vote.subject().equals(subject)) {
-        matching.add(new Signed(replica, vote.signature()));
+        matching.add(new ReplicaSignature(replica, vote.signature()));
       }
     }
     return matching;

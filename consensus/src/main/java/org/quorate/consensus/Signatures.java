@@ -10,5 +10,5 @@ public interface Signatures {
   byte[] sign(byte[] statement);
 
   /** Tells, for each signature, whether that member signed the statement. May check as a batch. */
-  boolean[] verify(byte[] statement, List<Signed> signatures);
+  boolean[] verify(byte[] statement, List<ReplicaSignature> signatures);
 }

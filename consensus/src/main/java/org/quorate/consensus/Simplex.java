@@ -40,7 +40,7 @@ public final class Simplex {
   private final Timing timing;
   private final Application application;
   private final BlockTree tree;
-  private final Peers peers;
+  private final PeerStatuses peers;
   private final Pacemaker pacemaker;
   private final Recovery recovery;
   private final Fetcher fetcher;
@@ -69,7 +69,7 @@ public final class Simplex {
     signatures = config.signatures();
     timing = config.timing();
     tree = new BlockTree(members, lastCommit);
-    peers = new Peers(members, timing);
+    peers = new PeerStatuses(members, timing);
     pacemaker = new Pacemaker(self, members, timing, peers);
     recovery = new Recovery(members, timing, config.incarnation());
     fetcher = new Fetcher(others, tree, peers, pacemaker);

@@ -87,7 +87,9 @@ final class Script implements Application, Signatures {
           new QuorumCertificate(
               kind(words[2]),
               subject(words[3]),
-              Stream.of(1, 2, 3).map(replica -> new Signed(replica, new byte[BYTES])).toList());
+              Stream.of(1, 2, 3)
+                  .map(replica -> new ReplicaSignature(replica, new byte[BYTES]))
+                  .toList());
       default -> {
         byte[] signature = new byte[BYTES];
         Arrays.fill(signature, (byte) (last.equals("forged") ? 1 : 0));
@@ -182,7 +184,7 @@ final class Script implements Application, Signatures {
   }
 
   @Override
-  public boolean[] verify(byte[] statement, List<Signed> signatures) {
+  public boolean[] verify(byte[] statement, List<ReplicaSignature> signatures) {
     boolean[] valid = new boolean[signatures.size()];
     for (int i = 0; i < valid.length; i++) {
       valid[i] = signatures.get(i).signature()[0] == 0;

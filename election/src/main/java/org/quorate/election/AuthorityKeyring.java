@@ -18,7 +18,7 @@ public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implem
     return KeyFile.read(file, AuthorityKeyring::of);
   }
 
-  static AuthorityKeyring of(Fields fields) {
+  static AuthorityKeyring of(HexFields fields) {
     fields.expect(KIND);
     return new AuthorityKeyring(
         AuthoritySecrets.decode(fields.get("secrets")), TlsIdentity.decode(fields.get("tls")));
@@ -44,8 +44,8 @@ public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implem
   }
 
   @Override
-  public Fields fields() {
-    return new Fields(KIND).put("secrets", secrets.encode()).put("tls", tls.encode());
+  public HexFields fields() {
+    return new HexFields(KIND).put("secrets", secrets.encode()).put("tls", tls.encode());
   }
 
   @Override

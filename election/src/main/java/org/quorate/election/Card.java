@@ -21,15 +21,15 @@ public final class Card {
   /** 128 bits: nobody can make a second card with a given card's fingerprint. */
   private static final int FINGERPRINT_BYTES = 16;
 
-  private final Fields fields;
+  private final HexFields fields;
 
-  private Card(Fields fields) {
+  private Card(HexFields fields) {
     this.fields = fields;
   }
 
   static Card authority(AuthorityKeys keys, byte[] pin) {
     return new Card(
-        new Fields(AUTHORITY)
+        new HexFields(AUTHORITY)
             .put("signing", keys.signing())
             .put("standby", keys.standby())
             .put("session", keys.session())
@@ -38,7 +38,7 @@ public final class Card {
 
   static Card replica(byte[] signing, byte[] log, byte[] cosigner, byte[] pin) {
     return new Card(
-        new Fields(REPLICA)
+        new HexFields(REPLICA)
             .put("signing", signing)
             .put("log", log)
             .put("cosigner", cosigner)
@@ -46,7 +46,7 @@ public final class Card {
   }
 
   public static Card officer(byte[] signing) {
-    return new Card(new Fields(OFFICER).put("signing", signing));
+    return new Card(new HexFields(OFFICER).put("signing", signing));
   }
 
   public static Card of(Definition.Authority authority) {
@@ -57,7 +57,7 @@ public final class Card {
     return replica(replica.signingKey(), replica.logKey(), replica.cosignerKey(), replica.pin());
   }
 
-  private static Card of(Fields fields) {
+  private static Card of(HexFields fields) {
     if (!List.of(AUTHORITY, REPLICA, OFFICER).contains(fields.kind())) {
       throw new IllegalArgumentException(
           "its kind is " + fields.kind() + ", but this needs a public card");
@@ -66,11 +66,11 @@ public final class Card {
   }
 
   public static Card read(Path file) throws IOException {
-    return Fields.read(file, Card::of);
+    return HexFields.read(file, Card::of);
   }
 
   public static Card decode(byte[] text) {
-    return of(Fields.decode(text));
+    return of(HexFields.decode(text));
   }
 
   public byte[] encode() {

@@ -43,7 +43,7 @@ public final class CredentialSeed {
 
   public static CredentialSeed read(Path file, Definition definition) throws IOException {
     CredentialSeed seed =
-        Fields.read(
+        HexFields.read(
             file,
             fields -> {
               if (!Arrays.equals(fields.expect(KIND).get("definition"), definition.hash())) {
@@ -57,7 +57,7 @@ public final class CredentialSeed {
 
   /** Writes a file that only its owner can read. It never replaces one. */
   public void write(Path file) throws IOException {
-    new Fields(KIND)
+    new HexFields(KIND)
         .put("definition", definition.hash())
         .put("list", listDigest)
         .put("seed", seed)
@@ -67,12 +67,12 @@ public final class CredentialSeed {
   /** Deletes a seed's file and overwrites its blocks. */
   public static void erase(Path file) throws IOException {
     Path real = file.toRealPath();
-    Fields.scrub(real, () -> Files.delete(real));
+    HexFields.scrub(real, () -> Files.delete(real));
   }
 
   /** Commits another file in place of a seed's, and overwrites the seed's blocks. */
   public static void replace(Path file, PendingFile successor) throws IOException {
-    Fields.scrub(file, successor::commit);
+    HexFields.scrub(file, successor::commit);
   }
 
   public boolean isForList(byte[] digest) {

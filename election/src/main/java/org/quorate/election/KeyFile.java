@@ -48,8 +48,8 @@ public final class KeyFile {
   /**
    * Reads the keys, asking for the passphrase if need be. It refuses a file that others can read.
    */
-  static <T> T read(Path file, Function<Fields, T> meaning) throws IOException {
-    T keys = Fields.read(file, fields -> meaning.apply(unlocked(file, fields)));
+  static <T> T read(Path file, Function<HexFields, T> meaning) throws IOException {
+    T keys = HexFields.read(file, fields -> meaning.apply(unlocked(file, fields)));
     requirePrivate(file, "the key file");
     return keys;
   }
@@ -81,30 +81,30 @@ public final class KeyFile {
     Path real = file.toRealPath();
     try (PendingFile pending = PendingFile.openSecret(real)) {
       pending.write(0, locked(keys.fields(), passphrase).encode());
-      Fields.scrub(real, pending::commit);
+      HexFields.scrub(real, pending::commit);
     }
   }
 
   /** Puts other keys in the file, which stays as locked as it was. */
   static void replace(Path file, Keyring keys) throws IOException {
-    boolean locked = Fields.read(file, Fields::kind).equals(LOCKED);
+    boolean locked = HexFields.read(file, HexFields::kind).equals(LOCKED);
     relock(file, keys, locked ? Passphrase.of(file) : null);
   }
 
-  private static Fields locked(Fields plain, @Nullable String passphrase) {
+  private static HexFields locked(HexFields plain, @Nullable String passphrase) {
     if (passphrase == null) {
       return plain;
     }
     byte[] salt = new byte[SALT_BYTES];
     new SecureRandom().nextBytes(salt);
-    return new Fields(LOCKED)
+    return new HexFields(LOCKED)
         .put("salt", salt)
         .put("sealed", crypt(Cipher.ENCRYPT_MODE, passphrase, salt, plain.encode()));
   }
 
-  private static Fields unlocked(Path file, Fields fields) {
+  private static HexFields unlocked(Path file, HexFields fields) {
     return fields.kind().equals(LOCKED)
-        ? Fields.decode(
+        ? HexFields.decode(
             crypt(
                 Cipher.DECRYPT_MODE, Passphrase.of(file), fields.get("salt"), fields.get("sealed")))
         : fields;

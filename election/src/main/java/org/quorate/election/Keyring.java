@@ -14,7 +14,7 @@ public sealed interface Keyring permits AuthorityKeyring, ReplicaKeyring, Office
   }
 
   /** Secret: what the key file holds. */
-  Fields fields();
+  HexFields fields();
 
   /** New keys for an "authority", a "replica" or an "officer". */
   static Keyring generate(String role) {

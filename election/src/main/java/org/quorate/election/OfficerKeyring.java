@@ -16,7 +16,7 @@ public record OfficerKeyring(SigningKey signing) implements Keyring {
     return KeyFile.read(file, OfficerKeyring::of);
   }
 
-  static OfficerKeyring of(Fields fields) {
+  static OfficerKeyring of(HexFields fields) {
     return new OfficerKeyring(SigningKey.decode(fields.expect(KIND).get("signing")));
   }
 
@@ -26,8 +26,8 @@ public record OfficerKeyring(SigningKey signing) implements Keyring {
   }
 
   @Override
-  public Fields fields() {
-    return new Fields(KIND).put("signing", signing.encode());
+  public HexFields fields() {
+    return new HexFields(KIND).put("signing", signing.encode());
   }
 
   @Override

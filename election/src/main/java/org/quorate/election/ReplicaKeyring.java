@@ -2,9 +2,10 @@ package org.quorate.election;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.quorate.group.SigningKey;
 import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.Definition;
-import org.quorate.tlog.SigningKey;
+import org.quorate.tlog.Ed25519SecretKey;
 
 /**
  * A replica's secret keys. All of its processes share them.
@@ -14,15 +15,15 @@ import org.quorate.tlog.SigningKey;
  * @param cosigner signs tree heads as one of the quorum
  */
 public record ReplicaKeyring(
-    org.quorate.group.SigningKey signing, SigningKey log, SigningKey cosigner, TlsIdentity tls)
+    SigningKey signing, Ed25519SecretKey log, Ed25519SecretKey cosigner, TlsIdentity tls)
     implements Keyring {
   static final String KIND = "replica-keys";
 
   public static ReplicaKeyring generate() {
     return new ReplicaKeyring(
-        org.quorate.group.SigningKey.generate(),
         SigningKey.generate(),
-        SigningKey.generate(),
+        Ed25519SecretKey.generate(),
+        Ed25519SecretKey.generate(),
         TlsIdentity.generate());
   }
 
@@ -30,12 +31,12 @@ public record ReplicaKeyring(
     return KeyFile.read(file, ReplicaKeyring::of);
   }
 
-  static ReplicaKeyring of(Fields fields) {
+  static ReplicaKeyring of(HexFields fields) {
     fields.expect(KIND);
     return new ReplicaKeyring(
-        org.quorate.group.SigningKey.decode(fields.get("signing")),
-        SigningKey.fromSeed(fields.get("log")),
-        SigningKey.fromSeed(fields.get("cosigner")),
+        SigningKey.decode(fields.get("signing")),
+        Ed25519SecretKey.fromSeed(fields.get("log")),
+        Ed25519SecretKey.fromSeed(fields.get("cosigner")),
         TlsIdentity.decode(fields.get("tls")));
   }
 
@@ -54,8 +55,8 @@ public record ReplicaKeyring(
   }
 
   @Override
-  public Fields fields() {
-    return new Fields(KIND)
+  public HexFields fields() {
+    return new HexFields(KIND)
         .put("signing", signing.encode())
         .put("log", log.exportSeed())
         .put("cosigner", cosigner.exportSeed())

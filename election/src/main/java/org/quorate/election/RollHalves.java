@@ -68,7 +68,7 @@ public final class RollHalves {
   public Optional<String> publish(SetUp setUp, byte[] members) throws IOException {
     byte[] own = ownHalf();
     byte[] commitment =
-        new Fields(COMMITMENT)
+        new HexFields(COMMITMENT)
             .put("definition", definition.hash())
             .put("members", members)
             .put("half", Sha256.of(own))
@@ -164,7 +164,7 @@ public final class RollHalves {
   }
 
   private byte[] hashIn(Path file, byte[] members) throws IOException {
-    return Fields.read(
+    return HexFields.read(
         file,
         fields -> {
           if (!Arrays.equals(fields.expect(COMMITMENT).get("definition"), definition.hash())) {

@@ -282,10 +282,10 @@ public final class SetUp {
   }
 
   private static void writeSignature(String kind, Path file, byte[] signature) throws IOException {
-    PendingFile.replace(file, new Fields(kind).put("signature", signature).encode());
+    PendingFile.replace(file, new HexFields(kind).put("signature", signature).encode());
   }
 
   private static byte[] readSignature(String kind, Path file) throws IOException {
-    return Fields.read(file, fields -> fields.expect(kind).get("signature"));
+    return HexFields.read(file, fields -> fields.expect(kind).get("signature"));
   }
 }

@@ -35,10 +35,10 @@ public final class SigningRecord {
     byte[] hash = Sha256.of(draft.encode());
     if (!Files.exists(file)) {
       byte[] title = draft.definition().title().getBytes(StandardCharsets.UTF_8);
-      new Fields(KIND).put("draft", hash).put("title", title).writeSecret(file);
+      new HexFields(KIND).put("draft", hash).put("title", title).writeSecret(file);
       return true;
     }
-    if (!Arrays.equals(hash, Fields.read(file, fields -> fields.expect(KIND).get("draft")))) {
+    if (!Arrays.equals(hash, HexFields.read(file, fields -> fields.expect(KIND).get("draft")))) {
       throw new IllegalStateException(
           "these keys have signed this definition with another roll or other tables. Ask the"
               + " organiser to define the election again.");
@@ -78,7 +78,7 @@ public final class SigningRecord {
   private static String describe(Path file) throws IOException {
     String when = "signed " + Files.getLastModifiedTime(file).toString().substring(0, 10);
     try {
-      byte[] title = Fields.read(file, fields -> fields.get("title"));
+      byte[] title = HexFields.read(file, fields -> fields.get("title"));
       return SafeText.blanked(new String(title, StandardCharsets.UTF_8)) + ", " + when;
     } catch (IllegalArgumentException olderOrDamaged) {
       return when;

@@ -61,7 +61,7 @@ class KeyringTest {
       byte[] changed = whole.clone();
       changed[at] = (byte) (whole[at] == '0' ? '1' : '0');
       for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
-        Exception e = assertThrows(IllegalArgumentException.class, () -> Fields.decode(damaged));
+        Exception e = assertThrows(IllegalArgumentException.class, () -> HexFields.decode(damaged));
         assertFalse(e.getMessage().matches("(?s).*[0-9a-f]{12}.*"), e.getMessage());
       }
     }
@@ -79,7 +79,7 @@ class KeyringTest {
   @Test
   void aLaterVersionAsksForANewerRelease() {
     byte[] later = "quorate-officer-keys/2\ncheck 00\n".getBytes(US_ASCII);
-    Exception e = assertThrows(IllegalArgumentException.class, () -> Fields.decode(later));
+    Exception e = assertThrows(IllegalArgumentException.class, () -> HexFields.decode(later));
     assertTrue(e.getMessage().contains("newer"));
   }
 

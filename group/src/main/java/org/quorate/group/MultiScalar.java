@@ -11,14 +11,14 @@ import java.util.Map;
  * full scalar. For one thread.
  */
 public final class MultiScalar {
-  private final List<Term> variable = new ArrayList<>();
+  private final List<ScaledPoint> variable = new ArrayList<>();
   private final IdentityHashMap<FixedBase, Scalar[]> fixed = new IdentityHashMap<>();
 
   /** Starts as the identity. */
   public MultiScalar() {}
 
   public MultiScalar add(Scalar scalar, Point point) {
-    variable.add(new Term(scalar.digits(), point));
+    variable.add(new ScaledPoint(scalar.digits(), point));
     return this;
   }
 

@@ -33,7 +33,7 @@ final class Pippenger<E> {
   private final Extended<E> snapshot;
 
   /** The terms, with the {@link #longCount} long ones first. */
-  private final Term[] terms;
+  private final ScaledPoint[] terms;
 
   private final int longCount;
   private final int width;
@@ -49,15 +49,15 @@ final class Pippenger<E> {
 
   private final int[] digits;
 
-  private Pippenger(Backend<E> backend, List<Term> unsorted) {
+  private Pippenger(Backend<E> backend, List<ScaledPoint> unsorted) {
     field = backend.field;
     edwards = new Edwards<>(backend);
     running = new Extended<>(backend);
     snapshot = new Extended<>(backend);
-    terms = new Term[unsorted.size()];
+    terms = new ScaledPoint[unsorted.size()];
     int front = 0;
     int back = terms.length;
-    for (Term term : unsorted) {
+    for (ScaledPoint term : unsorted) {
       terms[term.scalar().publicLength() > SHORT_BITS ? front++ : --back] = term;
     }
     longCount = front;
@@ -70,7 +70,7 @@ final class Pippenger<E> {
     digits = new int[terms.length];
   }
 
-  static <E> Point evaluate(Backend<E> backend, List<Term> terms) {
+  static <E> Point evaluate(Backend<E> backend, List<ScaledPoint> terms) {
     int chunks = Math.ceilDiv(terms.size(), MAX_TERMS);
     Point total = Point.IDENTITY;
     for (long chunk = 0; chunk < chunks; chunk++) {

@@ -18,7 +18,7 @@ final class Straus<E> {
   /** What the doublings of a strand cost, counted in terms. */
   private static final int DOUBLING_COST = 2;
 
-  private record Strand(int sum, List<Term> terms) {}
+  private record Strand(int sum, List<ScaledPoint> terms) {}
 
   private final Field<E> field;
   private final Edwards<E> edwards;
@@ -41,14 +41,14 @@ final class Straus<E> {
    *
    * @param secret whether to take the same time for short scalars as for long ones
    */
-  static Point[] evaluate(Backend<?> backend, List<List<Term>> sums, boolean secret) {
+  static Point[] evaluate(Backend<?> backend, List<List<ScaledPoint>> sums, boolean secret) {
     // A lone term would pay for a whole vector and use one lane of it.
     boolean lone = sums.size() == 1 && sums.getFirst().size() == 1;
     Backend<?> chosen = lone ? Backend.SCALAR : backend;
     return chosen.scratch().straus.evaluate(sums, secret);
   }
 
-  private Point[] evaluate(List<List<Term>> sums, boolean secret) {
+  private Point[] evaluate(List<List<ScaledPoint>> sums, boolean secret) {
     List<Strand> strands = cut(sums);
     Point[] results = new Point[sums.size()];
     for (int first = 0; first < strands.size(); first += field.lanes) {
@@ -64,11 +64,11 @@ final class Straus<E> {
   }
 
   /** Returns the strands, longest first. */
-  private List<Strand> cut(List<List<Term>> sums) {
+  private List<Strand> cut(List<List<ScaledPoint>> sums) {
     int depth = cheapestDepth(sums.stream().mapToInt(List::size).toArray());
     List<Strand> strands = new ArrayList<>();
     for (int sum = 0; sum < sums.size(); sum++) {
-      List<Term> terms = sums.get(sum);
+      List<ScaledPoint> terms = sums.get(sum);
       for (int from = 0; from < terms.size(); from += depth) {
         strands.add(new Strand(sum, terms.subList(from, Math.min(from + depth, terms.size()))));
       }
@@ -98,7 +98,7 @@ final class Straus<E> {
   private static int publicWindows(List<Strand> group) {
     int bits = 1;
     for (Strand strand : group) {
-      for (Term term : strand.terms) {
+      for (ScaledPoint term : strand.terms) {
         bits = Math.max(bits, term.scalar().publicLength());
       }
     }
@@ -132,7 +132,7 @@ final class Straus<E> {
     points.setIdentity();
     E levelDigits = digits.get(level);
     for (int lane = 0; lane < group.size() && level < group.get(lane).terms.size(); lane++) {
-      Term term = group.get(lane).terms.get(level);
+      ScaledPoint term = group.get(lane).terms.get(level);
       points.put(lane, term.point().coordinates);
       for (int window = 0; window < windows; window++) {
         int digit = term.scalar().at(window * Multiples.WINDOW, Multiples.WINDOW);

@@ -24,7 +24,7 @@ public final class Sums {
   public static final class Sum {
     private final int index;
     private final List<Comb.Term> fixed = new ArrayList<>();
-    private final List<Term> variable = new ArrayList<>();
+    private final List<ScaledPoint> variable = new ArrayList<>();
     private final List<Point> plain = new ArrayList<>();
 
     private Sum(int index) {
@@ -37,7 +37,7 @@ public final class Sums {
     }
 
     public Sum add(Scalar scalar, Point point) {
-      variable.add(new Term(scalar.digits(), point));
+      variable.add(new ScaledPoint(scalar.digits(), point));
       return this;
     }
 
@@ -68,7 +68,7 @@ public final class Sums {
 
   Point[] evaluate(Backend<?> backend, boolean secret) {
     List<List<Comb.Term>> fixed = new ArrayList<>();
-    List<List<Term>> variable = new ArrayList<>();
+    List<List<ScaledPoint>> variable = new ArrayList<>();
     for (Sum sum : sums) {
       if (!sum.fixed.isEmpty()) {
         fixed.add(sum.fixed);

@@ -27,7 +27,7 @@ class MagnitudeTest {
       sums.next().add(scalar, FixedBase.of(Point.BASE));
       sums.next().add(scalar, Point.BASE).add(scalar, Point.BASE);
       sums.evaluate(backend, true);
-      Pippenger.evaluate(backend, List.of(new Term(scalar.digits(), Point.BASE)));
+      Pippenger.evaluate(backend, List.of(new ScaledPoint(scalar.digits(), Point.BASE)));
     }
     assertEquals(Field.MAX_MAGNITUDE, field.largest);
   }

@@ -6,6 +6,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -13,6 +14,8 @@ import com.tngtech.archunit.library.GeneralCodingRules;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -81,6 +84,33 @@ class ModuleRulesTest {
                     DescribedPredicate.not(
                         resideInAnyPackage(packages(module + " " + MAY_USE.get(module))))))
         .check(CLASSES);
+  }
+
+  @Test
+  void noTwoClassesShareAName() {
+    Set<String> seen = new HashSet<>();
+    assertEquals(
+        List.of(),
+        CLASSES.stream()
+            .filter(JavaClass::isTopLevelClass)
+            .map(JavaClass::getSimpleName)
+            .filter(name -> !name.equals("package-info") && !seen.add(name))
+            .toList());
+  }
+
+  @Test
+  void anAuthoritysIssuingAndCountingDoNotUseEachOther() {
+    String issuing = "org.quorate.authority.issuing";
+    String counting = "org.quorate.authority.counting";
+    for (List<String> pair : List.of(List.of(issuing, counting), List.of(counting, issuing))) {
+      noClasses()
+          .that()
+          .resideInAPackage(pair.getFirst())
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage(pair.getLast())
+          .check(CLASSES);
+    }
   }
 
   @Test

@@ -159,7 +159,7 @@ public final class Amender {
         || Action.of(new Change(holder, request.amendment().activate())) != action) {
       throw new IllegalArgumentException(
           "%s holds no request for %s of %s."
-              .formatted(requestFile, action.command(), Text.quoted(holder.id())));
+              .formatted(requestFile, action.command(), DisplayText.quoted(holder.id())));
     }
     return request;
   }
@@ -226,7 +226,7 @@ public final class Amender {
           (requests == null
                   ? "there are no spare codes left for %s."
                   : "the request for %s names a spare that is taken.")
-              .formatted(Text.quoted(holder.id())));
+              .formatted(DisplayText.quoted(holder.id())));
     }
     return spare;
   }
@@ -234,7 +234,7 @@ public final class Amender {
   /** The member as she stands, or empty if an earlier run has begun or done this for her. */
   private Optional<Holder> toChange(
       Register register, Holder asked, Map<String, Change> pending, Map<String, Holder> like) {
-    String who = Text.quoted(asked.checked().id());
+    String who = DisplayText.quoted(asked.checked().id());
     Change begun = pending.get(asked.id());
     if (begun != null) {
       if (Action.of(begun) != action) {
@@ -260,7 +260,7 @@ public final class Amender {
       } else if (twin != null && !allowLikeIds) {
         throw new IllegalArgumentException(
             "%s looks like the member %s. If she is someone else, add --another-person."
-                .formatted(who, Text.quoted(twin.id())));
+                .formatted(who, DisplayText.quoted(twin.id())));
       }
     } else if (!holder.hasCode()) {
       if (action == Action.REVOKE) {

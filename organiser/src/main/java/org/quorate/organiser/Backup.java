@@ -61,7 +61,7 @@ public final class Backup {
     if (listed == null) {
       throw new IllegalArgumentException(
           "this election names no officer. It closes by itself, at "
-              + Text.time(definition.closes(), definition.zone()));
+              + DisplayText.time(definition.closes(), definition.zone()));
     }
     checkAgainst(officer, Card.officer(listed));
   }

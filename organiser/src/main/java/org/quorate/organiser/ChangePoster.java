@@ -23,7 +23,7 @@ record ChangePoster(HelpDesk desk) {
 
   /** Why the log can no longer revoke her code, if it cannot. */
   static Optional<String> bar(Holder holder, CredentialStates states) {
-    String who = Text.quoted(holder.id());
+    String who = DisplayText.quoted(holder.id());
     if (holder.hasCode() && states.voted().get(holder.index())) {
       return Optional.of("the code of " + who + " has voted, and that ballot stands.");
     }
@@ -79,7 +79,7 @@ record ChangePoster(HelpDesk desk) {
                 .orElse(
                     "the board refused the change for %s: %s."
                         .formatted(
-                            Text.quoted(change.holder().id()),
+                            DisplayText.quoted(change.holder().id()),
                             now.closed() ? "the election has closed" : "the roll changed first")));
       }
     }

@@ -48,7 +48,9 @@ final class CodesFile {
 
   /** In angle brackets, an address that a spreadsheet would run is the same to a mailer. */
   static String addressCell(String cell) {
-    return MailAddress.in(cell).map(a -> Text.cell(a).equals(a) ? a : "<" + a + ">").orElse(cell);
+    return MailAddress.in(cell)
+        .map(a -> DisplayText.cell(a).equals(a) ? a : "<" + a + ">")
+        .orElse(cell);
   }
 
   void flush() throws IOException {

@@ -38,7 +38,8 @@ public final class Csv {
   }
 
   public void row(Object... cells) throws IOException {
-    printer.printRecord(Arrays.stream(cells).map(cell -> Text.cell(cell.toString())).toList());
+    printer.printRecord(
+        Arrays.stream(cells).map(cell -> DisplayText.cell(cell.toString())).toList());
   }
 
   public void flush() throws IOException {

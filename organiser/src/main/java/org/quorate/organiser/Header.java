@@ -35,7 +35,7 @@ final class Header {
     if (headed.isEmpty() && !emailHeading.isEmpty()) {
       throw new IllegalArgumentException(
           "no column is headed %s. The headings are %s."
-              .formatted(Text.quoted(emailHeading), Text.quoted(row.texts())));
+              .formatted(DisplayText.quoted(emailHeading), DisplayText.quoted(row.texts())));
     }
     List<Integer> found = headed.isEmpty() ? columnsOfAddresses(0.5) : List.of();
     email = found.size() == 1 ? found.getFirst() : only(headed, "--email-column");
@@ -83,14 +83,14 @@ final class Header {
         readings.stream()
             .flatMap(source -> source.top().stream().limit(10))
             .max(Comparator.comparingInt(row -> row.filledFrom(0)))
-            .map(row -> " Line %d has %s.".formatted(row.line(), Text.quoted(row.texts())))
+            .map(row -> " Line %d has %s.".formatted(row.line(), DisplayText.quoted(row.texts())))
             .orElse("");
     return new IllegalArgumentException(
         "no row near the top has %s.%s Add a header row, or name the ids' column with --id-column."
             .formatted(
                 idHeading.isEmpty()
                     ? "a heading for the ids, such as member_id or Member No"
-                    : "the heading " + Text.quoted(idHeading),
+                    : "the heading " + DisplayText.quoted(idHeading),
                 seen));
   }
 
@@ -127,12 +127,12 @@ final class Header {
         otherColumns().mapToObj(row::get).filter(h -> !h.isEmpty() && !names.contains(h)).toList();
     return "Ids from %s, %s, %s%s."
         .formatted(
-            Text.quoted(row.get(id)),
-            names.isEmpty() ? "no names" : "names from " + Text.quoted(names),
+            DisplayText.quoted(row.get(id)),
+            names.isEmpty() ? "no names" : "names from " + DisplayText.quoted(names),
             email < 0
                 ? "no e-mail addresses"
-                : "e-mail addresses from " + Text.quoted(row.get(email)),
-            others.isEmpty() ? "" : ". Also kept: " + Text.quoted(others));
+                : "e-mail addresses from " + DisplayText.quoted(row.get(email)),
+            others.isEmpty() ? "" : ". Also kept: " + DisplayText.quoted(others));
   }
 
   /** Those near whose top more than this share of the filled cells are addresses. */
@@ -173,7 +173,8 @@ final class Header {
     if (columns.size() > 1) {
       throw new IllegalArgumentException(
           "line %d: the columns %s mean the same. Rename all but one, or choose with %s."
-              .formatted(row.line(), Text.quoted(columns.stream().map(row::get).toList()), option));
+              .formatted(
+                  row.line(), DisplayText.quoted(columns.stream().map(row::get).toList()), option));
     }
     return columns.isEmpty() ? -1 : columns.getFirst();
   }

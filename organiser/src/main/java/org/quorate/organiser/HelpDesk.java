@@ -78,8 +78,8 @@ public record HelpDesk(
       CredentialStates states = catchUp(register);
       Holder holder = require(register, id);
       String who =
-          Text.quoted(id)
-              + (holder.name().isEmpty() ? "" : ", " + Text.quoted(holder.name()) + ",");
+          DisplayText.quoted(id)
+              + (holder.name().isEmpty() ? "" : ", " + DisplayText.quoted(holder.name()) + ",");
       if (!holder.hasCode() || states.revoked().get(holder.index())) {
         return who + " has no code: it was revoked.";
       }
@@ -109,8 +109,10 @@ public record HelpDesk(
               return new IllegalArgumentException(
                   "there is no member %s.%s"
                       .formatted(
-                          Text.quoted(id),
-                          like == null ? "" : " Did you mean " + Text.quoted(like.id()) + "?"));
+                          DisplayText.quoted(id),
+                          like == null
+                              ? ""
+                              : " Did you mean " + DisplayText.quoted(like.id()) + "?"));
             });
   }
 

@@ -34,7 +34,7 @@ final class LocalTimes {
             () ->
                 section.wrong(
                     setting,
-                    Text.quoted(name)
+                    DisplayText.quoted(name)
                         + " is not a known zone. Write it like Europe/London, or UTC."));
   }
 
@@ -60,7 +60,7 @@ final class LocalTimes {
       given = parts.group(8) == null ? null : ZoneOffset.of(parts.group(8).replace('z', 'Z'));
     } catch (DateTimeException e) {
       throw new IllegalArgumentException(
-          Text.quoted(text)
+          DisplayText.quoted(text)
               + " is not a date and time. Write year-month-day and a 24-hour time, like \"2030-03-31 18:00\".");
     }
     List<ZoneOffset> valid = Zones.validOffsets(local, zone);

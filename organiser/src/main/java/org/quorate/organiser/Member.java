@@ -50,6 +50,6 @@ public final class Member {
 
   /** The start of a message about this row. */
   public String about(String what) {
-    return "line " + line() + ": " + Text.quoted(id) + " " + what;
+    return "line " + line() + ": " + DisplayText.quoted(id) + " " + what;
   }
 }

@@ -136,7 +136,7 @@ public record MemberList(
     if (chosen.size() > 1 || (chosen.isEmpty() && !sheet.isEmpty())) {
       throw new IllegalArgumentException(
           "the workbook has the sheets %s. Put all the members on one, and name it with --sheet."
-              .formatted(Text.quoted(all.stream().map(SheetRows::name).toList())));
+              .formatted(DisplayText.quoted(all.stream().map(SheetRows::name).toList())));
     }
     return Header.find(chosen.isEmpty() ? all : chosen, idHeading, emailHeading);
   }

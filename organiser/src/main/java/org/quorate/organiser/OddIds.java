@@ -35,7 +35,7 @@ final class OddIds {
 
   private final List<Trait> traits =
       List.of(
-          new Trait("has no digit", id -> !Text.has(id, Character::isDigit)),
+          new Trait("has no digit", id -> !DisplayText.has(id, Character::isDigit)),
           new Trait("has several words", id -> id.indexOf(' ') >= 0 || id.indexOf(':') >= 0),
           new Trait(
               "is a date", id -> Character.isDigit(id.charAt(0)) && DATE.matcher(id).matches()),

@@ -69,7 +69,7 @@ record PublishedIds(Path file) {
     Problems gone = new Problems();
     left.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
-        .forEach(entry -> gone.add(Text.quoted(entry.getKey()) + " is missing"));
+        .forEach(entry -> gone.add(DisplayText.quoted(entry.getKey()) + " is missing"));
     List<String> changes = new ArrayList<>(added.lines());
     changes.addAll(gone.lines());
     throw new IllegalArgumentException(

@@ -70,7 +70,7 @@ final class Repeats {
       }
     }
     if (!sameId.equals(seen)) {
-      String twin = "%s on line %d".formatted(Text.quoted(sameId.id), sameId.line);
+      String twin = "%s on line %d".formatted(DisplayText.quoted(sameId.id), sameId.line);
       if (isOnePerson(sameId, seen)) {
         findings.doubt(row.line(), row.about("looks like the same member as " + twin));
       } else {
@@ -95,7 +95,7 @@ final class Repeats {
             findings.problems.add(
                 "the id %s is repeated, on lines %s%s"
                     .formatted(
-                        Text.quoted(id),
+                        DisplayText.quoted(id),
                         String.join(", ", lines.lines()),
                         id.contains("E+")
                             ? ". A spreadsheet has rounded these ids: export them as text"
@@ -131,7 +131,7 @@ final class Repeats {
   }
 
   private static String visible(String id) {
-    return Text.has(id, c -> c > 127)
+    return DisplayText.has(id, c -> c > 127)
         ? INVISIBLE.matcher(Normalizer.normalize(id, Normalizer.Form.NFKC)).replaceAll("")
         : id;
   }

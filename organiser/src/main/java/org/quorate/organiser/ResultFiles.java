@@ -33,9 +33,9 @@ public final class ResultFiles {
     lines.add(result.title());
     lines.add("Election id " + result.election());
     lines.addAll(result.notes());
-    lines.add("Turnout " + Text.turnout(result.ballots(), result.members()));
+    lines.add("Turnout " + DisplayText.turnout(result.ballots(), result.members()));
     if (result.quorum() > 0) {
-      lines.add(Text.quorum(result.ballots(), result.quorum()));
+      lines.add(DisplayText.quorum(result.ballots(), result.quorum()));
     }
     lines.addAll(
         CountTable.lines(

@@ -28,13 +28,15 @@ final class ResultPage {
     Map<String, String> slots =
         Map.ofEntries(
             Map.entry("title", SafeText.html(result.title())),
-            Map.entry("opens", Text.time(result.opens(), zone)),
+            Map.entry("opens", DisplayText.time(result.opens(), zone)),
             Map.entry("notes", SafeText.html(String.join(" ", result.notes()))),
-            Map.entry("closes", Text.time(result.closes(), zone)),
-            Map.entry("turnout", Text.turnout(result.ballots(), result.members())),
+            Map.entry("closes", DisplayText.time(result.closes(), zone)),
+            Map.entry("turnout", DisplayText.turnout(result.ballots(), result.members())),
             Map.entry(
                 "quorum",
-                result.quorum() == 0 ? "" : Text.quorum(result.ballots(), result.quorum()) + "."),
+                result.quorum() == 0
+                    ? ""
+                    : DisplayText.quorum(result.ballots(), result.quorum()) + "."),
             Map.entry("turnoutBar", bar(result.ballots(), result.members(), "absent", "")),
             Map.entry(
                 "questions",
@@ -46,7 +48,7 @@ final class ResultPage {
                 "authorities",
                 result.authorities().stream().map(ResultPage::authority).collect(joining())),
             Map.entry("election", result.election()),
-            Map.entry("closeSize", Text.count(result.closeSize())),
+            Map.entry("closeSize", DisplayText.count(result.closeSize())),
             Map.entry("closeRoot", SafeText.html(result.closeRoot())));
     try (InputStream in = ResultPage.class.getResourceAsStream("result.html")) {
       String template = new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
@@ -68,7 +70,7 @@ final class ResultPage {
         html.append("<div class=\"option\">" + name + row(count, o, "Votes", "") + "</div>\n");
       }
     }
-    String abstained = q.mayAbstain() ? "Abstained: " + Text.count(q.abstain()) + ". " : "";
+    String abstained = q.mayAbstain() ? "Abstained: " + DisplayText.count(q.abstain()) + ". " : "";
     return html
         + "<p class=\"note\">%sRule: %s.</p>\n</li>\n".formatted(abstained, count.rule().summary());
   }
@@ -88,7 +90,7 @@ final class ResultPage {
   /** The bar, votes and decision of a motion or an option. */
   private static String row(QuestionCount count, int index, String label, String against) {
     Majority majority = count.rule().majority();
-    String at = Text.percent(majority.numerator(), majority.denominator());
+    String at = DisplayText.percent(majority.numerator(), majority.denominator());
     String rest = count.voting() == 0 || against.isEmpty() ? "absent" : "no";
     return "%s\n<p class=\"counts\">%s <strong class=\"decision\">%s</strong> %s</p>\n"
         .formatted(
@@ -106,13 +108,15 @@ final class ResultPage {
     long votes = count.votes().get(index);
     return "<span>%s %s (%s%%)</span>"
         .formatted(
-            label, Text.count(votes), Text.percent(votes, count.voting(), count.rule().majority()));
+            label,
+            DisplayText.count(votes),
+            DisplayText.percent(votes, count.voting(), count.rule().majority()));
   }
 
   /** Drawn in SVG, which browsers print even with backgrounds off. The figures are beside it. */
   private static String bar(long part, long whole, String restClass, String marks) {
     return "<svg aria-hidden=\"true\"><rect class=\"%s\" width=\"100%%\" height=\"100%%\"/><rect class=\"yes\" width=\"%s%%\" height=\"100%%\"/>%s</svg>"
-        .formatted(restClass, Text.percent(part, whole), marks);
+        .formatted(restClass, DisplayText.percent(part, whole), marks);
   }
 
   private static String authority(Authority a) {

@@ -40,7 +40,7 @@ final class RowChecks {
     if (!header.addressCandidates.isEmpty()) {
       findings.addressWarnings.add(
           "there are e-mail addresses under %s. Name the column of the members' own with --email-column"
-              .formatted(Text.quoted(header.addressCandidates)));
+              .formatted(DisplayText.quoted(header.addressCandidates)));
     }
   }
 
@@ -67,7 +67,7 @@ final class RowChecks {
           "line %d: the id (%s) %s"
               .formatted(
                   row.line(),
-                  Text.quoted(header.row.get(header.id)),
+                  DisplayText.quoted(header.row.get(header.id)),
                   id.isEmpty() ? "is empty" : "has over " + MAX_ID_CHARS + " characters"));
       return false;
     }
@@ -94,7 +94,7 @@ final class RowChecks {
       fault =
           "has bytes that are not text in this encoding. Save the list as CSV UTF-8, or give its"
               + " encoding, as in --encoding windows-1252";
-    } else if (Text.has(row.id(), Character::isISOControl)) {
+    } else if (DisplayText.has(row.id(), Character::isISOControl)) {
       fault = "holds a line break or another control character";
     } else if (!Character.isLetterOrDigit(row.id().charAt(0))
         && row.id().codePoints().noneMatch(Character::isLetterOrDigit)) {
@@ -120,7 +120,7 @@ final class RowChecks {
 
   private boolean looksLikeAMember(Member row, boolean addressed) {
     String id = row.id();
-    boolean digit = Text.has(id, Character::isDigit);
+    boolean digit = DisplayText.has(id, Character::isDigit);
     String doubt;
     if (NO_VALUE.matcher(id).matches()) {
       doubt = "stands for a missing value, not for an id";
@@ -155,7 +155,7 @@ final class RowChecks {
       findings.warnings.add(row.about("counts as a member, but the rest of its row is empty"));
     } else if (row.name().startsWith("#") && NO_VALUE.matcher(row.name()).matches()) {
       findings.warnings.add(
-          row.about("counts as a member, but its name is " + Text.quoted(row.name())));
+          row.about("counts as a member, but its name is " + DisplayText.quoted(row.name())));
     } else if (swallowsRows(row)) {
       findings.warnings.add(
           row.about(
@@ -185,7 +185,7 @@ final class RowChecks {
             row.email().isEmpty()
                 ? "counts as a member, but has no e-mail address and needs a letter"
                 : "has %s, which is not one e-mail address. Correct it, or send a letter"
-                    .formatted(Text.quoted(row.email()))));
+                    .formatted(DisplayText.quoted(row.email()))));
   }
 
   void finish() {
@@ -199,7 +199,7 @@ final class RowChecks {
     if (2 * swapped > count) {
       findings.problems.add(
           "line %d: the addresses are among the names, and not under %s. Swap the headings"
-              .formatted(header.row.line(), Text.quoted(header.row.get(header.email))));
+              .formatted(header.row.line(), DisplayText.quoted(header.row.get(header.email))));
     }
   }
 

@@ -67,7 +67,9 @@ final class Section {
       throw wrong(
           name,
           "must have a text in each of %s, and has %s."
-              .formatted(Text.quoted(languages), Text.quoted(List.copyOf(text.propertyNames()))));
+              .formatted(
+                  DisplayText.quoted(languages),
+                  DisplayText.quoted(List.copyOf(text.propertyNames()))));
     }
     return languages.stream().map(language -> text.get(language).asString().strip()).toList();
   }

@@ -96,7 +96,7 @@ record SheetRows(Path file, String name, List<Cells> top, List<String> otherShee
     if (!otherSheets.isEmpty()) {
       warnings.accept(
           "only the sheet %s was read, and not %s"
-              .formatted(Text.quoted(name), Text.quoted(otherSheets)));
+              .formatted(DisplayText.quoted(name), DisplayText.quoted(otherSheets)));
     }
   }
 

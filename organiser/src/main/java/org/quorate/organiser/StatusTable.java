@@ -22,7 +22,7 @@ public final class StatusTable {
     lines.add(
         status.size() == 0
             ? "Turnout unknown: no replica has answered with a log"
-            : "Turnout " + Text.turnout(status.ballots(), status.members()));
+            : "Turnout " + DisplayText.turnout(status.ballots(), status.members()));
     lines.add("");
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("node", "name", "part", "address", "state", "behind", "note"));
@@ -42,11 +42,11 @@ public final class StatusTable {
 
   private static String phase(Definition d, ClusterStatus status) {
     return switch (status.phase()) {
-      case NOT_OPEN -> "Opens " + Text.time(d.opens(), d.zone());
-      case OPEN -> "Open until " + Text.time(status.deadline(), d.zone());
+      case NOT_OPEN -> "Opens " + DisplayText.time(d.opens(), d.zone());
+      case OPEN -> "Open until " + DisplayText.time(status.deadline(), d.zone());
       case CLOSING ->
           "Closing: the board closes from "
-              + Text.time(status.deadline().plus(d.grace()), d.zone());
+              + DisplayText.time(status.deadline().plus(d.grace()), d.zone());
       case CLOSED ->
           "Closed: %d of %d authorities have opened, and the result needs %d right openings"
               .formatted(status.opened().size(), d.authorities().size(), d.threshold());
@@ -63,7 +63,7 @@ public final class StatusTable {
               part.role(),
               part.address(),
               part.state().label(),
-              behind == null ? "-" : Text.count(behind),
+              behind == null ? "-" : DisplayText.count(behind),
               (note + " " + Objects.requireNonNullElse(part.cause(), "")).strip()));
     }
   }

@@ -71,7 +71,7 @@ class BallotPaperTest {
                 List.of("Ada", "Bo", "Reopen nominations"), 2, Majority.MORE_THAN_HALF)),
         definition.rules());
     assertEquals(6, definition.answersPerLane());
-    String summary = Summary.of(definition, Instant.EPOCH);
+    String summary = DefinitionSummary.of(definition, Instant.EPOCH);
     for (String part :
         List.of(
             "Quorum    402 ballots",

@@ -153,7 +153,7 @@ class ElectionFileTest {
     Definition definition =
         read(FILE.replace("Europe/London", zone).replace("2030-04-01T18:00:00", '"' + typed + '"'));
     assertEquals(meant, definition.closes());
-    assertTrue(Summary.of(definition, Instant.EPOCH).contains(shown));
+    assertTrue(DefinitionSummary.of(definition, Instant.EPOCH).contains(shown));
   }
 
   @Test
@@ -165,7 +165,8 @@ class ElectionFileTest {
 
   @Test
   void aCloseAtMidnightIsPointedOut() throws IOException {
-    String summary = Summary.of(read(FILE.replace("18:00:00", "00:00:00")), Instant.EPOCH);
+    String summary =
+        DefinitionSummary.of(read(FILE.replace("18:00:00", "00:00:00")), Instant.EPOCH);
     assertTrue(
         summary.contains("00:00 starts the day, so the last day to vote is Sunday 31 March"),
         summary);
@@ -197,7 +198,7 @@ class ElectionFileTest {
 
   @Test
   void theSummaryShowsBothZonesAndHidesNothing() throws IOException {
-    String summary = Summary.of(read(FILE), Instant.EPOCH);
+    String summary = DefinitionSummary.of(read(FILE), Instant.EPOCH);
     assertTrue(
         summary.contains("Mon 1 Apr 2030 18:00:00 Europe/London = Mon 1 Apr 2030 17:00:00 UTC"),
         summary);

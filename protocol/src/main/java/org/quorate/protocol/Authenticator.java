@@ -2,7 +2,7 @@ package org.quorate.protocol;
 
 import java.util.List;
 
-/** Checks that booth requests are meant for one authority and signed by their members. */
+/** Checks that casting requests are meant for one authority and signed by their members. */
 public final class Authenticator {
   private final Manifest manifest;
   private final int authority;
@@ -15,12 +15,12 @@ public final class Authenticator {
   }
 
   /** Takes any mix of steps. It keeps no state, so it does not notice a replay. */
-  public List<Result<Authentic>> authenticate(List<BoothRequest> requests) {
-    return Signed.check(
+  public List<Result<Authentic>> authenticate(List<CastingRequest> requests) {
+    return MemberMessage.check(
             manifest,
             files,
             Label.REQUEST,
-            Batch.of(requests).each(this::addressed),
+            StagedBatch.of(requests).each(this::addressed),
             () ->
                 Refusal.UNAUTHENTICATED.because(
                     "the request is not signed by that member's credential"))
@@ -28,11 +28,11 @@ public final class Authenticator {
         .results();
   }
 
-  private Signed.Message<BoothRequest> addressed(BoothRequest request) {
+  private MemberMessage.Message<CastingRequest> addressed(CastingRequest request) {
     manifest.parameters().checkMember(request.member());
     if (request.recipient() != authority) {
       throw Refusal.UNAUTHENTICATED.because("the request is for another authority");
     }
-    return new Signed.Message<>(request.member(), request.encode(), request);
+    return new MemberMessage.Message<>(request.member(), request.encode(), request);
   }
 }

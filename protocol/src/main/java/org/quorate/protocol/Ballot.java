@@ -47,7 +47,8 @@ public record Ballot(
 
   /** Returns the log entry: the ballot and the member's signature on it. */
   public byte[] sign(Manifest manifest, MemberKey key) {
-    return Signed.all(manifest, Label.BALLOT, List.of(new Signed.Draft(key, unsigned())))
+    return MemberMessage.all(
+            manifest, Label.BALLOT, List.of(new MemberMessage.Draft(key, unsigned())))
         .getFirst();
   }
 

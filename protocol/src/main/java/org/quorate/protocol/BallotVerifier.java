@@ -47,14 +47,14 @@ public final class BallotVerifier {
       int to = Math.min(entries.size(), from + MAX_BALLOTS_AT_ONCE);
       // Her signature goes first and alone, so that a flood from outsiders costs no more than that.
       verdicts.addAll(
-          Signed.check(
+          MemberMessage.check(
                   manifest,
                   files,
                   Label.BALLOT,
-                  Batch.of(entries.subList(from, to)).each(this::parse),
+                  StagedBatch.of(entries.subList(from, to)).each(this::parse),
                   () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
               .decode(BallotVerifier::points, this::decoded)
-              .pooled(this::claims, Signed::prepare, BallotVerifier::prepared)
+              .pooled(this::claims, MemberMessage::prepare, BallotVerifier::prepared)
               .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
               .each(b -> new VerifiedBallot(b.proof.ballot(), b.proof.commitments(), b.memberKey))
               .results());
@@ -67,7 +67,7 @@ public final class BallotVerifier {
    * entries that the caller's own organisation has passed through {@link #verify}.
    */
   public List<Result<VerifiedBallot>> readVerified(List<byte[]> entries) {
-    return Batch.of(entries)
+    return StagedBatch.of(entries)
         .each(entry -> Ballot.decode(manifest.parameters(), entry))
         .decode(this::summedPoints, this::vouchedFor)
         .results();
@@ -105,7 +105,7 @@ public final class BallotVerifier {
     return new Commitments(bySlot, Pads.x(manifest, ballot.name(), ballot.slots()));
   }
 
-  private Signed.Message<Ballot> parse(byte[] entry) {
+  private MemberMessage.Message<Ballot> parse(byte[] entry) {
     Ballot ballot = Ballot.decode(manifest.parameters(), entry);
     for (int j = 1; j <= ballot.slots().size(); j++) {
       Slot slot = ballot.slots().get(j - 1);
@@ -114,11 +114,11 @@ public final class BallotVerifier {
         throw Refusal.INVALID.because("standby slot " + j + " is not the table's entry");
       }
     }
-    return new Signed.Message<>(ballot.member(), entry, ballot);
+    return new MemberMessage.Message<>(ballot.member(), entry, ballot);
   }
 
   /** E, the first move, and each slot's points. */
-  private static List<byte[]> points(Signed.Checked<Ballot> signed) {
+  private static List<byte[]> points(MemberMessage.Checked<Ballot> signed) {
     Ballot ballot = signed.item();
     List<byte[]> points = new ArrayList<>(1 + FirstMove.POINTS + ballot.slots().size());
     points.add(ballot.session());
@@ -127,7 +127,7 @@ public final class BallotVerifier {
     return points;
   }
 
-  private Decoded decoded(Signed.Checked<Ballot> signed, List<Point> points) {
+  private Decoded decoded(MemberMessage.Checked<Ballot> signed, List<Point> points) {
     Ballot ballot = signed.item();
     if (points.getFirst().isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");

@@ -7,7 +7,7 @@ import org.quorate.group.Scalar;
 
 /**
  * All of a voter's random choices in one session, other than signature nonces. She draws them at
- * her commit, and they reveal her answers to anyone who has the booth's messages.
+ * her commit, and they reveal her answers to anyone who has the session's messages.
  *
  * @param coefficients coefficients 1 to t - 1 of her sharing
  * @param c her challenge to the sealer

@@ -15,8 +15,8 @@ import org.quorate.base.ByteWriter;
  */
 public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[] standby) {
   /** Reads the reply to a request of this step. */
-  public static Delivery decode(Parameters parameters, BoothRequest.Step step, byte[] bytes) {
-    boolean open = step == BoothRequest.Step.OPEN;
+  public static Delivery decode(Parameters parameters, CastingRequest.Step step, byte[] bytes) {
+    boolean open = step == CastingRequest.Step.OPEN;
     return (open ? Format.OPEN_DELIVERY : Format.DELIVERY)
         .read(
             bytes,

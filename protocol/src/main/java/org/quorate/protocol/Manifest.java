@@ -8,6 +8,7 @@ import org.quorate.base.ByteWriter;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.VerifyingKey;
+import org.quorate.tlog.Ed25519PublicKey;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.ReplicaKeys;
 import org.quorate.tlog.Sha256;
@@ -246,7 +247,6 @@ public final class Manifest {
 
   private static ReplicaKeys logKeys(Definition.Replica replica) {
     return new ReplicaKeys(
-        org.quorate.tlog.VerifyingKey.of(replica.logKey()),
-        org.quorate.tlog.VerifyingKey.of(replica.cosignerKey()));
+        Ed25519PublicKey.of(replica.logKey()), Ed25519PublicKey.of(replica.cosignerKey()));
   }
 }

@@ -38,7 +38,7 @@ public final class MaskIssuer {
    */
   public List<Result<byte[]>> issue(
       List<MaskJob> jobs, BiFunction<MaskJob, MaskReply, MaskNote> note) {
-    return Batch.of(jobs)
+    return StagedBatch.of(jobs)
         .decode(MaskIssuer::points, MaskIssuer::asked)
         .pooled(Asked::points, this::sharedSecrets, this::draw)
         .combine(

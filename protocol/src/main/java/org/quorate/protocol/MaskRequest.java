@@ -6,7 +6,7 @@ import org.quorate.base.ByteWriter;
 /** What a voter says in step 2. */
 public record MaskRequest(int sealer, MaskOrder order) {
   /** Reads the content of a request whose step is mask. */
-  public static MaskRequest of(Parameters parameters, BoothRequest request) {
+  public static MaskRequest of(Parameters parameters, CastingRequest request) {
     return ByteReader.whole(
         "mask request",
         request.body(),
@@ -18,7 +18,7 @@ public record MaskRequest(int sealer, MaskOrder order) {
   }
 
   /** The job that this request gives each authority that it wants. */
-  public MaskJob job(BoothRequest request) {
+  public MaskJob job(CastingRequest request) {
     return new MaskJob(request.member(), sealer, request.session(), order.key());
   }
 

@@ -11,7 +11,7 @@ import org.quorate.base.ByteWriter;
  */
 public record OpenRequest(long stamp, byte[] pass, MaskOrder order) {
   /** Reads the content of a request whose step is open. */
-  public static OpenRequest of(Parameters parameters, BoothRequest request) {
+  public static OpenRequest of(Parameters parameters, CastingRequest request) {
     int sealer = request.recipient();
     MaskOrder order =
         ByteReader.whole(
@@ -27,9 +27,9 @@ public record OpenRequest(long stamp, byte[] pass, MaskOrder order) {
     return new OpenRequest(stamp, MaskNote.NO_PASS, MaskOrder.plain(sealer));
   }
 
-  Signed.Draft draft(MemberKey key, int sealer) {
+  MemberMessage.Draft draft(MemberKey key, int sealer) {
     byte[] field = new ByteWriter().u64(stamp).raw(pass).bytes();
     byte[] body = order.write(new ByteWriter()).bytes();
-    return BoothRequest.draft(key, BoothRequest.Step.OPEN, sealer, field, body);
+    return CastingRequest.draft(key, CastingRequest.Step.OPEN, sealer, field, body);
   }
 }

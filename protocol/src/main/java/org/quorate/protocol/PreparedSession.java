@@ -43,7 +43,7 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
     }
 
     List<PreparedSession> make(int count) {
-      return Batch.of(Collections.nCopies(count, random))
+      return StagedBatch.of(Collections.nCopies(count, random))
           .each(Maker::draw)
           .evaluate(this::terms, this::encoded, this::prepared)
           .values();

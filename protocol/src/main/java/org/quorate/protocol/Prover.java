@@ -40,14 +40,16 @@ final class Prover {
     sharing = manifest.sharing();
   }
 
-  Batch<Signed.Draft> commit(List<In<boolean[]>> answers) {
-    return Batch.of(answers).each(this::share).combine(this::commitTerms, this::commitRequest);
+  StagedBatch<MemberMessage.Draft> commit(List<In<boolean[]>> answers) {
+    return StagedBatch.of(answers)
+        .each(this::share)
+        .combine(this::commitTerms, this::commitRequest);
   }
 
   /** Where k is revealed and shows wrong masks, it tells {@code liars} before it refuses. */
-  Batch<Signed.Draft> respond(
+  StagedBatch<MemberMessage.Draft> respond(
       List<In<byte[]>> replies, BiConsumer<VoterSession, List<Blame>> liars) {
-    return Batch.of(replies)
+    return StagedBatch.of(replies)
         .each(
             in -> {
               Committed commit = in.session().take(Committed.class);
@@ -62,13 +64,13 @@ final class Prover {
         .decode(Prover::points, this::respondRequest);
   }
 
-  Batch<Signed.Draft> finish(List<In<byte[]>> replies) {
-    return Batch.of(replies)
+  StagedBatch<MemberMessage.Draft> finish(List<In<byte[]>> replies) {
+    return StagedBatch.of(replies)
         .each(this::assemble)
         .pooled(
             finished ->
                 List.of(finished.state.challenge().sealClaim(manifest, finished.proof.ballot())),
-            Signed::prepare,
+            MemberMessage::prepare,
             (finished, seal) -> new Checkable(finished, seal.getFirst().value()))
         .check(
             (checkable, sum) -> {
@@ -79,7 +81,9 @@ final class Prover {
             },
             _ -> Refusal.INVALID.because("the sealed ballot or the proof of her masks is wrong"))
         .each(
-            c -> new Signed.Draft(c.finished.session.key(), c.finished.proof.ballot().unsigned()));
+            c ->
+                new MemberMessage.Draft(
+                    c.finished.session.key(), c.finished.proof.ballot().unsigned()));
   }
 
   private Committing share(In<boolean[]> in) {
@@ -117,7 +121,7 @@ final class Prover {
     bases.com(sums.get(), sharing.pack(choices.a()), choices.zeta());
   }
 
-  private Signed.Draft commitRequest(Committing committing, List<Point> first) {
+  private MemberMessage.Draft commitRequest(Committing committing, List<Point> first) {
     Committed commit = committing.commit;
     Choices choices = commit.choices();
     CommitRequest request =
@@ -128,7 +132,7 @@ final class Prover {
             CommitRequest.hashChallenge(
                 manifest, commit.name(), choices.c(), choices.salt().encode()));
     committing.session.advance(commit);
-    return toSealer(committing.session, commit, BoothRequest.Step.COMMIT, request.encode());
+    return toSealer(committing.session, commit, CastingRequest.Step.COMMIT, request.encode());
   }
 
   /** Blames an authority only if k is the session's and its residue is wrong. */
@@ -153,7 +157,7 @@ final class Prover {
     return points;
   }
 
-  private Signed.Draft respondRequest(Challenged challenged, List<Point> points) {
+  private MemberMessage.Draft respondRequest(Challenged challenged, List<Point> points) {
     Committed commit = challenged.commit;
     Choices choices = commit.choices();
     FirstMove first = challenged.reply.first();
@@ -171,7 +175,7 @@ final class Prover {
             choices.zeta().subtract(e.multiply(rho)));
     challenged.session.advance(new Responded(commit, first, points, challenge));
     RespondRequest request = new RespondRequest(responses, choices.c(), choices.salt().encode());
-    return toSealer(challenged.session, commit, BoothRequest.Step.RESPOND, request.encode());
+    return toSealer(challenged.session, commit, CastingRequest.Step.RESPOND, request.encode());
   }
 
   /** Builds the ballot from her own copies, and takes from the sealer only what it must supply. */
@@ -210,8 +214,8 @@ final class Prover {
     }
   }
 
-  private static Signed.Draft toSealer(
-      VoterSession session, Committed commit, BoothRequest.Step step, byte[] body) {
-    return BoothRequest.draft(session.key(), step, session.sealer(), commit.name().id(), body);
+  private static MemberMessage.Draft toSealer(
+      VoterSession session, Committed commit, CastingRequest.Step step, byte[] body) {
+    return CastingRequest.draft(session.key(), step, session.sealer(), commit.name().id(), body);
   }
 }

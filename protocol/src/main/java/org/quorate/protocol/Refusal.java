@@ -15,7 +15,7 @@ public enum Refusal {
     return new Refused(this, cause);
   }
 
-  /** Refuses one item from inside a {@link Batch} stage. */
+  /** Refuses one item from inside a {@link StagedBatch} stage. */
   static final class Refused extends IllegalArgumentException {
     private final Refusal refusal;
 

@@ -34,16 +34,16 @@ record Residues(List<Scalar> sigmas, List<Integer> wrong) {
   private record Derived(Question question, List<Scalar> sigmas) {}
 
   /** Adds this check to a batch as one stage. */
-  static <T, U> Batch<U> check(
+  static <T, U> StagedBatch<U> check(
       Manifest manifest,
-      Batch<T> batch,
+      StagedBatch<T> batch,
       Function<T, Question> question,
       BiFunction<T, Residues, U> then) {
     return batch.together(all -> check(manifest, all.stream().map(question).toList()), then);
   }
 
   static List<Residues> check(Manifest manifest, List<Question> questions) {
-    return Batch.of(questions)
+    return StagedBatch.of(questions)
         .combine(
             (q, sums) -> q.fresh().forEach(j -> sums.get().add(q.k, manifest.sessionKey(j))),
             (q, shared) -> new Derived(q, sigmas(manifest, q, shared.iterator())))

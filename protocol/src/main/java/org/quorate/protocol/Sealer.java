@@ -11,7 +11,7 @@ import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
-import org.quorate.protocol.BoothRequest.Step;
+import org.quorate.protocol.CastingRequest.Step;
 import org.quorate.protocol.SealerSession.BeforeCommit;
 import org.quorate.protocol.SealerSession.BeforeResponse;
 
@@ -74,7 +74,7 @@ public final class Sealer {
 
   /** Step 1. It prepares whatever sessions are not in stock. */
   public List<Result<Opened>> open(List<Authentic> requests) {
-    return Batch.of(requests)
+    return StagedBatch.of(requests)
         .each(authentic -> authentic.expect(Step.OPEN, authority))
         .together(all -> take(all.size()), this::opened)
         .results();
@@ -82,8 +82,8 @@ public final class Sealer {
 
   /** Step 3. The first well-formed commit consumes k, by revealing it or by dropping it. */
   public List<Result<CommitReply>> commit(List<Call> calls) {
-    Batch<Taken> taken =
-        Batch.of(calls)
+    StagedBatch<Taken> taken =
+        StagedBatch.of(calls)
             .each(this::parseCommit)
             .decode(
                 parsed -> parsed.commit.first().points(),
@@ -97,7 +97,7 @@ public final class Sealer {
    * Step 4. It ends the session, and releases nothing unless c opens and the bit equation holds.
    */
   public List<Result<SealReply>> respond(List<Call> calls) {
-    return Batch.of(calls)
+    return StagedBatch.of(calls)
         .each(this::answer)
         .check(
             (a, sum) ->
@@ -115,7 +115,7 @@ public final class Sealer {
     return taken;
   }
 
-  private Opened opened(BoothRequest request, PreparedSession prepared) {
+  private Opened opened(CastingRequest request, PreparedSession prepared) {
     SessionName name =
         new SessionName(request.member(), authority, prepared.reply().session().clone());
     return new Opened(new SealerSession(name, prepared.secrets()), prepared.reply());
@@ -190,8 +190,8 @@ public final class Sealer {
         answered.responses, u, blinding.tau(), List.copyOf(blinding.delta()), seal);
   }
 
-  private BoothRequest own(Call call, Step step) {
-    BoothRequest request = call.request.expect(step, authority);
+  private CastingRequest own(Call call, Step step) {
+    CastingRequest request = call.request.expect(step, authority);
     call.session.requireOwn(request);
     return request;
   }

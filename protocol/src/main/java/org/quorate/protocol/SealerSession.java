@@ -59,7 +59,7 @@ public final class SealerSession {
   }
 
   /** Refuses a request that is not for this session. */
-  void requireOwn(BoothRequest request) {
+  void requireOwn(CastingRequest request) {
     if (request.member() != name.member()
         || request.recipient() != name.sealer()
         || !Arrays.equals(request.session(), name.id())) {

@@ -24,7 +24,7 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
 
   /** Where the slot's mask came from. */
   public enum Kind {
-    /** From the authority, in the booth. */
+    /** From the authority, in her session. */
     FRESH,
     /** From her credential, since the authority failed. */
     STANDBY,

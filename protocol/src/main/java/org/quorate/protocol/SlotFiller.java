@@ -32,15 +32,15 @@ final class SlotFiller {
   }
 
   /** Gives, for each session, blame for each reply that was refused. */
-  Batch<List<Blame>> fresh(List<In<Map<Integer, byte[]>>> replies) {
-    return Batch.of(replies)
+  StagedBatch<List<Blame>> fresh(List<In<Map<Integer, byte[]>>> replies) {
+    return StagedBatch.of(replies)
         .each(this::offers)
         .pooled(offers -> offers, this::accept, SlotFiller::blame);
   }
 
   /** Gives, for each session, the authorities whose slots came out clear. */
-  Batch<List<Integer>> standby(List<In<byte[]>> proofs) {
-    return Batch.of(proofs)
+  StagedBatch<List<Integer>> standby(List<In<byte[]>> proofs) {
+    return StagedBatch.of(proofs)
         .each(this::proven)
         .pooled(listed -> listed, this::derive, SlotFiller::clear);
   }
@@ -56,7 +56,7 @@ final class SlotFiller {
   }
 
   private List<Result<Filled>> accept(List<Offer> offers) {
-    return Batch.of(offers)
+    return StagedBatch.of(offers)
         .each(offer -> new Parsed(offer, MaskReply.decode(manifest.parameters(), offer.bytes)))
         .decode(
             parsed -> List.of(parsed.reply.commitment()),
@@ -112,7 +112,7 @@ final class SlotFiller {
   }
 
   private List<Slot> derive(List<Listed> all) {
-    return Batch.of(all)
+    return StagedBatch.of(all)
         .combine(
             (l, sums) ->
                 sums.get()

@@ -24,7 +24,7 @@ public final class UnwrapKey {
 
   /** Draws keys from a generator, which must be secure for a real vote. */
   public static List<UnwrapKey> draw(int count, RandomGenerator random) {
-    return Batch.of(Collections.nCopies(count, random))
+    return StagedBatch.of(Collections.nCopies(count, random))
         .each(Scalar::random)
         .combine(
             (secret, sums) -> sums.get().add(secret, FixedBase.BASE),
@@ -44,7 +44,7 @@ public final class UnwrapKey {
 
   /** Opens each note, or refuses it. */
   static List<Result<byte[]>> unwrap(Manifest manifest, List<Wrapped> notes) {
-    return Batch.of(notes)
+    return StagedBatch.of(notes)
         .combine(
             (note, sums) -> sums.get().add(note.key.secret, manifest.sessionKey(note.authority)),
             (note, shared) -> wrapping(manifest, note, shared.getFirst()).unwrap(note.bytes))

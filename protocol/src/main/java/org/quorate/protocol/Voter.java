@@ -51,8 +51,8 @@ public final class Voter {
 
   /** Step 1: the signed open request. */
   public List<Step<byte[]>> open(List<In<OpenRequest>> requests) {
-    Batch<Signed.Draft> drafts =
-        Batch.of(requests)
+    StagedBatch<MemberMessage.Draft> drafts =
+        StagedBatch.of(requests)
             .each(
                 in -> {
                   var _ = in.session.take(Begun.class);
@@ -66,7 +66,7 @@ public final class Voter {
   public List<Step<byte[]>> takeOpen(List<In<byte[]>> openReplies) {
     return blamingSealer(
         openReplies,
-        Batch.of(openReplies)
+        StagedBatch.of(openReplies)
             .each(
                 in -> {
                   var _ = in.session.take(AskedToOpen.class);
@@ -79,11 +79,11 @@ public final class Voter {
   public List<Step<Map<Integer, byte[]>>> requestMasks(List<In<Map<Integer, MaskOrder>>> orders) {
     return steps(
         orders,
-        Batch.of(orders)
+        StagedBatch.of(orders)
             .each(Voter::maskRequests)
             .pooled(
                 drafts -> List.copyOf(drafts.values()),
-                drafts -> Signed.all(manifest, Label.REQUEST, drafts),
+                drafts -> MemberMessage.all(manifest, Label.REQUEST, drafts),
                 (drafts, signed) -> byAuthority(drafts.keySet(), signed)),
         Voter::nobody);
   }
@@ -95,7 +95,7 @@ public final class Voter {
   public List<Step<Map<Integer, byte[]>>> unwrap(List<In<Wrapped>> deliveries) {
     return steps(
         deliveries,
-        Batch.of(deliveries)
+        StagedBatch.of(deliveries)
             .each(Voter::wrappedNotes)
             .pooled(notes -> notes, notes -> UnwrapKey.unwrap(manifest, notes), Voter::thatOpened),
         Voter::nobody);
@@ -163,14 +163,15 @@ public final class Voter {
     return name.id().clone();
   }
 
-  private static Map<Integer, Signed.Draft> maskRequests(In<Map<Integer, MaskOrder>> in) {
+  private static Map<Integer, MemberMessage.Draft> maskRequests(In<Map<Integer, MaskOrder>> in) {
     SessionName name = in.session.peek(Gathering.class).name();
-    Map<Integer, Signed.Draft> drafts = new TreeMap<>();
+    Map<Integer, MemberMessage.Draft> drafts = new TreeMap<>();
     in.value.forEach(
         (j, order) -> {
           byte[] body = new MaskRequest(name.sealer(), order).encode();
           drafts.put(
-              j, BoothRequest.draft(in.session.key(), BoothRequest.Step.MASK, j, name.id(), body));
+              j,
+              CastingRequest.draft(in.session.key(), CastingRequest.Step.MASK, j, name.id(), body));
         });
     return drafts;
   }
@@ -204,8 +205,8 @@ public final class Voter {
     return List.of();
   }
 
-  private Batch<byte[]> sign(Batch<Signed.Draft> drafts, Label label) {
-    return drafts.together(all -> Signed.all(manifest, label, all), (_, signed) -> signed);
+  private StagedBatch<byte[]> sign(StagedBatch<MemberMessage.Draft> drafts, Label label) {
+    return drafts.together(all -> MemberMessage.all(manifest, label, all), (_, signed) -> signed);
   }
 
   /** Who caused a refusal. */
@@ -217,11 +218,12 @@ public final class Voter {
     return List.of(new Blame(session.sealer(), Blame.Role.SEALER, cause));
   }
 
-  private static <I, T> List<Step<T>> blamingSealer(List<In<I>> inputs, Batch<T> batch) {
+  private static <I, T> List<Step<T>> blamingSealer(List<In<I>> inputs, StagedBatch<T> batch) {
     return steps(inputs, batch, Voter::sealerAlone);
   }
 
-  private static <I, T> List<Step<T>> steps(List<In<I>> inputs, Batch<T> batch, Culprit culprit) {
+  private static <I, T> List<Step<T>> steps(
+      List<In<I>> inputs, StagedBatch<T> batch, Culprit culprit) {
     List<Step<T>> steps = new ArrayList<>(inputs.size());
     for (int i = 0; i < inputs.size(); i++) {
       Result<T> result = batch.results().get(i);

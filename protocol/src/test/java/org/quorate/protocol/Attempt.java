@@ -50,12 +50,13 @@ final class Attempt {
         .getFirst();
   }
 
-  BoothRequest decode(byte[] request) {
-    return BoothRequest.decode(manifest.parameters(), request);
+  CastingRequest decode(byte[] request) {
+    return CastingRequest.decode(manifest.parameters(), request);
   }
 
   MaskReply mask(int authority) {
-    BoothRequest request = authentic(authority, maskRequests.get(authority - 1)).value().request();
+    CastingRequest request =
+        authentic(authority, maskRequests.get(authority - 1)).value().request();
     byte[] note =
         note(authority, MaskRequest.of(manifest.parameters(), request).job(request)).value();
     return MaskReply.decode(
@@ -119,8 +120,9 @@ final class Attempt {
 
   /** The same request with another body, signed by her, as a voter who cheats would send it. */
   byte[] withBody(byte[] request, byte[] body) {
-    BoothRequest old = decode(request);
-    Signed.Draft draft = BoothRequest.draft(key, old.step(), old.recipient(), old.session(), body);
-    return Signed.all(manifest, Label.REQUEST, List.of(draft)).getFirst();
+    CastingRequest old = decode(request);
+    MemberMessage.Draft draft =
+        CastingRequest.draft(key, old.step(), old.recipient(), old.session(), body);
+    return MemberMessage.all(manifest, Label.REQUEST, List.of(draft)).getFirst();
   }
 }

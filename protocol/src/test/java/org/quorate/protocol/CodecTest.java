@@ -111,7 +111,7 @@ class CodecTest {
       changed[i < 60 ? i % changed.length : random.nextInt(changed.length)] =
           (byte) random.nextInt();
       Result<byte[]> again =
-          Batch.of(List.of(changed)).each(codec.decodeThenEncode).results().getFirst();
+          StagedBatch.of(List.of(changed)).each(codec.decodeThenEncode).results().getFirst();
       assertTrue(!again.ok() || Arrays.equals(changed, again.value()));
     }
   }

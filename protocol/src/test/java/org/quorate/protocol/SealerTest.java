@@ -108,9 +108,9 @@ class SealerTest {
     byte[] body = attempt.decode(commit).body();
 
     Attempt stranger = new Attempt(2);
-    Signed.Draft onHerSession =
-        BoothRequest.draft(stranger.key, BoothRequest.Step.COMMIT, Attempt.SEALER, id, body);
-    byte[] strangers = Signed.all(MANIFEST, Label.REQUEST, List.of(onHerSession)).getFirst();
+    MemberMessage.Draft onHerSession =
+        CastingRequest.draft(stranger.key, CastingRequest.Step.COMMIT, Attempt.SEALER, id, body);
+    byte[] strangers = MemberMessage.all(MANIFEST, Label.REQUEST, List.of(onHerSession)).getFirst();
     assertEquals(Refusal.WRONG_STEP, attempt.sendCommit(strangers).refusal());
     Attempt earlier = new Attempt(1);
     byte[] earlierCommit = earlier.commit(ANSWERS);
@@ -142,8 +142,8 @@ class SealerTest {
     assertEquals(Refusal.UNAUTHENTICATED, attempt.authentic(4, request).refusal());
     for (int at = 0; at < request.length; at++) {
       byte[] changed = Fixtures.flipped(request, at);
-      Batch<Authentic> verdict =
-          Batch.of(List.of(changed))
+      StagedBatch<Authentic> verdict =
+          StagedBatch.of(List.of(changed))
               .each(bytes -> attempt.authentic(attempt.decode(bytes).recipient(), bytes).value());
       assertFalse(verdict.results().getFirst().ok(), "byte " + at);
     }

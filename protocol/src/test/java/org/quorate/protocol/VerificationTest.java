@@ -76,7 +76,8 @@ class VerificationTest {
     for (int at = -1; at < unsigned.length; at++) {
       byte[] changed = at < 0 ? unsigned : flipped(unsigned, at);
       List<byte[]> signed =
-          Signed.all(manifest, Label.BALLOT, List.of(new Signed.Draft(election.key(5), changed)));
+          MemberMessage.all(
+              manifest, Label.BALLOT, List.of(new MemberMessage.Draft(election.key(5), changed)));
       assertEquals(at < 0, verifier.verify(signed).getFirst().ok(), "byte " + at);
     }
   }

@@ -164,7 +164,7 @@ class VoterTest {
   }
 
   @Test
-  void noBoothMessageHoldsAMaskedShare() {
+  void noCastingMessageHoldsAMaskedShare() {
     Attempt attempt = new Attempt(1);
     var _ = attempt.standby(Set.of(1, 3, 4));
     byte[] commit = attempt.commit(ANSWERS);

@@ -97,9 +97,9 @@ public final class ForkEvidence {
   public byte[] encode() {
     List<String> lines = new ArrayList<>();
     lines.add(HEADER);
-    lines.add("context " + Text.base64(context));
-    lines.add("smaller " + Text.base64(smaller.note()));
-    lines.add("larger " + Text.base64(larger.note()));
+    lines.add("context " + StrictText.base64(context));
+    lines.add("smaller " + StrictText.base64(smaller.note()));
+    lines.add("larger " + StrictText.base64(larger.note()));
     lines.add("root " + otherRoot.base64());
     proof.forEach(hash -> lines.add("proof " + hash.base64()));
     return (String.join("\n", lines) + "\n").getBytes(US_ASCII);
@@ -107,7 +107,7 @@ public final class ForkEvidence {
 
   /** The file's context. Nothing authenticates it, so the caller must. */
   public static byte[] context(byte[] file) {
-    return Text.fromBase64(Text.field(lines(file), 1, "context"));
+    return StrictText.fromBase64(StrictText.field(lines(file), 1, "context"));
   }
 
   /**
@@ -117,19 +117,19 @@ public final class ForkEvidence {
    */
   public static ForkEvidence verify(byte[] file, Policy policy) {
     List<String> lines = lines(file);
-    byte[] context = Text.fromBase64(Text.field(lines, 1, "context"));
-    SignedHead smaller = policy.open(Text.fromBase64(Text.field(lines, 2, "smaller")));
-    SignedHead larger = policy.open(Text.fromBase64(Text.field(lines, 3, "larger")));
-    Hash otherRoot = Text.hash(Text.field(lines, 4, "root"));
+    byte[] context = StrictText.fromBase64(StrictText.field(lines, 1, "context"));
+    SignedHead smaller = policy.open(StrictText.fromBase64(StrictText.field(lines, 2, "smaller")));
+    SignedHead larger = policy.open(StrictText.fromBase64(StrictText.field(lines, 3, "larger")));
+    Hash otherRoot = StrictText.hash(StrictText.field(lines, 4, "root"));
     List<Hash> proof = new ArrayList<>();
     for (int i = 5; i < lines.size(); i++) {
-      proof.add(Text.hash(Text.field(lines, i, "proof")));
+      proof.add(StrictText.hash(StrictText.field(lines, i, "proof")));
     }
     return new ForkEvidence(context, smaller, larger, otherRoot, proof);
   }
 
   private static List<String> lines(byte[] file) {
-    List<String> lines = Text.lines(file, MAX_BYTES, "the evidence");
+    List<String> lines = StrictText.lines(file, MAX_BYTES, "the evidence");
     if (!lines.getFirst().equals(HEADER)) {
       throw new IllegalArgumentException("an evidence file starts with " + HEADER);
     }

@@ -9,11 +9,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public final class HeadSigner {
   private final String origin;
   private final int replica;
-  private final SigningKey log;
-  private final SigningKey cosigner;
+  private final Ed25519SecretKey log;
+  private final Ed25519SecretKey cosigner;
 
   /** Refuses keys that are not the ones that the policy lists for {@code replica}. */
-  public HeadSigner(Policy policy, int replica, SigningKey log, SigningKey cosigner) {
+  public HeadSigner(Policy policy, int replica, Ed25519SecretKey log, Ed25519SecretKey cosigner) {
     if (!policy
         .keys(replica)
         .equals(new ReplicaKeys(log.verifyingKey(), cosigner.verifyingKey()))) {

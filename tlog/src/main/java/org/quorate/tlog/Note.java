@@ -23,7 +23,7 @@ record Note(String origin, TreeHead head, List<Signature> signatures) {
   }
 
   static Note parse(byte[] note) {
-    List<String> lines = Text.lines(note, SignedHead.MAX_BYTES, "the checkpoint");
+    List<String> lines = StrictText.lines(note, SignedHead.MAX_BYTES, "the checkpoint");
     if (lines.size() < TEXT_LINES + 2 || !lines.get(TEXT_LINES).isEmpty()) {
       throw new IllegalArgumentException(
           "a checkpoint is an origin, a size, a root, an empty line and signatures");
@@ -39,7 +39,7 @@ record Note(String origin, TreeHead head, List<Signature> signatures) {
     }
     return new Note(
         lines.get(0),
-        new TreeHead(Text.decimal(lines.get(1)), Text.hash(lines.get(2))),
+        new TreeHead(StrictText.decimal(lines.get(1)), StrictText.hash(lines.get(2))),
         signatures);
   }
 
@@ -50,7 +50,7 @@ record Note(String origin, TreeHead head, List<Signature> signatures) {
     }
     String name = line.substring(SIGNATURE_MARK.length(), space);
     NoteKey.requireName(name);
-    byte[] tagged = Text.fromBase64(line.substring(space + 1));
+    byte[] tagged = StrictText.fromBase64(line.substring(space + 1));
     if (tagged.length <= NoteKey.ID_BYTES) {
       throw new IllegalArgumentException("the checkpoint has an empty signature");
     }

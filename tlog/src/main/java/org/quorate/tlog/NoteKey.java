@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 
 /** A named key of c2sp.org/signed-note, and the replica that holds it. */
-record NoteKey(String name, Type type, VerifyingKey key, int id, int replica) {
+record NoteKey(String name, Type type, Ed25519PublicKey key, int id, int replica) {
   /** Bytes in a key id. */
   static final int ID_BYTES = Integer.BYTES;
 
@@ -26,7 +26,7 @@ record NoteKey(String name, Type type, VerifyingKey key, int id, int replica) {
     }
   }
 
-  static NoteKey of(String name, Type type, VerifyingKey key, int replica) {
+  static NoteKey of(String name, Type type, Ed25519PublicKey key, int replica) {
     requireName(name);
     MessageDigest digest = Sha256.digest();
     digest.update((name + "\n").getBytes(UTF_8));
@@ -47,14 +47,14 @@ record NoteKey(String name, Type type, VerifyingKey key, int id, int replica) {
   String vkey() {
     byte[] material = key.bytes();
     byte[] typed = ByteBuffer.allocate(1 + material.length).put(type.code).put(material).array();
-    return name + "+" + HexFormat.of().toHexDigits(id) + "+" + Text.base64(typed);
+    return name + "+" + HexFormat.of().toHexDigits(id) + "+" + StrictText.base64(typed);
   }
 
   /** The line that carries this key's signature in a note. */
   String line(byte[] signature) {
     byte[] tagged =
         ByteBuffer.allocate(ID_BYTES + signature.length).putInt(id).put(signature).array();
-    return Note.SIGNATURE_MARK + name + " " + Text.base64(tagged) + "\n";
+    return Note.SIGNATURE_MARK + name + " " + StrictText.base64(tagged) + "\n";
   }
 
   /** Whether the bytes after the key id are this key's signature on the note text. */

@@ -44,7 +44,7 @@ public final class Policy {
     this.cosigners = new ArrayList<>();
     this.byName = new HashMap<>();
     this.cache = new SignatureCache(origin, SignatureCache.SLOTS);
-    Set<VerifyingKey> seen = new HashSet<>();
+    Set<Ed25519PublicKey> seen = new HashSet<>();
     for (int replica = 1; replica <= replicas.size(); replica++) {
       ReplicaKeys keys = replicas.get(replica - 1);
       logs.add(NoteKey.of(origin, NoteKey.Type.LOG, keys.log(), replica));
@@ -213,7 +213,7 @@ public final class Policy {
 
   /** Reads exactly the files that {@link #encode} writes, not the whole tlog-policy language. */
   public static Policy parse(byte[] file) {
-    List<String> lines = Text.lines(file, MAX_BYTES, "the policy");
+    List<String> lines = StrictText.lines(file, MAX_BYTES, "the policy");
     int count = (lines.size() - 2) / 2;
     if (count < 1 || count > MAX_REPLICAS) {
       throw new IllegalArgumentException("the policy must list 1 to " + MAX_REPLICAS + " replicas");
@@ -222,21 +222,22 @@ public final class Policy {
     for (int i = 0; i < count; i++) {
       replicas.add(
           new ReplicaKeys(
-              keyOf(Text.field(lines, i, "log")), keyOf(Text.field(lines, count + i, "witness"))));
+              keyOf(StrictText.field(lines, i, "log")),
+              keyOf(StrictText.field(lines, count + i, "witness"))));
     }
-    Policy policy = of(Text.field(lines, 0, "log").split("\\+", 2)[0], replicas);
+    Policy policy = of(StrictText.field(lines, 0, "log").split("\\+", 2)[0], replicas);
     if (!Arrays.equals(policy.encode(), file)) {
       throw new IllegalArgumentException("the policy is not in the form that Quorate writes");
     }
     return policy;
   }
 
-  private static VerifyingKey keyOf(String vkey) {
+  private static Ed25519PublicKey keyOf(String vkey) {
     String[] parts = vkey.split("\\+", 3);
-    byte[] typed = parts.length == 3 ? Text.fromBase64(parts[2]) : new byte[0];
+    byte[] typed = parts.length == 3 ? StrictText.fromBase64(parts[2]) : new byte[0];
     if (typed.length == 0) {
       throw new IllegalArgumentException("the policy holds a malformed key");
     }
-    return VerifyingKey.of(Arrays.copyOfRange(typed, 1, typed.length));
+    return Ed25519PublicKey.of(Arrays.copyOfRange(typed, 1, typed.length));
   }
 }

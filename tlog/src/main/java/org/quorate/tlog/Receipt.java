@@ -44,15 +44,15 @@ public record Receipt(long index, List<Hash> path, SignedHead head) {
    */
   public static Receipt verify(byte[] text, Hash leaf, Policy policy) {
     int end = endOfPath(text);
-    List<String> lines = Text.lines(Arrays.copyOf(text, end), MAX_PATH_BYTES, "the receipt");
+    List<String> lines = StrictText.lines(Arrays.copyOf(text, end), MAX_PATH_BYTES, "the receipt");
     if (!lines.getFirst().equals(HEADER)) {
       throw new IllegalArgumentException("a receipt starts with " + HEADER);
     }
     // The optional extra line is not authenticated, so it is skipped.
     int at = lines.size() > 1 && lines.get(1).startsWith("extra ") ? 2 : 1;
-    long index = Text.decimal(Text.field(lines, at, "index"));
+    long index = StrictText.decimal(StrictText.field(lines, at, "index"));
     List<Hash> path = new ArrayList<>();
-    lines.subList(at + 1, lines.size()).forEach(line -> path.add(Text.hash(line)));
+    lines.subList(at + 1, lines.size()).forEach(line -> path.add(StrictText.hash(line)));
     SignedHead head = policy.verify(Arrays.copyOfRange(text, end + 1, text.length));
     Merkle.checkInclusion(head.head(), index, leaf, path);
     return new Receipt(index, path, head);

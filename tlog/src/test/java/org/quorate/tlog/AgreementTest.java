@@ -42,7 +42,7 @@ class AgreementTest {
   private final String body = Note.text(log.policy.origin(), head);
   private final byte[] entry = TestLog.entry("entry", 2);
   private final byte[] honest = receipt(log.signature(head, 3));
-  private final SigningKey third = TestLog.cosignerKey(3);
+  private final Ed25519SecretKey third = TestLog.cosignerKey(3);
   private final List<Case> cases = new ArrayList<>();
 
   @Test
@@ -51,7 +51,7 @@ class AgreementTest {
     addSpellings();
     addMutations();
     List<String> lines = new ArrayList<>();
-    lines.add("policy " + Text.base64(log.policy.encode()) + " " + Text.base64(entry));
+    lines.add("policy " + StrictText.base64(log.policy.encode()) + " " + StrictText.base64(entry));
     for (Case each : cases) {
       assertEquals(each.valid(), accepts(each.receipt()), each.name());
       lines.add(
@@ -60,7 +60,7 @@ class AgreementTest {
               each.valid() ? "accept" : "refuse",
               each.part(),
               each.name(),
-              Text.base64(each.receipt())));
+              StrictText.base64(each.receipt())));
     }
     if (Boolean.getBoolean("quorate.vectors.write")) {
       Files.write(FILE, lines);
@@ -87,7 +87,7 @@ class AgreementTest {
     Random random = new Random(8);
     int accepted = 0;
     for (int i = 0; i < 240; i++) {
-      SigningKey key = TestLog.logKey(i / 4);
+      Ed25519SecretKey key = TestLog.logKey(i / 4);
       byte[] message = new byte[random.nextInt(200)];
       random.nextBytes(message);
       byte[] signature =
@@ -225,7 +225,7 @@ class AgreementTest {
     }
   }
 
-  static boolean jdkAccepts(SigningKey key, byte[] message, byte[] signature)
+  static boolean jdkAccepts(Ed25519SecretKey key, byte[] message, byte[] signature)
       throws GeneralSecurityException {
     byte[] spki = HexFormat.of().parseHex("302a300506032b6570032100" + key.verifyingKey());
     Signature jdk = Signature.getInstance("Ed25519");

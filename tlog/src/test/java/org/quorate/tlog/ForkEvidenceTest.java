@@ -47,8 +47,8 @@ class ForkEvidenceTest {
           String file =
               "quorate/fork-evidence@v1\ncontext \nsmaller %s\nlarger %s\nroot %s\n%s"
                   .formatted(
-                      Text.base64(smaller.note()),
-                      Text.base64(larger.note()),
+                      StrictText.base64(smaller.note()),
+                      StrictText.base64(larger.note()),
                       rootFrom.root(small).base64(),
                       proofFrom.consistency(small, SIZE).stream()
                           .map(hash -> "proof " + hash.base64() + "\n")

@@ -54,17 +54,17 @@ final class OddSigner {
   private OddSigner() {}
 
   /** Signs with R = nonce B + torsion T, where T has order 8. */
-  static byte[] sign(SigningKey key, byte[] message, int nonce, int torsion) {
+  static byte[] sign(Ed25519SecretKey key, byte[] message, int nonce, int torsion) {
     Affine r = BASE.times(nonce).plus(ORDER_EIGHT.times(torsion));
     return sign(key, message, nonce, bytes(r.x.testBit(0) ? r.y.setBit(255) : r.y));
   }
 
   /** Signs with the neutral point as R, in an encoding that is not the canonical one. */
-  static byte[] signWithOddNeutral(SigningKey key, byte[] message, boolean signBit) {
+  static byte[] signWithOddNeutral(Ed25519SecretKey key, byte[] message, boolean signBit) {
     return sign(key, message, 0, bytes(signBit ? ONE.setBit(255) : P.add(ONE)));
   }
 
-  private static byte[] sign(SigningKey key, byte[] message, int nonce, byte[] r) {
+  private static byte[] sign(Ed25519SecretKey key, byte[] message, int nonce, byte[] r) {
     byte[] expanded = Arrays.copyOf(new SHA512.Digest().digest(key.exportSeed()), 32);
     BigInteger secret = number(expanded).shiftRight(3).shiftLeft(3).clearBit(255).setBit(254);
     byte[] hashed = Arrays.concatenate(r, key.verifyingKey().bytes(), message);

@@ -82,7 +82,8 @@ class PolicyTest {
             TestLog.cosignerKey(1), "cosignature/v1\ntime 1800000000\n" + text, lines.get(5)));
   }
 
-  private static boolean jdkAccepts(SigningKey key, String message, String line) throws Exception {
+  private static boolean jdkAccepts(Ed25519SecretKey key, String message, String line)
+      throws Exception {
 
     byte[] blob = Base64.getDecoder().decode(line.substring(line.lastIndexOf(' ') + 1));
     return AgreementTest.jdkAccepts(
@@ -102,7 +103,7 @@ class PolicyTest {
     assertThrows(
         IllegalArgumentException.class,
         () -> Policy.of("o", List.of(policy.keys(1), policy.keys(1))));
-    assertThrows(IllegalArgumentException.class, () -> VerifyingKey.of(new byte[32]));
+    assertThrows(IllegalArgumentException.class, () -> Ed25519PublicKey.of(new byte[32]));
     assertThrows(
         IllegalArgumentException.class,
         () -> new HeadSigner(policy, 2, TestLog.logKey(1), TestLog.cosignerKey(1)));

@@ -25,12 +25,12 @@ final class TestLog {
     policy = Policy.of(origin, keys);
   }
 
-  static SigningKey logKey(int replica) {
-    return SigningKey.fromSeed(Merkle.leaf(entry("log", replica)).bytes());
+  static Ed25519SecretKey logKey(int replica) {
+    return Ed25519SecretKey.fromSeed(Merkle.leaf(entry("log", replica)).bytes());
   }
 
-  static SigningKey cosignerKey(int replica) {
-    return SigningKey.fromSeed(Merkle.leaf(entry("cosigner", replica)).bytes());
+  static Ed25519SecretKey cosignerKey(int replica) {
+    return Ed25519SecretKey.fromSeed(Merkle.leaf(entry("cosigner", replica)).bytes());
   }
 
   static byte[] entry(String history, long index) {

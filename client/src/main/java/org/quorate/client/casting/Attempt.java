@@ -10,13 +10,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.casting.Counters.Event;
+import org.quorate.client.casting.ClientTotals.Event;
 import org.quorate.client.casting.SealerLine.NoReply;
 import org.quorate.client.casting.SessionTiming.Overdue;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.OpenRequest;
@@ -76,10 +76,10 @@ final class Attempt {
     }
   }
 
-  private final Parts parts;
+  private final ClientParts parts;
   private final Parameters parameters;
-  private final Curve curve;
-  private final Member member;
+  private final VoterArithmetic curve;
+  private final MemberState member;
   private final Suspicions suspicions;
   private final Progress progress;
   private final SealerLine line;
@@ -95,7 +95,7 @@ final class Attempt {
   private int standbySlots;
   private int clearSlots;
 
-  Attempt(Parts parts, Member member, int sealer, Endpoint server, Progress progress) {
+  Attempt(ClientParts parts, MemberState member, int sealer, Endpoint server, Progress progress) {
     this.parts = parts;
     this.parameters = parts.manifest().parameters();
     this.curve = parts.curve();
@@ -147,7 +147,7 @@ final class Attempt {
     OpenRequest open = new OpenRequest(member.nextStamp(), member.pass(line.sealer), order);
     byte[] reply = queue(line.step("/open", step(curve.open, open)), overdueFor(order));
     hello = hello == NO_HELLO ? line.took() : hello;
-    Delivery delivery = decode(BoothRequest.Step.OPEN, reply);
+    Delivery delivery = decode(CastingRequest.Step.OPEN, reply);
     if (delivery == null) {
       throw sealerFailed();
     }
@@ -276,7 +276,7 @@ final class Attempt {
         step(curve.requestMasks, Map.of(line.sealer, order)).getOrDefault(line.sealer, NONE);
     byte[] reply = line.insist(line.step("/mask", request), overdueFor(order));
     progress.reached(Stage.OPENED);
-    Delivery delivery = decode(BoothRequest.Step.MASK, reply);
+    Delivery delivery = decode(CastingRequest.Step.MASK, reply);
     return delivery != null ? delivery : new Delivery(NONE, new TreeMap<>(), NONE);
   }
 
@@ -328,7 +328,7 @@ final class Attempt {
         : SessionTiming.forSealer(known);
   }
 
-  private @Nullable Delivery decode(BoothRequest.Step step, byte[] reply) {
+  private @Nullable Delivery decode(CastingRequest.Step step, byte[] reply) {
     try {
       return Delivery.decode(parameters, step, reply);
     } catch (IllegalArgumentException malformed) {
@@ -336,7 +336,7 @@ final class Attempt {
     }
   }
 
-  private <I, O> O step(Curve.SessionStep<I, O> operation, I input)
+  private <I, O> O step(VoterArithmetic.SessionStep<I, O> operation, I input)
       throws InterruptedException, Spoiled {
     Step<O> step = operation.run(session, input);
     if (step.ok()) {

@@ -5,15 +5,15 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.quorate.client.casting.Counters.Event;
+import org.quorate.client.casting.ClientTotals.Event;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.protocol.Credential;
 
 /** One member's way to a ballot: round after round of attempts, for as long as it takes. */
 final class BallotMaker {
-  private final Parts parts;
-  private final Member member;
+  private final ClientParts parts;
+  private final MemberState member;
   private final Consumer<Verdict> onVoted;
   private final AtomicBoolean lookedUp = new AtomicBoolean();
 
@@ -23,7 +23,7 @@ final class BallotMaker {
    * @param onVoted is told if a look-up finds her earlier ballot while she reads
    */
   BallotMaker(
-      Parts parts,
+      ClientParts parts,
       Credential credential,
       Intent intent,
       Observer observer,
@@ -32,7 +32,7 @@ final class BallotMaker {
     this.parts = parts;
     this.onVoted = onVoted;
     long began = System.nanoTime();
-    member = new Member(parts, parts.curve().admit(credential), intent, observer);
+    member = new MemberState(parts, parts.curve().admit(credential), intent, observer);
     parts.counters().time(Event.ENTER_US, began);
   }
 
@@ -40,7 +40,7 @@ final class BallotMaker {
   Prepared make() throws InterruptedException {
     long began = System.nanoTime();
     for (int failures = 1; ; failures++) {
-      Round round = new Round(parts, member, this::lookUp);
+      SealerFailover round = new SealerFailover(parts, member, this::lookUp);
       Optional<Attempt.Made> made = run(round);
       if (made.isPresent()) {
         parts.rounds().succeeded();
@@ -51,7 +51,7 @@ final class BallotMaker {
       }
       parts.counters().count(Event.ROUNDS_FAILED);
       long now = System.nanoTime();
-      long resume = now + Timing.afterFailure(failures, Duration.ZERO, now - began);
+      long resume = now + RetryTiming.afterFailure(failures, Duration.ZERO, now - began);
       // Authorities refuse or vanish after the close, and only the board can prove that.
       Optional<Verdict> verdict =
           asksBoard(round, failures) ? parts.board().glance(member.index()) : Optional.empty();
@@ -64,13 +64,13 @@ final class BallotMaker {
       TimeUnit.NANOSECONDS.sleep(resume - System.nanoTime());
       for (int looks = 1; !parts.rounds().trySpend(); looks++) {
         parts.counters().count(Event.RETRIES_HELD);
-        TimeUnit.NANOSECONDS.sleep(Timing.afterNoToken(looks));
+        TimeUnit.NANOSECONDS.sleep(RetryTiming.afterNoToken(looks));
       }
     }
   }
 
   /** At home a look-up takes several handshakes, which an overloaded election cannot spare. */
-  private boolean asksBoard(Round round, int failures) {
+  private boolean asksBoard(SealerFailover round, int failures) {
     if (!parts.setting().home()) {
       return failures > 1 || round.delay() != Observer.Delay.AUTHORITIES_BUSY;
     }
@@ -78,7 +78,7 @@ final class BallotMaker {
         || (Integer.bitCount(failures) == 1 && (failures >= 4 || !round.wasSlow()));
   }
 
-  private Optional<Attempt.Made> run(Round round) throws InterruptedException {
+  private Optional<Attempt.Made> run(SealerFailover round) throws InterruptedException {
     try {
       Optional<Attempt.Made> made = round.run();
       if (made.isEmpty()) {

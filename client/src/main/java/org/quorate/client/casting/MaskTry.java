@@ -11,13 +11,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.casting.Counters.Event;
-import org.quorate.client.casting.Mailbox.Letter;
+import org.quorate.client.casting.ClientTotals.Event;
+import org.quorate.client.casting.ReplyQueue.Letter;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.Blame;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskOrder;
@@ -49,9 +49,9 @@ final class MaskTry {
     }
   }
 
-  private final Parts parts;
+  private final ClientParts parts;
   private final Parameters parameters;
-  private final Member member;
+  private final MemberState member;
   private final VoterSession session;
   private final @Nullable UnwrapKey key;
 
@@ -62,10 +62,10 @@ final class MaskTry {
   private final Set<Integer> failed = new TreeSet<>();
   private final Map<Integer, Asked> asked = new HashMap<>();
   private final List<CompletableFuture<Response>> sent = new ArrayList<>();
-  private final Mailbox<Response> mail = new Mailbox<>();
+  private final ReplyQueue<Response> mail = new ReplyQueue<>();
 
   /** {@code key} unwraps the sealer's delivery. At home the direct replies are wrapped too. */
-  MaskTry(Parts parts, Member member, VoterSession session, @Nullable UnwrapKey key) {
+  MaskTry(ClientParts parts, MemberState member, VoterSession session, @Nullable UnwrapKey key) {
     this.parts = parts;
     this.parameters = parts.manifest().parameters();
     this.member = member;
@@ -260,7 +260,7 @@ final class MaskTry {
     try {
       return reply == null || reply.status() != 200
           ? null
-          : Delivery.decode(parameters, BoothRequest.Step.MASK, reply.body())
+          : Delivery.decode(parameters, CastingRequest.Step.MASK, reply.body())
               .notes()
               .get(letter.from());
     } catch (IllegalArgumentException malformed) {

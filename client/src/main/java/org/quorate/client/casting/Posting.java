@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
-import org.quorate.client.casting.Counters.Event;
-import org.quorate.client.casting.Mailbox.Letter;
+import org.quorate.client.casting.ClientTotals.Event;
+import org.quorate.client.casting.ReplyQueue.Letter;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -25,15 +25,15 @@ final class Posting {
 
   private final Manifest manifest;
   private final Network network;
-  private final Board board;
-  private final Counters counters;
+  private final BoardClient board;
+  private final ClientTotals counters;
 
   /** The ballot that its sealer will carry, once. */
   private final AtomicReference<Attempt.Made> relayable = new AtomicReference<>();
 
   private volatile CompletableFuture<?> comparison = CompletableFuture.completedFuture(true);
 
-  Posting(Manifest manifest, Network network, Board board, Counters counters) {
+  Posting(Manifest manifest, Network network, BoardClient board, ClientTotals counters) {
     this.manifest = manifest;
     this.network = network;
     this.board = board;
@@ -90,7 +90,7 @@ final class Posting {
       return Optional.empty();
     }
     long wait = SessionTiming.forRelayedPost(made.hello());
-    Mailbox<Response> mail = new Mailbox<>();
+    ReplyQueue<Response> mail = new ReplyQueue<>();
     mail.expect(
         0, network.send(made.sealer(), Request.post("/ballots", ballot), Duration.ofNanos(wait)));
     Letter<Response> letter = mail.next(System.nanoTime() + wait);

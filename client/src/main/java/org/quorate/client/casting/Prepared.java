@@ -1,6 +1,6 @@
 package org.quorate.client.casting;
 
-/** What a member holds when she leaves the booth. */
+/** What a member holds once her ballot is made. */
 public sealed interface Prepared {
 
   /** A finished ballot that she has verified herself. It is not cast until it has a receipt. */

@@ -60,6 +60,6 @@ final class Refusals {
         return Collections.min(turns);
       }
     }
-    return Timing.afterBusy(left, left >= threshold ? refusal.retryAfter() : Duration.ZERO);
+    return RetryTiming.afterBusy(left, left >= threshold ? refusal.retryAfter() : Duration.ZERO);
   }
 }

@@ -2,7 +2,7 @@ package org.quorate.client.casting;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.casting.Mailbox.Letter;
+import org.quorate.client.casting.ReplyQueue.Letter;
 import org.quorate.client.casting.SessionTiming.Overdue;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -26,12 +26,13 @@ final class SealerLine {
   final int sealer;
   final Endpoint server;
 
-  private final Parts parts;
-  private final Member member;
+  private final ClientParts parts;
+  private final MemberState member;
   private final Runnable onOverdue;
   private long took;
 
-  SealerLine(Parts parts, Member member, int sealer, Endpoint server, Runnable onOverdue) {
+  SealerLine(
+      ClientParts parts, MemberState member, int sealer, Endpoint server, Runnable onOverdue) {
     this.parts = parts;
     this.member = member;
     this.sealer = sealer;
@@ -71,7 +72,7 @@ final class SealerLine {
       overdue = overdue.atLeast(parts.servers().pace().silence());
     }
     boolean waiting = member.intent.isCast();
-    Mailbox<Object> mail = new Mailbox<>();
+    ReplyQueue<Object> mail = new ReplyQueue<>();
     mail.expect(REPLY, sent);
     if (!waiting) {
       mail.expect(CAST, member.intent.pressed());

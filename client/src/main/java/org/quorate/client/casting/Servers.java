@@ -21,18 +21,18 @@ final class Servers {
   private static final int MAX_RESENDS = 7;
 
   private final Directory network;
-  private final Window window = new Window();
+  private final SessionWindow window = new SessionWindow();
 
   /** Null at home, where there is no later voter to spare. */
   private final @Nullable SlowServers slow;
 
-  private final Pace pace;
+  private final MedianTime pace;
 
   Servers(Directory network) {
-    this(network, new SlowServers(), new Pace(SessionTiming.NEXT_SERVER));
+    this(network, new SlowServers(), new MedianTime(SessionTiming.NEXT_SERVER));
   }
 
-  private Servers(Directory network, @Nullable SlowServers slow, Pace pace) {
+  private Servers(Directory network, @Nullable SlowServers slow, MedianTime pace) {
     this.network = network;
     this.slow = slow;
     this.pace = pace;
@@ -40,7 +40,7 @@ final class Servers {
 
   /** For one member, on her own connections. */
   static Servers atHome(Directory network) {
-    return new Servers(network, null, new Pace(SessionTiming.NEXT_SERVER));
+    return new Servers(network, null, new MedianTime(SessionTiming.NEXT_SERVER));
   }
 
   /** Other connections, and the same measures. */
@@ -61,12 +61,12 @@ final class Servers {
     return response.status() == 503 || response.status() == 429;
   }
 
-  Window.Pass pass() {
+  SessionWindow.Pass pass() {
     return window.pass();
   }
 
   /** How long exchanges with authorities take here just now. */
-  Pace pace() {
+  MedianTime pace() {
     return pace;
   }
 
@@ -142,7 +142,7 @@ final class Servers {
             served.completeExceptionally(failure);
           } else if (isBusy(response) && resends < MAX_RESENDS) {
             network.after(
-                Duration.ofNanos(Timing.afterFailure(resends, response.retryAfter())),
+                Duration.ofNanos(RetryTiming.afterFailure(resends, response.retryAfter())),
                 () -> resend(to, request, timeout, served, resends + 1));
           } else {
             served.complete(response);

@@ -29,7 +29,7 @@ import org.quorate.tlog.ForkEvidence;
  * {@link #atHome} gives a member her own.
  */
 public final class VotingClient implements AutoCloseable {
-  private final Parts parts;
+  private final ClientParts parts;
   private final Set<CompletableFuture<?>> running;
   private final AtomicBoolean closed;
 
@@ -45,16 +45,16 @@ public final class VotingClient implements AutoCloseable {
 
   /**
    * For recording a transcript: draws the voters' choices, once at each commit, from a thread-safe
-   * generator. Whoever knows its output and a ballot's booth messages can read the answers.
+   * generator. Whoever knows its output and a ballot's casting messages can read the answers.
    */
   public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
     this(
-        Parts.ofBooth(manifest, network, new Curve(manifest, threads, choices)),
+        ClientParts.ofBooth(manifest, network, new VoterArithmetic(manifest, threads, choices)),
         ConcurrentHashMap.newKeySet(),
         new AtomicBoolean());
   }
 
-  private VotingClient(Parts parts, Set<CompletableFuture<?>> running, AtomicBoolean closed) {
+  private VotingClient(ClientParts parts, Set<CompletableFuture<?>> running, AtomicBoolean closed) {
     this.parts = parts;
     this.running = running;
     this.closed = closed;
@@ -78,7 +78,7 @@ public final class VotingClient implements AutoCloseable {
    */
   public VotingClient atHome(Network own, Route route, Duration roundTrip) {
     long known = Math.min(roundTrip.toNanos(), SessionTiming.LONGEST_ROUND_TRIP);
-    Setting home = new Setting(true, route == Route.RELAY, known);
+    VoterSetting home = new VoterSetting(true, route == Route.RELAY, known);
     return new VotingClient(parts.apart(own, home), running, closed);
   }
 
@@ -203,7 +203,7 @@ public final class VotingClient implements AutoCloseable {
   private Verdict postFirst(int member, byte[] ballot, int preferred) throws InterruptedException {
     long began = System.nanoTime();
     Verdict verdict = parts.posting().post(member, ballot, parts.board().firstChoice(preferred));
-    parts.counters().time(Counters.Event.POST_US, began);
+    parts.counters().time(ClientTotals.Event.POST_US, began);
     return verdict;
   }
 

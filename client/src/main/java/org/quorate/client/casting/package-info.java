@@ -1,2 +1,2 @@
-/** The member's client and the booth. */
+/** The member's client, at home or in a booth. */
 package org.quorate.client.casting;

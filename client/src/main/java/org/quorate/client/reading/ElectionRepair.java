@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.quorate.base.Chore;
+import org.quorate.base.RepeatedTask;
 import org.quorate.election.Column;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Health;
@@ -28,7 +28,7 @@ public final class ElectionRepair implements AutoCloseable {
   private final ElectionFolder election;
   private final List<Column> columns;
   private final PublicRecord copies;
-  private final List<Chore> chores;
+  private final List<RepeatedTask> chores;
 
   /** Starts at once. The network stays the caller's. */
   public ElectionRepair(ElectionFolder election, Network network, Consumer<Throwable> onFatal) {
@@ -45,8 +45,8 @@ public final class ElectionRepair implements AutoCloseable {
                 .toList());
     chores =
         List.of(
-            Chore.scrub("scrub-election", this::scrub, onFatal),
-            new Chore("repair-election", REPAIR_EVERY, this::repair, onFatal));
+            RepeatedTask.scrub("scrub-election", this::scrub, onFatal),
+            new RepeatedTask("repair-election", REPAIR_EVERY, this::repair, onFatal));
   }
 
   public Health health() {
@@ -105,7 +105,7 @@ public final class ElectionRepair implements AutoCloseable {
 
   @Override
   public void close() {
-    chores.forEach(Chore::close);
+    chores.forEach(RepeatedTask::close);
     copies.close();
   }
 }

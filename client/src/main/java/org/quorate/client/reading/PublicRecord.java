@@ -61,7 +61,7 @@ public final class PublicRecord implements AutoCloseable {
     T ask(RecordSource source) throws IOException;
   }
 
-  private final List<Standing> sources;
+  private final List<SourceHealth> sources;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final DownloadWindow window = new DownloadWindow();
@@ -71,7 +71,7 @@ public final class PublicRecord implements AutoCloseable {
     if (sources.isEmpty()) {
       throw new IllegalArgumentException("a record needs a source");
     }
-    this.sources = sources.stream().map(Standing::new).toList();
+    this.sources = sources.stream().map(SourceHealth::new).toList();
   }
 
   public static PublicRecord of(List<? extends RecordSource> sources) {
@@ -161,7 +161,7 @@ public final class PublicRecord implements AutoCloseable {
     if (localFolder().isPresent() || entries <= FEW_ENTRIES) {
       return ask(question);
     }
-    List<Standing> order = inTurn();
+    List<SourceHealth> order = inTurn();
     order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
     List<Future<T>> asked = new ArrayList<>();
     try (DownloadWindow.Slot slot = window.enter(bundle)) {
@@ -201,7 +201,7 @@ public final class PublicRecord implements AutoCloseable {
   }
 
   private interface Attempt<T> {
-    T at(Standing source) throws IOException;
+    T at(SourceHealth source) throws IOException;
   }
 
   /** Waits for any answer, and gives null once the source that was asked last is late. */
@@ -211,7 +211,7 @@ public final class PublicRecord implements AutoCloseable {
   }
 
   private <T> T hedged(
-      List<Standing> untried, Attempt<T> attempt, Wait<T> wait, List<Future<T>> asked)
+      List<SourceHealth> untried, Attempt<T> attempt, Wait<T> wait, List<Future<T>> asked)
       throws IOException {
     CompletionService<T> answers = new ExecutorCompletionService<>(threads);
     IOException failure = null;
@@ -221,7 +221,7 @@ public final class PublicRecord implements AutoCloseable {
         if (untried.isEmpty()) {
           done = answers.take();
         } else {
-          Standing next = takeBest(untried);
+          SourceHealth next = takeBest(untried);
           asked.add(answers.submit(() -> attempt.at(next)));
           pending++;
           done = wait.on(next.source, answers);
@@ -247,7 +247,7 @@ public final class PublicRecord implements AutoCloseable {
 
   /** As {@link #ask}, but one source at a time on this thread: for long downloads. */
   public <T> T askInTurn(Question<T> question) throws IOException {
-    List<Standing> untried = inTurn();
+    List<SourceHealth> untried = inTurn();
     IOException failure = null;
     while (!untried.isEmpty()) {
       try {
@@ -264,14 +264,14 @@ public final class PublicRecord implements AutoCloseable {
     return threads;
   }
 
-  private List<Standing> inTurn() {
-    List<Standing> order = new ArrayList<>(sources);
+  private List<SourceHealth> inTurn() {
+    List<SourceHealth> order = new ArrayList<>(sources);
     Collections.rotate(order, -Math.floorMod(turn.getAndIncrement(), order.size()));
     return order;
   }
 
   /** Removes the first source that is not resting, or the first of all if they all are. */
-  private static Standing takeBest(List<Standing> untried) {
+  private static SourceHealth takeBest(List<SourceHealth> untried) {
     for (int i = 0; i < untried.size(); i++) {
       if (untried.get(i).claim()) {
         return untried.remove(i);
@@ -280,7 +280,7 @@ public final class PublicRecord implements AutoCloseable {
     return untried.removeFirst();
   }
 
-  private <T> T timed(Standing standing, Question<T> question) throws IOException {
+  private <T> T timed(SourceHealth standing, Question<T> question) throws IOException {
     long start = System.nanoTime();
     T answer = judged(standing, question);
     long took = Math.min(System.nanoTime() - start, MOST_PATIENCE.toNanos());
@@ -288,7 +288,7 @@ public final class PublicRecord implements AutoCloseable {
     return answer;
   }
 
-  private static <T> T judged(Standing standing, Question<T> question) throws IOException {
+  private static <T> T judged(SourceHealth standing, Question<T> question) throws IOException {
     try {
       T answer = question.ask(standing.source);
       standing.succeeded();

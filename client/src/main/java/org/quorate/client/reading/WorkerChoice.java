@@ -18,7 +18,8 @@ import org.quorate.protocol.Definition;
 
 /**
  * What one client has learnt from its posts about which of the board's workers are quick, and so
- * where the next post goes. Under load that is a quick worker whom the {@link Rota} has on duty.
+ * where the next post goes. Under load that is a quick worker whom the {@link DutyRota} has on
+ * duty.
  *
  * <p>A post is <em>overtaken</em> when one that was sent well after it has its receipt. That shows
  * a slow worker within about two usual waits, and shows nothing when the whole board stalls, which
@@ -78,7 +79,7 @@ public final class WorkerChoice {
   private final IntFunction<List<Endpoint>> listed;
   private final Network network;
   private final LongSupplier nanos;
-  private final Rota rota;
+  private final DutyRota rota;
 
   /** In the rota's order, or empty if that must be worked out again. */
   private final List<Worker> everyWorker = new ArrayList<>();
@@ -117,7 +118,7 @@ public final class WorkerChoice {
       Network network,
       LongSupplier nanos,
       LongSupplier wallMillis) {
-    rota = new Rota(wallMillis);
+    rota = new DutyRota(wallMillis);
     this.listed = listed;
     this.network = network;
     this.nanos = nanos;

@@ -26,7 +26,7 @@ import org.quorate.client.casting.FakeCluster.Call;
 import org.quorate.client.casting.Observer.Delay;
 import org.quorate.group.Scalar;
 import org.quorate.net.Response;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskNote;
@@ -122,7 +122,7 @@ class BoothTest extends ClientFixture {
 
   @Test
   void hedgesWaitLongerOnlyWhileMostExchangesAreSlow() {
-    Pace pace = new Pace(SessionTiming.NEXT_SERVER);
+    MedianTime pace = new MedianTime(SessionTiming.NEXT_SERVER);
     long second = Duration.ofSeconds(1).toNanos();
     for (int i = 0; i < 700; i++) {
       pace.took(i % 7 < 3 ? 60 * second : second / 100);
@@ -269,8 +269,8 @@ class BoothTest extends ClientFixture {
         call.toAuthority() && dead.contains(call.node()) ? FakeCluster.dead() : honest.get().now();
   }
 
-  private BoothRequest decode(Call call) {
-    return BoothRequest.decode(parameters, call.request().body());
+  private CastingRequest decode(Call call) {
+    return CastingRequest.decode(parameters, call.request().body());
   }
 
   private int memberOf(Call call) {

@@ -14,7 +14,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.Authentic;
 import org.quorate.protocol.Authenticator;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskIssuer;
 import org.quorate.protocol.MaskJob;
@@ -64,7 +64,7 @@ final class FakeAuthority {
       MaskJob job = RelayFrame.decode(parameters, http.body()).jobs().getFirst();
       return Response.ok(note(job));
     }
-    BoothRequest request = BoothRequest.decode(parameters, http.body());
+    CastingRequest request = CastingRequest.decode(parameters, http.body());
     Authentic authentic = authenticator.authenticate(List.of(request)).getFirst().value();
     return Response.ok(
         switch (request.step()) {

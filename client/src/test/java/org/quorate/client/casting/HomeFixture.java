@@ -14,7 +14,7 @@ import org.quorate.client.casting.FakeCluster.Call;
 import org.quorate.lab.fixture.memory.Coalition;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 
 /** A member at home, on a link so long that a busy test machine makes no reply overdue. */
 abstract class HomeFixture extends ClientFixture {
@@ -65,8 +65,8 @@ abstract class HomeFixture extends ClientFixture {
     }
   }
 
-  BoothRequest decode(Call call) {
-    return BoothRequest.decode(parameters, call.request().body());
+  CastingRequest decode(Call call) {
+    return CastingRequest.decode(parameters, call.request().body());
   }
 
   /** What all the authorities together read in a ballot. */

@@ -18,15 +18,15 @@ class OutageTest extends ClientFixture {
     int replicas = election.manifest.definition().replicas().size();
     RetryBudget budget = new RetryBudget(() -> 0);
     try (ForkWatch forks = new ForkWatch(election.manifest, cluster)) {
-      Board board =
-          new Board(
+      BoardClient board =
+          new BoardClient(
               election.manifest,
               election.manifest.policy(),
               cluster,
               forks,
               WorkerChoice.of(election.manifest.definition(), cluster),
               budget,
-              new Counters());
+              new ClientTotals());
       assertEquals(Optional.empty(), board.glance(0));
       assertEquals(replicas, cluster.calls.size());
 

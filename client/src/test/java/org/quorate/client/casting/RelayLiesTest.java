@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.group.Scalar;
 import org.quorate.net.Response;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskReply;
 import org.quorate.protocol.Slot;
@@ -59,7 +59,8 @@ class RelayLiesTest extends HomeFixture {
           if (!call.is("/open")) {
             return honest.get().now();
           }
-          Delivery real = Delivery.decode(parameters, BoothRequest.Step.OPEN, honest.get().body());
+          Delivery real =
+              Delivery.decode(parameters, CastingRequest.Step.OPEN, honest.get().body());
           return Response.ok(real.withNotes(meddling.change.apply(real.notes())).encode()).now();
         };
     assertEquals(7, slots(receipt(arrive(0)), Slot.Kind.FRESH).size());

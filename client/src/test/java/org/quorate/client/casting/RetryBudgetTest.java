@@ -30,7 +30,7 @@ class RetryBudgetTest {
   }
 
   private static Duration pauseAfter(Duration waited) {
-    return Duration.ofNanos(Timing.afterFailure(1000, Duration.ofDays(1), waited.toNanos()));
+    return Duration.ofNanos(RetryTiming.afterFailure(1000, Duration.ofDays(1), waited.toNanos()));
   }
 
   private int spendAll() {

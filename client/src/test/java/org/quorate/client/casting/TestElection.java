@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.group.SigningKey;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -17,10 +18,10 @@ import org.quorate.protocol.Roll;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.StandbyTable;
 import org.quorate.protocol.Terms;
+import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
-import org.quorate.tlog.SigningKey;
 
 /**
  * Seven authorities and seven replicas, with all their secrets. Authority j is at {@code aJ:1} and
@@ -48,7 +49,7 @@ public final class TestElection implements PublicFiles {
   TestElection(int version) {
     List<Definition.Authority> authorities = new ArrayList<>();
     List<Definition.Replica> replicas = new ArrayList<>();
-    List<SigningKey> noteKeys = new ArrayList<>();
+    List<Ed25519SecretKey> noteKeys = new ArrayList<>();
     for (int n = 1; n <= 7; n++) {
       secrets.add(AuthoritySecrets.generate());
       String address = "a" + n + ":1";
@@ -59,13 +60,13 @@ public final class TestElection implements PublicFiles {
               filled(n),
               n == 7 ? List.of(address, "a7:2") : List.of(address),
               address));
-      SigningKey log = SigningKey.generate();
-      SigningKey cosigner = SigningKey.generate();
+      Ed25519SecretKey log = Ed25519SecretKey.generate();
+      Ed25519SecretKey cosigner = Ed25519SecretKey.generate();
       noteKeys.addAll(List.of(log, cosigner));
       replicas.add(
           new Definition.Replica(
               "Replica " + n,
-              org.quorate.group.SigningKey.generate().verifyingKey().encode(),
+              SigningKey.generate().verifyingKey().encode(),
               log.verifyingKey().bytes(),
               cosigner.verifyingKey().bytes(),
               filled(10 + n),

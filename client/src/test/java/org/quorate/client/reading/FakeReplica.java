@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.quorate.base.Futures;
+import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
@@ -20,7 +21,6 @@ import org.quorate.tlog.MerkleTree;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.ReplicaKeys;
 import org.quorate.tlog.SignedHead;
-import org.quorate.tlog.SigningKey;
 import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
 
@@ -58,8 +58,8 @@ final class FakeReplica implements RecordSource {
     return new FakeReplica(forkAt).show(size, signers);
   }
 
-  private static SigningKey key(int number) {
-    return SigningKey.fromSeed(Merkle.leaf(new byte[] {(byte) number}).bytes());
+  private static Ed25519SecretKey key(int number) {
+    return Ed25519SecretKey.fromSeed(Merkle.leaf(new byte[] {(byte) number}).bytes());
   }
 
   FakeReplica show(long size, int... signers) {

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.quorate.cli.Main;
 import org.quorate.lab.drill.Folders;
-import org.quorate.lab.drill.Miniature;
+import org.quorate.lab.drill.InProcessElection;
 
 /** Loads the classes that a restarting node needs. scripts/list-classes has the JVM list them. */
 public final class ClassTour {
@@ -20,7 +20,7 @@ public final class ClassTour {
     Path work = Files.createTempDirectory("quorate-class-tour");
     int status = 1;
     try {
-      System.out.println("receipts: " + Miniature.play(work));
+      System.out.println("receipts: " + InProcessElection.play(work));
       status = 0;
     } catch (Exception e) {
       System.err.println("the miniature election failed: " + e);

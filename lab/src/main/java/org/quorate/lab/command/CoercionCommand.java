@@ -16,15 +16,15 @@ import org.quorate.election.SmallFile;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Answers;
-import org.quorate.lab.fixture.memory.Booth;
+import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.lab.fixture.memory.Coercer;
 import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Forger;
 import org.quorate.lab.fixture.memory.Program;
-import org.quorate.lab.fixture.memory.Recorder;
 import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.lab.fixture.memory.RehearsalBooth;
+import org.quorate.lab.fixture.memory.RehearsalChannel;
 import org.quorate.lab.fixture.memory.Transcript;
+import org.quorate.lab.fixture.memory.TranscriptRecorder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.AnswerText;
@@ -197,10 +197,10 @@ final class CoercionCommand implements Callable<Integer> {
         return cast(live);
       }
       Rehearsal election = Rehearsal.create(1);
-      RehearsalBooth booth = new RehearsalBooth(election, absent);
-      var _ = record(election.manifest(), election.credential(0), booth);
+      RehearsalChannel channel = new RehearsalChannel(election, absent);
+      var _ = record(election.manifest(), election.credential(0), channel);
       if (leak != null) {
-        writeSecret(leak, booth.sealerSecret().encode());
+        writeSecret(leak, channel.sealerSecret().encode());
       }
       return 0;
     }
@@ -220,7 +220,7 @@ final class CoercionCommand implements Callable<Integer> {
           throw new IllegalStateException("this code has voted already, or voting has closed");
         }
         byte[] ballot =
-            record(election.manifest(), credential, new NetworkBooth(election, network, member));
+            record(election.manifest(), credential, new ElectionChannel(election, network, member));
         if (client.post(member, ballot, client.anyReplica()).join()
             instanceof Verdict.Receipt receipt) {
           say(spec, "The ballot is cast, at position " + receipt.position() + " on the board.");
@@ -230,7 +230,7 @@ final class CoercionCommand implements Callable<Integer> {
       }
     }
 
-    private byte[] record(Manifest manifest, Credential credential, Booth booth)
+    private byte[] record(Manifest manifest, Credential credential, CastingChannel channel)
         throws IOException {
       BallotLayout layout = manifest.parameters().layout();
       boolean[] real = AnswerText.parse(layout, answers);
@@ -238,8 +238,8 @@ final class CoercionCommand implements Callable<Integer> {
           new Transcript.Setup(manifest, credential, program, Entropy.bytes(Scalar.BYTES), sealer);
       Transcript transcript =
           claim == null
-              ? Recorder.record(setup, real, booth)
-              : Forger.deceive(setup, real, AnswerText.parse(layout, claim), booth);
+              ? TranscriptRecorder.record(setup, real, channel)
+              : Forger.deceive(setup, real, AnswerText.parse(layout, claim), channel);
       writeSecret(file, transcript.encode());
       say(spec, "Wrote " + file + ", which shows " + shown(transcript) + ".");
       return transcript.ballot();

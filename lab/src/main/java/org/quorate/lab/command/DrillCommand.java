@@ -18,7 +18,7 @@ import org.quorate.lab.drill.fleet.NodeHost;
 import org.quorate.lab.drill.fleet.Plan;
 import org.quorate.lab.drill.fleet.PlanFolder;
 import org.quorate.lab.drill.report.Report;
-import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.RandomFaults;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.WorkloadFile;
@@ -218,7 +218,8 @@ final class DrillCommand implements Callable<Integer> {
   }
 
   private static int show(Report report, Path folder) {
-    System.out.println("\n" + Summary.render(report) + "Report: " + folder.resolve("report.html"));
+    System.out.println(
+        "\n" + TerminalReport.render(report) + "Report: " + folder.resolve("report.html"));
     return report.ok() ? 0 : 1;
   }
 }

@@ -13,7 +13,7 @@ import org.quorate.audit.CountTable;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.report.Report;
-import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.report.Waits;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.Workload.Phase;
@@ -86,7 +86,7 @@ public final class Demo {
     Report report = LocalDrill.run(WORKLOAD, QUESTIONS, folder, true, progress);
     List<Long> yes = report.yes();
     if (!report.ok() || yes == null) {
-      out.println(Summary.render(report) + "The logs and the report are in " + folder);
+      out.println(TerminalReport.render(report) + "The logs and the report are in " + folder);
       return false;
     }
     out.println();

@@ -97,7 +97,7 @@ final class Closings {
     e.expect(
         e.receiptsSince(0) < Scenario.MINIMUM_TURNOUT, "too many voted before the first order");
     e.expectRefusal(ORDER, Scenario.MINIMUM_TURNOUT + " ballots");
-    TreeHead head = head(e, e.onlooker.size(e.replicas().getFirst()));
+    TreeHead head = head(e, e.headPoller.size(e.replicas().getFirst()));
     var key = OfficerKeyring.read(e.dir.resolve("officer.key")).signing();
     byte[] order = Close.ordered(e.manifest, key, Instant.now(), head).encode(e.manifest);
     e.voters.arriving(true);
@@ -110,7 +110,7 @@ final class Closings {
 
   private static void postInVain(LiveElection e, byte[] order) {
     for (Machine replica : e.replicas()) {
-      int status = e.onlooker.ask(replica, Request.post("/close", order)).status();
+      int status = e.headPoller.ask(replica, Request.post("/close", order)).status();
       e.expect(status == 409 || status == 422, replica + " answered an early order with " + status);
     }
   }
@@ -128,12 +128,12 @@ final class Closings {
     e.awaitVoters();
     for (Machine left : e.authorities(5, 6, 7)) {
       e.await(
-          left + " has opened", () -> e.onlooker.field(left, "/status", "opened").equals("true"));
+          left + " has opened", () -> e.headPoller.field(left, "/status", "opened").equals("true"));
     }
     postWrongOpening(e, e.authorities(1).getFirst());
     Thread.sleep(3000);
     for (Machine left : e.authorities(5, 6, 7)) {
-      String state = e.onlooker.field(left, "/result", "state");
+      String state = e.headPoller.field(left, "/result", "state");
       e.expect(state.equals("waiting"), left + " says \"" + state + "\" with three right openings");
     }
     e.require("mirror election --replicas --out too-few");
@@ -146,7 +146,7 @@ final class Closings {
   /** Signs another authority's sums with this one's key. */
   private static void postWrongOpening(LiveElection e, Machine liar) throws Exception {
     Machine replica = e.replicas().getFirst();
-    byte[] last = e.onlooker.log(replica).orElseThrow().getLast();
+    byte[] last = e.headPoller.log(replica).orElseThrow().getLast();
     Opening other = Opening.decode(e.manifest, last);
     byte[] wrong =
         new Opening(
@@ -154,12 +154,12 @@ final class Closings {
             .sign(e.manifest, AuthorityKeyring.read(liar.dir.resolve("secret.key")).secrets());
     e.await(
         "the wrong opening is logged",
-        () -> e.onlooker.ask(replica, Request.post("/openings", wrong)).status() == 200);
+        () -> e.headPoller.ask(replica, Request.post("/openings", wrong)).status() == 200);
     e.seen.wrongOpeners.add(liar.number);
   }
 
   private static TreeHead head(LiveElection e, int size) {
-    List<byte[]> log = e.onlooker.log(e.replicas().getFirst()).orElseThrow();
+    List<byte[]> log = e.headPoller.log(e.replicas().getFirst()).orElseThrow();
     return new TreeHead(size, Hash.of(new HashTree(log).root(size)));
   }
 }

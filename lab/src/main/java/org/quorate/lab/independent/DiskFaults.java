@@ -123,7 +123,7 @@ final class DiskFaults {
         () -> {
           e.start(some);
           for (Machine replica : some) {
-            e.await(replica + " answers", () -> e.onlooker.get(replica, "/status").status() != 0);
+            e.await(replica + " answers", () -> e.headPoller.get(replica, "/status").status() != 0);
           }
           Thread.sleep(5000);
           e.expectRefusal("status --election election", "joining");

@@ -56,9 +56,9 @@ final class Electorate implements AutoCloseable {
   Electorate(Manifest manifest, Map<String, String> codes, HttpNetwork network, Recording seen) {
     this.network = network;
     recording = seen;
-    client = new VotingClient(manifest, new Tap(network, seen), 3);
+    client = new VotingClient(manifest, new RecordedNetwork(network, seen), 3);
     for (int i = 0; i < BOOTHS; i++) {
-      booths.add(client.over(new Tap(network.withOwnConnections(), seen)));
+      booths.add(client.over(new RecordedNetwork(network.withOwnConnections(), seen)));
     }
     codes.forEach((id, code) -> waiting.add(new Holder(id, Credential.parse(manifest, code))));
     var _ = door.scheduleAtFixedRate(this::admit, 0, 1_000_000 / PER_SECOND, MICROSECONDS);
@@ -132,7 +132,7 @@ final class Electorate implements AutoCloseable {
 
   /** She reads for up to 3 s. One in ten changes her mind after the review. */
   Verdict atHome(Holder her) throws Exception {
-    try (Network own = new Tap(network.withOwnConnections(), recording)) {
+    try (Network own = new RecordedNetwork(network.withOwnConnections(), recording)) {
       VotingClient hers = client.atHome(own);
       long began = System.currentTimeMillis();
       Visit visit = hers.arrive(her.code, Observer.NONE);

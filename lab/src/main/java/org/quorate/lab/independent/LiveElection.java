@@ -39,7 +39,7 @@ final class LiveElection {
   final Manifest manifest;
   final Recording seen;
   final Electorate voters;
-  final Onlooker onlooker;
+  final HeadPoller headPoller;
 
   /** What went otherwise than the documents say. The recording shows the rest. */
   final List<String> faults = new ArrayList<>();
@@ -54,8 +54,11 @@ final class LiveElection {
     manifest = Manifest.decode(seen.manifest);
     voters =
         new Electorate(manifest, Preparation.readCodes(dir.resolve("codes.csv")), network, seen);
-    onlooker =
-        new Onlooker(manifest.definition(), machines, new Tap(network.withOwnConnections(), seen));
+    headPoller =
+        new HeadPoller(
+            manifest.definition(),
+            machines,
+            new RecordedNetwork(network.withOwnConnections(), seen));
   }
 
   /** Those with these numbers, or all if none is given. */
@@ -104,7 +107,7 @@ final class LiveElection {
 
   void awaitHealthy(List<Machine> some) throws Exception {
     for (Machine machine : some) {
-      await(machine + " is healthy", () -> onlooker.get(machine, "/health").status() == 200);
+      await(machine + " is healthy", () -> headPoller.get(machine, "/health").status() == 200);
     }
   }
 

@@ -96,10 +96,10 @@ final class NodeFaults {
           machine + " is ahead by " + shift,
           () -> {
             if (machine.role.equals("authority")) {
-              int status = e.onlooker.get(machine, "/ready").status();
+              int status = e.headPoller.get(machine, "/ready").status();
               return status == (shift.isZero() ? 200 : shift.isNegative() ? 425 : 410);
             }
-            String time = e.onlooker.field(machine, "/status", "time_ms");
+            String time = e.headPoller.field(machine, "/status", "time_ms");
             long due = System.currentTimeMillis() + shift.toMillis();
             return !time.isEmpty() && Math.abs(Long.parseLong(time) - due) < 60_000;
           });

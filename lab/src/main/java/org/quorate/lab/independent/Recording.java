@@ -64,7 +64,7 @@ final class Recording {
   record Amended(int old, int given, boolean done) {}
 
   final byte[] manifest;
-  final Paper paper;
+  final QuestionSet paper;
   final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   final Queue<Vote> votes = new ConcurrentLinkedQueue<>();
   final List<NoQuorum> outages = new ArrayList<>();
@@ -85,7 +85,7 @@ final class Recording {
   /** The organiser's result.json. */
   byte[] report = new byte[0];
 
-  Recording(byte[] manifest, Paper paper) {
+  Recording(byte[] manifest, QuestionSet paper) {
     this.manifest = manifest;
     this.paper = paper;
   }

@@ -62,7 +62,7 @@ final class ScenarioRun {
   }
 
   private List<String> play(LiveElection e) {
-    try (Onlooker _ = e.onlooker;
+    try (HeadPoller _ = e.headPoller;
         Electorate _ = e.voters) {
       try {
         open(e);
@@ -83,7 +83,7 @@ final class ScenarioRun {
     Instant closes = e.manifest.definition().closes();
     e.seen.mayClose = closes.plusSeconds(Preparation.GRACE_S).toEpochMilli();
     for (Machine machine : e.machines) {
-      e.await(machine + " answers", () -> e.onlooker.get(machine, "/status").status() != 0);
+      e.await(machine + " answers", () -> e.headPoller.get(machine, "/status").status() != 0);
     }
     Duration left = Duration.between(Instant.now(), e.manifest.definition().opens());
     if (left.isPositive()) {
@@ -107,14 +107,14 @@ final class ScenarioRun {
       e.await(
           authority + " has opened and has the result",
           () ->
-              e.onlooker.field(authority, "/result", "state").equals("final")
-                  && e.onlooker.field(authority, "/status", "opened").equals("true"));
+              e.headPoller.field(authority, "/result", "state").equals("final")
+                  && e.headPoller.field(authority, "/status", "opened").equals("true"));
     }
-    int size = e.machines.stream().mapToInt(e.onlooker::size).max().orElseThrow();
+    int size = e.machines.stream().mapToInt(e.headPoller::size).max().orElseThrow();
     for (Machine replica : e.replicas()) {
       e.await(
           replica + " serves the whole log",
-          () -> e.onlooker.size(replica) >= size && copyLog(e, replica));
+          () -> e.headPoller.size(replica) >= size && copyLog(e, replica));
     }
     e.require("mirror election --replicas --out record");
     String id = " --id " + HexFormat.of().formatHex(HashTree.sha256(e.seen.manifest));
@@ -133,7 +133,7 @@ final class ScenarioRun {
   }
 
   private static boolean copyLog(LiveElection e, Machine replica) {
-    Optional<List<byte[]>> log = e.onlooker.log(replica);
+    Optional<List<byte[]>> log = e.headPoller.log(replica);
     log.ifPresent(entries -> e.seen.logs.put(replica.address(), entries));
     return log.isPresent();
   }

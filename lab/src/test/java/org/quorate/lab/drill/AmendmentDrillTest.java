@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.report.Report;
-import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.Workload;
 
 /** Real processes: amendments race ballots, and the board is down across the deadline. */
@@ -42,7 +42,7 @@ class AmendmentDrillTest {
             out.resolve("logs"),
             Progress.NONE)) {
       Report report = LocalDrill.play(WORKLOAD, rig, out, List.of(), _ -> {});
-      assertTrue(report.ok(), Summary.render(report));
+      assertTrue(report.ok(), TerminalReport.render(report));
       assertEquals(report.expectedYes(), report.yes());
     }
     Set<String> seen =

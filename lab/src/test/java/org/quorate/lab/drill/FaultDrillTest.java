@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.report.Report;
-import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.Workload;
 
 /** Real processes under load, with every fault and lie. */
@@ -54,7 +54,7 @@ class FaultDrillTest {
             out.resolve("logs"),
             Progress.NONE)) {
       report = LocalDrill.play(WORKLOAD, rig, out, List.of(), _ -> {});
-      assertTrue(report.ok(), Summary.render(report));
+      assertTrue(report.ok(), TerminalReport.render(report));
     }
 
     assertNotNull(report.yes());

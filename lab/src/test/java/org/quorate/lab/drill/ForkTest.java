@@ -30,7 +30,7 @@ import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -45,8 +45,8 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
 import org.quorate.replica.worker.LateStart;
-import org.quorate.replica.worker.Part;
 import org.quorate.replica.worker.ReplicaNode;
+import org.quorate.replica.worker.ReplicaPart;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
 
@@ -121,7 +121,7 @@ class ForkTest {
       keep(
           ReplicaNode.start(
               new ReplicaNode.Config(
-                  election.folder(), keys, data, Part.WHOLE, Clock.systemUTC(), null),
+                  election.folder(), keys, data, ReplicaPart.WHOLE, Clock.systemUTC(), null),
               side));
       new LateStart(manifest, replica, side).grant();
     }
@@ -130,13 +130,13 @@ class ForkTest {
   /** Gets a receipt, signed by a quorum, for each of these members. */
   private void castAll(int replica, int firstMember, int count) throws InterruptedException {
     var secrets = IntStream.rangeClosed(1, 7).mapToObj(j -> election.authorityKeys(j).secrets());
-    LocalBooth booth = new LocalBooth(manifest, election.folder(), secrets.toList());
+    LocalCaster caster = new LocalCaster(manifest, election.folder(), secrets.toList());
     Endpoint to = Endpoints.worker(manifest.definition(), replica, 0);
     for (int member = firstMember; member < firstMember + count; member++) {
       var key =
           MemberKey.derive(
               manifest.definition(), List.of(election.credentials().credential(member)));
-      byte[] ballot = booth.cast(key, List.of(new boolean[2])).getFirst();
+      byte[] ballot = caster.cast(key, List.of(new boolean[2])).getFirst();
       Response reply = post(to, ballot);
       while (reply.status() == 503) {
         Thread.sleep(20);

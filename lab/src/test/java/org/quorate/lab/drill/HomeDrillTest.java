@@ -10,10 +10,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.report.Report;
-import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.Workload;
 
 /** Real processes, and voters at home who read while nodes fail. */
@@ -36,13 +36,13 @@ class HomeDrillTest {
   void nobodyIsLostAndNobodyCastsBeforeSheHasRead(@TempDir Path out) throws Exception {
     var quiet = new PrintStream(OutputStream.nullOutputStream());
     Report report = LocalDrill.run(WORKLOAD, WORKLOAD.questionTexts(), out, true, quiet);
-    assertTrue(report.ok(), Summary.render(report));
-    List<Attempt> voters =
+    assertTrue(report.ok(), TerminalReport.render(report));
+    List<AttemptRecord> voters =
         HistoryFile.read(out.resolve("history.jsonl")).stream()
-            .filter(Attempt::hasReceipt)
+            .filter(AttemptRecord::hasReceipt)
             .toList();
     assertEquals(report.ballots(), voters.size());
-    for (Attempt voter : voters) {
+    for (AttemptRecord voter : voters) {
       assertTrue(voter.arrivedMs() < voter.castMs() && voter.waitMs() >= 0, voter.toString());
     }
   }

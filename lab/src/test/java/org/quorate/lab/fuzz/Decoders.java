@@ -27,7 +27,7 @@ import org.quorate.consensus.Fetch;
 import org.quorate.consensus.History;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.QuorumCertificate;
-import org.quorate.consensus.Signed;
+import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.election.Card;
@@ -43,7 +43,7 @@ import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
@@ -88,6 +88,7 @@ import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.sequencer.Payload;
 import org.quorate.replica.sequencer.StretchMessage;
 import org.quorate.replica.worker.Batch;
+import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Frontier;
@@ -99,7 +100,6 @@ import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.ReplicaKeys;
 import org.quorate.tlog.SignedHead;
-import org.quorate.tlog.SigningKey;
 import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
 
@@ -138,7 +138,7 @@ final class Decoders {
 
   private Decoders() {
     entries();
-    booth();
+    casting();
     log();
     board();
     targets.addAll(FileDecoders.targets(manifest, noise(32)));
@@ -246,7 +246,7 @@ final class Decoders {
         input -> StandbyProofs.decode(input).verify(manifest, 1));
   }
 
-  private void booth() {
+  private void casting() {
     Voter voter = new Voter(manifest);
     VoterSession session = voter.begin(election.key(2), 1);
     List<LocalAuthority> authorities =
@@ -275,7 +275,7 @@ final class Decoders {
     Decode request =
         input ->
             authenticator
-                .authenticate(List.of(BoothRequest.decode(parameters, input)))
+                .authenticate(List.of(CastingRequest.decode(parameters, input)))
                 .getFirst()
                 .value();
     add("open", open, request);
@@ -285,11 +285,11 @@ final class Decoders {
     add(
         "open-order",
         open,
-        input -> OpenRequest.of(parameters, BoothRequest.decode(parameters, input)));
+        input -> OpenRequest.of(parameters, CastingRequest.decode(parameters, input)));
     add(
         "mask-order",
         asks.getFirst(),
-        input -> MaskRequest.of(parameters, BoothRequest.decode(parameters, input)));
+        input -> MaskRequest.of(parameters, CastingRequest.decode(parameters, input)));
     RelayFrame frame = new RelayFrame(2, List.of(new MaskJob(2, 2, id, key)));
     List<byte[]> wrapped = sealer.notes(frame.jobs());
     canonical(
@@ -308,7 +308,7 @@ final class Decoders {
         "delivery",
         new Delivery(opened.reply().encode(), new TreeMap<>(Map.of(1, mask, 3, mask)), new byte[3]),
         Delivery::encode,
-        input -> Delivery.decode(parameters, BoothRequest.Step.OPEN, input));
+        input -> Delivery.decode(parameters, CastingRequest.Step.OPEN, input));
     canonical(
         "open-reply",
         opened.reply(),
@@ -337,7 +337,8 @@ final class Decoders {
   }
 
   private void log() {
-    List<SigningKey> keys = Stream.generate(() -> SigningKey.fromSeed(noise(32))).limit(2).toList();
+    List<Ed25519SecretKey> keys =
+        Stream.generate(() -> Ed25519SecretKey.fromSeed(noise(32))).limit(2).toList();
     Policy policy =
         Policy.of(
             "example",
@@ -394,7 +395,8 @@ final class Decoders {
     BlockId parent = new BlockId(2, batch.digest());
     Block block = new Block(3, parent, noise(20));
     QuorumCertificate finalization =
-        new QuorumCertificate(Vote.Kind.FINALIZE, block.id(), List.of(new Signed(1, noise(64))));
+        new QuorumCertificate(
+            Vote.Kind.FINALIZE, block.id(), List.of(new ReplicaSignature(1, noise(64))));
     List<Message> messages =
         List.of(
             block,

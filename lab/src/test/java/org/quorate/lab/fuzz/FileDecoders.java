@@ -14,7 +14,7 @@ import java.util.List;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.quorate.client.terminal.Pasted;
-import org.quorate.election.Fields;
+import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.fleet.HostList;
 import org.quorate.lab.drill.workload.WorkloadFile;
@@ -37,7 +37,9 @@ final class FileDecoders {
     targets.add(new Target("tls-key", TlsIdentity.generate().encode(), TlsIdentity::decode));
     targets.add(
         new Target(
-            "key-file", new Fields("officer-card").put("signing", key).encode(), Fields::decode));
+            "key-file",
+            new HexFields("officer-card").put("signing", key).encode(),
+            HexFields::decode));
     targets.add(
         new Target(
             "hosts",

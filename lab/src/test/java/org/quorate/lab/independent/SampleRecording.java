@@ -30,7 +30,8 @@ final class SampleRecording {
   static final long CLOSED_AT = 5000;
   static final byte[] NONE = {};
 
-  private static final Paper PAPER = new Paper(List.of(new Paper.Item(0, 1, true, false)));
+  private static final QuestionSet PAPER =
+      new QuestionSet(List.of(new QuestionSet.Item(0, 1, true, false)));
   private static final List<KeyPair> KEYS = Stream.generate(SampleRecording::key).limit(8).toList();
 
   final List<byte[]> log = new ArrayList<>();

@@ -21,10 +21,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.election.Zones;
+import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.Headings;
 import org.quorate.organiser.Member;
 import org.quorate.organiser.MemberList;
-import org.quorate.organiser.Text;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -107,7 +107,8 @@ public final class MailMerge {
       used.removeAll(known);
       fault =
           "asks for %s, but there are only %s"
-              .formatted(Text.quoted(List.copyOf(used)), Text.quoted(List.copyOf(known)));
+              .formatted(
+                  DisplayText.quoted(List.copyOf(used)), DisplayText.quoted(List.copyOf(known)));
     } else if (holdsCode(template.subject())) {
       fault = "has the code in its subject, which mail servers log and locked phones show";
     } else if (kind != Kind.REMINDER && !holdsCode(template.body())) {
@@ -171,8 +172,8 @@ public final class MailMerge {
             e ->
                 "%s members with the language %s get %s"
                     .formatted(
-                        Text.count(e.getValue()),
-                        Text.quoted(e.getKey()),
+                        DisplayText.count(e.getValue()),
+                        DisplayText.quoted(e.getKey()),
                         templates.getFirst().source()))
         .toList();
   }
@@ -211,7 +212,7 @@ public final class MailMerge {
               case "code" -> code;
               case "link" -> site + "#" + code;
               case "site" -> site;
-              case "memberid" -> Text.fromCell(member.id());
+              case "memberid" -> DisplayText.fromCell(member.id());
               case "name" -> name(member);
               default -> election.getOrDefault(key, cell(member, key));
             };
@@ -222,11 +223,11 @@ public final class MailMerge {
   }
 
   static String name(Member member) {
-    return Text.fromCell(member.name());
+    return DisplayText.fromCell(member.name());
   }
 
   String cell(Member member, String key) {
-    return Text.fromCell(member.cell(columns.getOrDefault(key, -1)));
+    return DisplayText.fromCell(member.cell(columns.getOrDefault(key, -1)));
   }
 
   /** The keys of the file's headings, in their order. */

@@ -9,9 +9,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
 import org.quorate.organiser.Csv;
+import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.Member;
 import org.quorate.organiser.Problems;
-import org.quorate.organiser.Text;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
@@ -55,9 +55,9 @@ public final class MailReport {
     missed.add(
         new Missed(
             member.line(),
-            Text.fromCell(member.id()),
+            DisplayText.fromCell(member.id()),
             MailMerge.name(member),
-            Text.fromCell(member.email()),
+            DisplayText.fromCell(member.email()),
             reason));
   }
 
@@ -73,10 +73,10 @@ public final class MailReport {
     lines.add(
         "%s sent, %s sent before, %s failed, %s with no usable address."
             .formatted(
-                Text.count(sent),
-                Text.count(sentBefore),
-                Text.count(missed.size() - withoutAddress),
-                Text.count(withoutAddress)));
+                DisplayText.count(sent),
+                DisplayText.count(sentBefore),
+                DisplayText.count(missed.size() - withoutAddress),
+                DisplayText.count(withoutAddress)));
     if (missed.isEmpty()) {
       Files.deleteIfExists(failures);
     } else {
@@ -85,7 +85,7 @@ public final class MailReport {
         Csv csv = new Csv(file.stream(), "member_id", "name", "email", "reason");
         for (Missed m : missed) {
           csv.row(m.id, m.name, m.email, m.reason);
-          first.add(Text.quoted(m.id) + ": " + m.reason);
+          first.add(DisplayText.quoted(m.id) + ": " + m.reason);
         }
         csv.flush();
         file.commit();
@@ -98,7 +98,7 @@ public final class MailReport {
     if (attempted < due) {
       lines.add(
           "Stopped with %s to go: %s%nRun the same command to go on."
-              .formatted(Text.count(due - attempted), whyStopped));
+              .formatted(DisplayText.count(due - attempted), whyStopped));
     }
     return String.join("\n", lines);
   }

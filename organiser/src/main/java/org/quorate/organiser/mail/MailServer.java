@@ -18,8 +18,8 @@ import java.util.UUID;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
+import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.MailAddress;
-import org.quorate.organiser.Text;
 
 /** An SMTP server, and who sends through it. Codes leave this machine only under verified TLS. */
 public final class MailServer {
@@ -111,7 +111,7 @@ public final class MailServer {
                     new AddressException(
                         cell.isEmpty()
                             ? "no e-mail address"
-                            : Text.quoted(cell) + " is not one e-mail address"));
+                            : DisplayText.quoted(cell) + " is not one e-mail address"));
     int at = bare.lastIndexOf('@');
     if (bare.chars().limit(at).anyMatch(c -> c > 127)) {
       throw new AddressException("the address has letters outside ASCII before its @");

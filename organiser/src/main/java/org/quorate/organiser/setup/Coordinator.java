@@ -21,7 +21,7 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.Fields;
+import org.quorate.election.HexFields;
 import org.quorate.election.SetUp;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -30,8 +30,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
-import org.quorate.organiser.Summary;
-import org.quorate.organiser.setup.Seats.Seat;
+import org.quorate.organiser.DefinitionSummary;
+import org.quorate.organiser.setup.InvitedParties.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
 import org.quorate.protocol.Manifest;
 
@@ -49,12 +49,12 @@ public final class Coordinator {
   private static final Pattern FILE_PATH =
       Pattern.compile("(/set-up/1/\\w+/)([0-9a-f]{64})/(\\d{1,15})/(.+)");
 
-  private final Gathering gathering;
+  private final SetUpState setUpState;
   private final Path election;
   private final Operator operator;
 
-  private Coordinator(Gathering gathering, Path election, Operator operator) {
-    this.gathering = gathering;
+  private Coordinator(SetUpState setUpState, Path election, Operator operator) {
+    this.setUpState = setUpState;
     this.election = election;
     this.operator = operator;
   }
@@ -75,23 +75,23 @@ public final class Coordinator {
       throw new IllegalArgumentException(
           "--address must be the host:port at which the others reach this machine.");
     }
-    Optional<Manifest> earlier = Folders.finished(election);
-    try (DataFolder state = DataFolder.open(Folders.beside(election, ".coordinator"));
+    Optional<Manifest> earlier = SetUpFiles.finished(election);
+    try (DataFolder state = DataFolder.open(SetUpFiles.beside(election, ".coordinator"));
         ExecutorService files = Executors.newSingleThreadExecutor();
         Network network = HttpNetwork.client(1)) {
-      Gathering gathering = new Gathering(file, state.path(), reset, operator::say);
+      SetUpState setUpState = new SetUpState(file, state.path(), reset, operator::say);
       if (earlier.isPresent()
-          && !gathering
+          && !setUpState
               .status()
               .definition()
-              .equals(Summary.fingerprint(earlier.get().definition()))) {
+              .equals(DefinitionSummary.fingerprint(earlier.get().definition()))) {
         operator.confirm(
             election
                 + " holds a signed election that differs from this file. Its codes will not work in the new one. Replace it?");
       }
-      Coordinator coordinator = new Coordinator(gathering, election, operator);
+      Coordinator coordinator = new Coordinator(setUpState, election, operator);
       TlsIdentity identity = identity(state.resolve("key"));
-      gathering.start();
+      setUpState.start();
       network.listen(
           ListenOptions.open(address, identity, SetUpApi.PIECE_BYTES),
           request -> coordinator.handle(request, files));
@@ -102,14 +102,14 @@ public final class Coordinator {
 
   private static TlsIdentity identity(Path file) throws IOException {
     if (!Files.exists(file)) {
-      new Fields(KEY_KIND).put("tls", TlsIdentity.generate().encode()).writeSecret(file);
+      new HexFields(KEY_KIND).put("tls", TlsIdentity.generate().encode()).writeSecret(file);
     }
-    return Fields.read(file, fields -> TlsIdentity.decode(fields.expect(KEY_KIND).get("tls")));
+    return HexFields.read(file, fields -> TlsIdentity.decode(fields.expect(KEY_KIND).get("tls")));
   }
 
   private void invite(Endpoint here, Path file) throws IOException {
     String lines =
-        gathering.seats().stream()
+        setUpState.seats().stream()
             .map(
                 seat ->
                     seat.who()
@@ -130,17 +130,19 @@ public final class Coordinator {
     boolean shown = false;
     Manifest manifest = null;
     while (true) {
-      Status status = gathering.status();
-      Mailbox mailbox = gathering.mailbox().orElse(null);
-      if (mailbox != null && !shown) {
+      Status status = setUpState.status();
+      CoordinatorFiles coordinatorFiles = setUpState.coordinatorFiles().orElse(null);
+      if (coordinatorFiles != null && !shown) {
         shown = true;
         operator.say(
-            Summary.of(mailbox.definition(), Instant.now()) + "\nDefinition " + mailbox.hash());
+            DefinitionSummary.of(coordinatorFiles.definition(), Instant.now())
+                + "\nDefinition "
+                + coordinatorFiles.hash());
       }
-      if (mailbox != null
+      if (coordinatorFiles != null
           && manifest == null
-          && status.files().containsAll(SetUpApi.allFiles(mailbox.definition()))) {
-        manifest = finish(mailbox, scratch);
+          && status.files().containsAll(SetUpApi.allFiles(coordinatorFiles.definition()))) {
+        manifest = finish(coordinatorFiles, scratch);
       }
       if (manifest != null && status.waiting().isEmpty()) {
         Thread.sleep(LINGER);
@@ -154,12 +156,12 @@ public final class Coordinator {
     }
   }
 
-  private Manifest finish(Mailbox mailbox, Path scratch) throws IOException {
-    Manifest manifest = SetUp.open(mailbox.dir(), operator.progress()).assemble();
-    if (Folders.finished(election).filter(m -> m.idHex().equals(manifest.idHex())).isEmpty()) {
+  private Manifest finish(CoordinatorFiles coordinatorFiles, Path scratch) throws IOException {
+    Manifest manifest = SetUp.open(coordinatorFiles.dir(), operator.progress()).assemble();
+    if (SetUpFiles.finished(election).filter(m -> m.idHex().equals(manifest.idHex())).isEmpty()) {
       PathUtils.deleteDirectory(Files.createDirectories(scratch));
-      ElectionFolder.open(mailbox.dir()).copyTo(scratch);
-      Folders.install(scratch, election, operator::say);
+      ElectionFolder.open(coordinatorFiles.dir()).copyTo(scratch);
+      SetUpFiles.install(scratch, election, operator::say);
     }
     operator.say("Election id " + manifest.idHex());
     return manifest;
@@ -168,7 +170,7 @@ public final class Coordinator {
   private CompletableFuture<Response> handle(Request request, ExecutorService files) {
     int slash = request.path().indexOf('/', 1);
     String token = slash < 0 ? "" : request.path().substring(1, slash);
-    if (gathering.seat(token).isEmpty()) {
+    if (setUpState.seat(token).isEmpty()) {
       return Response.text(
               403, "it does not know this invitation. Ask the organiser for your current one.")
           .now();
@@ -177,7 +179,7 @@ public final class Coordinator {
         () -> {
           try {
             return answer(
-                request, request.path().substring(slash), gathering.seat(token).orElseThrow());
+                request, request.path().substring(slash), setUpState.seat(token).orElseThrow());
           } catch (IOException e) {
             operator.say("cannot serve a party: " + e);
             throw new UncheckedIOException(e);
@@ -190,31 +192,34 @@ public final class Coordinator {
     boolean post = request.method().equals("POST");
     if (post && route.equals(SetUpApi.JOIN)) {
       if (!seat.role().equals(Invitation.REGISTRAR)) {
-        gathering.join(seat, Card.decode(request.body()));
+        setUpState.join(seat, Card.decode(request.body()));
       }
-      return Response.json(gathering.status());
+      return Response.json(setUpState.status());
     }
-    Mailbox mailbox = gathering.mailbox().orElse(null);
-    if (mailbox != null && post && route.equals(SetUpApi.DONE + mailbox.hash())) {
-      gathering.done(seat, mailbox.hash());
+    CoordinatorFiles coordinatorFiles = setUpState.coordinatorFiles().orElse(null);
+    if (coordinatorFiles != null && post && route.equals(SetUpApi.DONE + coordinatorFiles.hash())) {
+      setUpState.done(seat, coordinatorFiles.hash());
       return Response.text(200, "");
     }
     Matcher path = FILE_PATH.matcher(route);
-    if (mailbox == null || !path.matches() || !path.group(2).equals(mailbox.hash())) {
+    if (coordinatorFiles == null
+        || !path.matches()
+        || !path.group(2).equals(coordinatorFiles.hash())) {
       return Response.text(SetUpApi.STALE, "that is not the current definition");
     }
     long number = Long.parseLong(path.group(3));
     String name = path.group(4);
     if (!post) {
-      return Response.ok(mailbox.read(name, number));
+      return Response.ok(coordinatorFiles.read(name, number));
     }
-    if (!Gathering.filesOf(seat).contains(name)) {
+    if (!SetUpState.filesOf(seat).contains(name)) {
       return Response.text(403, "that file is not yours to send.");
     }
     if (path.group(1).equals(SetUpApi.COMMIT)) {
-      return Response.text(mailbox.commit(name, number, request.body()) ? 200 : SetUpApi.STALE, "");
+      return Response.text(
+          coordinatorFiles.commit(name, number, request.body()) ? 200 : SetUpApi.STALE, "");
     }
-    mailbox.write(name, number, request.body());
+    coordinatorFiles.write(name, number, request.body());
     return Response.text(200, "");
   }
 }

@@ -75,7 +75,7 @@ final class CoordinatorClient {
     if (Files.exists(file)) {
       return;
     }
-    Path part = Folders.beside(file, ".part");
+    Path part = SetUpFiles.beside(file, ".part");
     PendingFile.createFolder(Objects.requireNonNull(part.getParent()));
     try (FileChannel out = FileChannel.open(part, CREATE, APPEND);
         Progress.Task task = operator.progress().start("Fetching " + name, maxBytes - out.size())) {
@@ -111,7 +111,7 @@ final class CoordinatorClient {
         }
       }
     }
-    ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), Folders.hash(file)));
+    ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), SetUpFiles.hash(file)));
   }
 
   /** Tried once, since the coordinator stops when it has heard this from everyone. */

@@ -19,9 +19,9 @@ import org.quorate.election.SigningRecord;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.Backup;
+import org.quorate.organiser.DefinitionSummary;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
-import org.quorate.organiser.Summary;
 import org.quorate.organiser.setup.CoordinatorClient.Stale;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Entry;
@@ -82,11 +82,11 @@ public final class Participant {
   private static void requirePlaces(Path election, Path secret) throws IOException {
     ElectionFolder.requireOutside(election, secret);
     ElectionFolder.requireOutside(workFolder(election), secret);
-    var _ = Folders.finished(election);
+    var _ = SetUpFiles.finished(election);
   }
 
   private static Path workFolder(Path election) {
-    return Folders.beside(election, ".joining");
+    return SetUpFiles.beside(election, ".joining");
   }
 
   private Manifest run(Invitation invitation, byte[] card)
@@ -99,8 +99,8 @@ public final class Participant {
         try {
           String hash = client.awaitDefinition();
           Optional<Manifest> held =
-              Folders.finished(election)
-                  .filter(m -> Summary.fingerprint(m.definition()).equals(hash));
+              SetUpFiles.finished(election)
+                  .filter(m -> DefinitionSummary.fingerprint(m.definition()).equals(hash));
           manifest = held.isPresent() ? held.get() : takePart(client, hash, work.resolve(hash));
           client.reportDone(hash);
         } catch (Stale e) {
@@ -127,7 +127,7 @@ public final class Participant {
     try {
       client.download(hash, dir, SetUpApi.DEFINITION, Entry.MAX_BYTES);
       SetUp setUp = SetUp.open(dir, operator.progress());
-      if (!Summary.fingerprint(setUp.definition()).equals(hash)) {
+      if (!DefinitionSummary.fingerprint(setUp.definition()).equals(hash)) {
         throw new IllegalArgumentException(
             "the coordinator sent another definition than it named.");
       }
@@ -141,7 +141,7 @@ public final class Participant {
     if (members != null) {
       installSecret(hash);
     }
-    Folders.install(dir, election, operator::say);
+    SetUpFiles.install(dir, election, operator::say);
     return manifest;
   }
 
@@ -150,11 +150,12 @@ public final class Participant {
       return;
     }
     String who = keys == null ? "the registrar" : Backup.checkAgainst(keys, dir);
-    operator.say(Summary.of(definition, Instant.now()) + "\nDefinition " + hash);
+    operator.say(DefinitionSummary.of(definition, Instant.now()) + "\nDefinition " + hash);
     if (keys instanceof AuthorityKeyring) {
-      Summary.reuseWarning(SigningRecord.others(secret, definition)).ifPresent(operator::say);
+      DefinitionSummary.reuseWarning(SigningRecord.others(secret, definition))
+          .ifPresent(operator::say);
     }
-    if (Folders.finished(election).isPresent()) {
+    if (SetUpFiles.finished(election).isPresent()) {
       operator.say("WARNING: this takes the place of the signed election in " + election + ".");
     }
     operator.say(
@@ -202,7 +203,7 @@ public final class Participant {
 
   /** Each definition has a secret of its own, which gets the plain name once it is signed. */
   private Path pendingSecret(String hash) {
-    return Folders.beside(secret, "." + hash.substring(0, 16));
+    return SetUpFiles.beside(secret, "." + hash.substring(0, 16));
   }
 
   private void installSecret(String hash) throws IOException {
@@ -210,9 +211,9 @@ public final class Participant {
     try (Stream<Path> siblings =
         Files.list(Objects.requireNonNull(pendingSecret(hash).getParent()))) {
       for (Path file : siblings.filter(path -> path.toString().startsWith(pending)).toList()) {
-        Folders.install(
+        SetUpFiles.install(
             file,
-            Folders.beside(secret, file.toString().substring(pending.length())),
+            SetUpFiles.beside(secret, file.toString().substring(pending.length())),
             operator::say);
       }
     }

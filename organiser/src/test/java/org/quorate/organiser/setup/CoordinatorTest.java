@@ -174,7 +174,7 @@ class CoordinatorTest {
     return id;
   }
 
-  private Path mailbox() throws IOException {
+  private Path coordinatorFiles() throws IOException {
     try (Stream<Path> all = Files.list(dir.resolve("election.coordinator"))) {
       return all.filter(path -> Files.exists(path.resolve("definition"))).findFirst().orElseThrow();
     }
@@ -192,7 +192,7 @@ class CoordinatorTest {
     coordinator = coordinate(FILE);
     parties.add(join("authority North"));
     coordinator.awaitSaying("send the roll: registrar").stop();
-    String defined = mailbox().getFileName().toString();
+    String defined = coordinatorFiles().getFileName().toString();
     coordinator =
         coordinate("# only a comment is new\n" + FILE).awaitSaying("Definition " + defined);
     parties.add(join("registrar"));
@@ -250,7 +250,12 @@ class CoordinatorTest {
       for (String name : List.of("roll", "tables/1", "key")) {
         Request write =
             Request.post(
-                "/" + south.token() + SetUpApi.PIECE + mailbox().getFileName() + "/0/" + name,
+                "/"
+                    + south.token()
+                    + SetUpApi.PIECE
+                    + coordinatorFiles().getFileName()
+                    + "/0/"
+                    + name,
                 new byte[1]);
         assertEquals(
             403, network.send(south.coordinator(), write, Duration.ofSeconds(30)).get().status());
@@ -267,7 +272,7 @@ class CoordinatorTest {
     join("registrar");
     coordinator.awaitSaying("send a table: authority North\n");
 
-    Path table = mailbox().resolve("tables/2");
+    Path table = coordinatorFiles().resolve("tables/2");
     byte[] right = Files.readAllBytes(table);
     byte[] wrong = right.clone();
     wrong[wrong.length - 1] ^= 1;
@@ -275,7 +280,7 @@ class CoordinatorTest {
     join("authority North").assertFails("is not the table that authority 2");
     Files.write(table, right);
 
-    Path definition = mailbox().resolve("definition");
+    Path definition = coordinatorFiles().resolve("definition");
     byte[] real = Files.readAllBytes(definition);
     Files.write(definition, ElectionFile.read(dir, FILE, new StandIns(), new byte[32]).encode());
     join("authority North").assertFails("another definition");

@@ -7,8 +7,8 @@ import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
+import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Signatures;
-import org.quorate.consensus.Signed;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Schnorr;
 import org.quorate.group.SigningKey;
@@ -107,7 +107,7 @@ public final class Committee {
       }
 
       @Override
-      public boolean[] verify(byte[] statement, List<Signed> signatures) {
+      public boolean[] verify(byte[] statement, List<ReplicaSignature> signatures) {
         byte[] message = bind(statement);
         return Schnorr.verifyAll(
             signatures.stream()

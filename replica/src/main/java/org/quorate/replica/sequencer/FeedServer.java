@@ -23,27 +23,27 @@ final class FeedServer {
       boolean wasReady,
       long deadline,
       CompletableFuture<Feed> feed) {
-    boolean hasNews(Core.View view) {
+    boolean hasNews(SequencerCore.View view) {
       return from < view.size() || knownHeadSize < view.headSize() || wasReady != view.ready();
     }
   }
 
-  private final Core core;
+  private final SequencerCore core;
   private final List<Poll> polls = new ArrayList<>();
-  private volatile Core.View view;
+  private volatile SequencerCore.View view;
   private boolean closed;
 
-  FeedServer(Core core) {
+  FeedServer(SequencerCore core) {
     this.core = core;
     view = core.view();
   }
 
-  Core.View view() {
+  SequencerCore.View view() {
     return view;
   }
 
-  synchronized void publish(Core.View latest) {
-    Core.View old = view;
+  synchronized void publish(SequencerCore.View latest) {
+    SequencerCore.View old = view;
     view = latest;
     if (old.size() != latest.size()
         || old.headSize() != latest.headSize()
@@ -100,7 +100,7 @@ final class FeedServer {
     return false;
   }
 
-  private void answer(List<Poll> due, Core.View now) {
+  private void answer(List<Poll> due, SequencerCore.View now) {
     // Workers that keep up all ask for the same position.
     Map<Long, List<Feed.Batch>> read = new HashMap<>();
     for (Poll poll : due) {

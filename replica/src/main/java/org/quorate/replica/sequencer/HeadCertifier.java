@@ -104,7 +104,7 @@ final class HeadCertifier {
    *
    * @return when to run again at the latest
    */
-  long run(long now, Mailbag mail) {
+  long run(long now, EnvelopeBuilder mail) {
     boolean first = latest == null;
     for (TreeHead head; (head = unsigned.pollFirst()) != null; ) {
       Own own = new Own(head, heads.sign(head));
@@ -143,7 +143,7 @@ final class HeadCertifier {
     return Math.min(askAt, postponedUntil);
   }
 
-  private void sendPostponed(long now, Mailbag mail) {
+  private void sendPostponed(long now, EnvelopeBuilder mail) {
     boolean left = false;
     for (int peer : others) {
       if (now >= postponedUntil || waiting.get(peer) || mail.hasMailFor(peer)) {

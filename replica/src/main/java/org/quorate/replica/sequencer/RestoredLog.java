@@ -34,7 +34,7 @@ public final class RestoredLog implements AutoCloseable {
   public RestoredLog(Path folder, Hash manifestLeaf, LogRule.Limits limits, int self)
       throws IOException {
     ledger = new Ledger(manifestLeaf, limits);
-    file = new StretchFile(new FolderDisk(folder), Core.owner(manifestLeaf, self));
+    file = new StretchFile(new FolderDisk(folder), SequencerCore.owner(manifestLeaf, self));
   }
 
   /** Adds the next entries. Throws IllegalArgumentException if the log's rule refuses one. */

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.quorate.base.Chore;
 import org.quorate.base.Disk;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.RepeatedTask;
 import org.quorate.base.Require;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Simplex;
@@ -68,18 +68,22 @@ public final class Sequencer implements AutoCloseable {
 
   private final int self;
   private final Membership members;
-  private final Core core;
+  private final SequencerCore core;
   private final Outbox outbox;
   private final Consumer<Throwable> onFatal;
   private final Inbox inbox;
   private final Inbox stretchInbox;
   private final FeedServer feeds;
   private final List<Thread> threads;
-  private final List<Chore> chores;
+  private final List<RepeatedTask> chores;
   private final long startedAt = System.nanoTime();
 
   private Sequencer(
-      Config config, Core core, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal) {
+      Config config,
+      SequencerCore core,
+      Outbox outbox,
+      Outbox stretchOutbox,
+      Consumer<Throwable> onFatal) {
     this.self = config.self();
     this.members = config.committee().members();
     this.core = core;
@@ -90,8 +94,8 @@ public final class Sequencer implements AutoCloseable {
     feeds = new FeedServer(core);
     chores =
         List.of(
-            new Chore("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail),
-            Chore.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
+            new RepeatedTask("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail),
+            RepeatedTask.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
     threads =
         List.of(
             thread("sequencer-", this::order),
@@ -125,8 +129,8 @@ public final class Sequencer implements AutoCloseable {
             config.timing(),
             new SecureRandom().nextLong(1, Long.MAX_VALUE));
     Hash manifest = Hash.of(config.manifestLeafHash());
-    Core.Setup setup =
-        new Core.Setup(
+    SequencerCore.Setup setup =
+        new SequencerCore.Setup(
             consensus,
             manifest,
             config.limits(),
@@ -135,7 +139,7 @@ public final class Sequencer implements AutoCloseable {
             config.heads(),
             JOURNAL_BYTES);
     try {
-      Core core = new Core(setup, disk);
+      SequencerCore core = new SequencerCore(setup, disk);
       Sequencer sequencer = new Sequencer(config, core, outbox, stretchOutbox, onFatal);
       sequencer.threads.forEach(Thread::start);
       return sequencer;
@@ -173,7 +177,7 @@ public final class Sequencer implements AutoCloseable {
   }
 
   public Status status() {
-    Core.View view = feeds.view();
+    SequencerCore.View view = feeds.view();
     return new Status(
         view.round(), members.leader(view.round()), view.size(), view.ready(), view.joining());
   }
@@ -210,7 +214,7 @@ public final class Sequencer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    chores.forEach(Chore::close);
+    chores.forEach(RepeatedTask::close);
     try (core) {
       core.raiseMark();
     } catch (UncheckedIOException e) {
@@ -230,7 +234,7 @@ public final class Sequencer implements AutoCloseable {
         }
       }
       wakeAt = core.turn(now, outbox);
-      Core.View view = core.view();
+      SequencerCore.View view = core.view();
       if (view.ready() && !feeds.view().ready()) {
         LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
       }

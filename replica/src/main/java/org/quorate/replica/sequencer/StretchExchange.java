@@ -19,8 +19,8 @@ import org.quorate.replica.sequencer.StretchMessage.Kind;
  * whose digests f + 1 peers agree, so an honest one committed them. A replica with a damaged
  * stretch still knows its digest, and any one good copy will do, or one that is damaged elsewhere.
  *
- * <p>It is deterministic, and shares only the {@link StretchFile} with {@link Core}. So it runs on
- * a thread of its own, where no vote waits for its reads.
+ * <p>It is deterministic, and shares only the {@link StretchFile} with {@link SequencerCore}. So it
+ * runs on a thread of its own, where no vote waits for its reads.
  */
 final class StretchExchange {
   /** An answer stops growing at this size. */
@@ -175,7 +175,7 @@ final class StretchExchange {
       byte[] stretch =
           remains == null || known == null
               ? part
-              : Splice.of(part, remains, whole -> StretchFile.digestOf(whole).equals(known))
+              : CopyMerger.of(part, remains, whole -> StretchFile.digestOf(whole).equals(known))
                   .orElse(part);
       if (!Objects.equals(StretchFile.digestOf(stretch), known != null ? known : agreed(number))) {
         break;

@@ -2,10 +2,10 @@ package org.quorate.replica.sequencer;
 
 import java.time.Clock;
 import java.util.List;
+import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Policy;
-import org.quorate.tlog.SigningKey;
 import org.quorate.tlog.TreeHead;
 
 /** Heads as C2SP checkpoints: this replica's log signature and a quorum of cosignatures. */
@@ -15,7 +15,8 @@ public final class TlogHeads implements Heads {
   private final Clock clock;
 
   /** The clock only dates cosignatures. */
-  public TlogHeads(Policy policy, int self, SigningKey log, SigningKey cosigner, Clock clock) {
+  public TlogHeads(
+      Policy policy, int self, Ed25519SecretKey log, Ed25519SecretKey cosigner, Clock clock) {
     this.policy = policy;
     this.signer = new HeadSigner(policy, self, log, cosigner);
     this.clock = clock;

@@ -20,18 +20,18 @@ import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.replica.worker.Sources.Source;
+import org.quorate.replica.worker.EntrySources.Source;
 
 /** Finds committed batches at the workers that hold them, in this replica or another. */
 final class BatchFetcher {
   /** A holder that sends nothing for this long is passed over. */
   static final Duration SILENCE = Duration.ofSeconds(1);
 
-  private final Peers peers;
+  private final PeerPorts peers;
   private final int worker;
 
   /** {@code worker} counts from 0. */
-  BatchFetcher(Peers peers, int worker) {
+  BatchFetcher(PeerPorts peers, int worker) {
     this.peers = peers;
     this.worker = worker;
   }

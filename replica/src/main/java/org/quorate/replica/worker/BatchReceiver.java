@@ -26,7 +26,7 @@ final class BatchReceiver implements BatchAcker<Batch> {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Logger LOG = LoggerFactory.getLogger(BatchReceiver.class);
 
-  private final Peers peers;
+  private final PeerPorts peers;
   private final Admission admission;
   private final VerifyQueue queue;
   private final BatchWriter writer;
@@ -35,7 +35,7 @@ final class BatchReceiver implements BatchAcker<Batch> {
   private final AtomicLongArray ignoredUntil;
 
   BatchReceiver(
-      Peers peers, Admission admission, VerifyQueue queue, BatchWriter writer, Quota quota) {
+      PeerPorts peers, Admission admission, VerifyQueue queue, BatchWriter writer, Quota quota) {
     this.peers = peers;
     this.admission = admission;
     this.queue = queue;

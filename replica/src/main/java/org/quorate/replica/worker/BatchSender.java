@@ -59,7 +59,7 @@ final class BatchSender implements AutoCloseable {
     }
   }
 
-  private final Peers peers;
+  private final PeerPorts peers;
   private final int worker;
   private final int perBatch;
   private final LogIndex log;

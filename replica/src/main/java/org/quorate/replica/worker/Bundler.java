@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 import org.quorate.client.reading.DownloadWindow;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Health;
-import org.quorate.replica.worker.Sources.Source;
+import org.quorate.replica.worker.EntrySources.Source;
 import org.quorate.tlog.Tile;
 
 /**
@@ -139,7 +139,7 @@ final class Bundler {
   }
 
   private void settle(long bundle, boolean askOthers, DownloadWindow.Slot slot) throws IOException {
-    Gathering found = finder.nearby(bundle * Tile.WIDTH, (bundle + 1) * Tile.WIDTH);
+    BundleAssembly found = finder.nearby(bundle * Tile.WIDTH, (bundle + 1) * Tile.WIDTH);
     if (!found.isComplete() && askOthers) {
       finder.elsewhere(found, window.patience());
       slot.measure();

@@ -14,7 +14,7 @@ import org.quorate.client.reading.Endpoints;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
-import org.quorate.replica.worker.Sources.Source;
+import org.quorate.replica.worker.EntrySources.Source;
 import org.quorate.tlog.Tile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +27,7 @@ final class EntryFinder {
   private static final Logger LOG = LoggerFactory.getLogger(EntryFinder.class);
 
   private final byte[] manifest;
-  private final Peers peers;
+  private final PeerPorts peers;
   private final int worker;
   private final LogIndex log;
   private final BatchStore store;
@@ -68,8 +68,8 @@ final class EntryFinder {
   }
 
   /** Reads this worker's own file, and notes if it is damaged. */
-  Gathering inOwnFile(long from, long to) {
-    Gathering found = new Gathering(log, from, to);
+  BundleAssembly inOwnFile(long from, long to) {
+    BundleAssembly found = new BundleAssembly(log, from, to);
     byte[] file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
     if (file.length > 0 && files.isKnownGood(found.bundle(), file)) {
       found.takeFrom(file);
@@ -87,8 +87,8 @@ final class EntryFinder {
   }
 
   /** Looks within this replica only. */
-  Gathering nearby(long from, long to) {
-    Gathering found = inOwnFile(from, to);
+  BundleAssembly nearby(long from, long to) {
+    BundleAssembly found = inOwnFile(from, to);
     found.offer(0, manifest);
     if (found.isComplete()) {
       return found;
@@ -115,7 +115,7 @@ final class EntryFinder {
    *
    * @param patience the most that one answer may take, however steadily it comes
    */
-  Gathering elsewhere(Gathering found, Duration patience) {
+  BundleAssembly elsewhere(BundleAssembly found, Duration patience) {
     boolean bundlesFirst = found.lacksMost();
     if (bundlesFirst) {
       askOtherOwners(found, patience);
@@ -129,13 +129,13 @@ final class EntryFinder {
     return found;
   }
 
-  private static void offer(Gathering found, Map<Digest, Batch> batches) {
+  private static void offer(BundleAssembly found, Map<Digest, Batch> batches) {
     Map<Digest, List<byte[]>> entries = new HashMap<>();
     batches.forEach((digest, batch) -> entries.put(digest, batch.entries()));
     found.offerBatches(entries);
   }
 
-  private void askOtherOwners(Gathering found, Duration patience) {
+  private void askOtherOwners(BundleAssembly found, Duration patience) {
     int first = ThreadLocalRandom.current().nextInt(peers.count());
     Deque<Integer> untried = new ArrayDeque<>();
     IntStream.range(0, peers.count())
@@ -153,11 +153,11 @@ final class EntryFinder {
     }
   }
 
-  private Endpoint owner(int replica, Gathering found) {
+  private Endpoint owner(int replica, BundleAssembly found) {
     return peers.worker(replica, ownerIn(replica, found.bundle()), 0);
   }
 
-  private void askOwner(int replica, Gathering found, Duration patience) {
+  private void askOwner(int replica, BundleAssembly found, Duration patience) {
     if (!found.isComplete() && isFull(found.bundle())) {
       Endpoint owner = owner(replica, found);
       Request request = Request.get(PeerProtocol.ENTRIES + found.from() + "/" + found.to());

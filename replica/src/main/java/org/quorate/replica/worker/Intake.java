@@ -38,7 +38,7 @@ final class Intake implements AutoCloseable {
   private final SharedCall<Long> confirmedSize;
   private final Waiters waiters;
   private final WorkerStore store;
-  private final Standing standing = new Standing();
+  private final ConnectionAllowance standing = new ConnectionAllowance();
 
   private final Batcher<Candidate, Verdict> slow;
   private final Counter invalid;
@@ -88,7 +88,7 @@ final class Intake implements AutoCloseable {
       return refuse(expected, Verdict.invalid(String.valueOf(e.getMessage())));
     }
     Item item = candidate.item();
-    Standing.Account account = standing.of(request.caller().connection());
+    ConnectionAllowance.Account account = standing.of(request.caller().connection());
     if (expected != Item.Kind.BALLOT || log.decided(item) || sender.carries(item)) {
       return take(candidate, account);
     }
@@ -104,13 +104,14 @@ final class Intake implements AutoCloseable {
   }
 
   private CompletableFuture<Response> takeAfter(
-      Duration hold, Candidate candidate, Standing.Account account) {
+      Duration hold, Candidate candidate, ConnectionAllowance.Account account) {
     return waiters
         .awaitAtMost(hold, () -> log.decidedAt(candidate.item()))
         .thenCompose(_ -> take(candidate, account));
   }
 
-  private CompletableFuture<Response> take(Candidate candidate, Standing.Account account) {
+  private CompletableFuture<Response> take(
+      Candidate candidate, ConnectionAllowance.Account account) {
     Item item = candidate.item();
     if (log.decided(item) || sender.carries(item)) {
       return outcome(item);
@@ -181,7 +182,8 @@ final class Intake implements AutoCloseable {
   /**
    * What passes the slow lane is remembered as valid, so the main queue does not verify it again.
    */
-  private CompletableFuture<Verdict> verify(Candidate candidate, Standing.Account account) {
+  private CompletableFuture<Verdict> verify(
+      Candidate candidate, ConnectionAllowance.Account account) {
     CompletableFuture<Verdict> verdict =
         account.enter()
             ? queue.submitOwn(candidate).whenComplete((_, _) -> account.leave())

@@ -32,7 +32,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   private static final Response DONE = Response.ok(new byte[0]);
 
-  private final Peers peers;
+  private final PeerPorts peers;
   private final List<Endpoint> others;
   private final StartPermit permit;
   private final Sequencer sequencer;

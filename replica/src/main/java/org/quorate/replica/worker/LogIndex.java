@@ -36,7 +36,7 @@ final class LogIndex implements Closeable {
 
   private final MerkleTree tree;
   private final AtomicIntegerArray positions;
-  private final Sources sources;
+  private final EntrySources sources;
   private final LogRule rule;
 
   /** The positions of the entries that are not ballots, by leaf hash. */
@@ -51,7 +51,7 @@ final class LogIndex implements Closeable {
     int credentials = manifest.definition().rollSize();
     rule = new LogRule(LogRule.Limits.of(manifest.definition()));
     positions = new AtomicIntegerArray(credentials);
-    sources = new Sources(scratch);
+    sources = new EntrySources(scratch);
     tree = MerkleTree.onScratchFile(scratch);
     tree.append(Merkle.leaf(manifest.encode()));
   }
@@ -181,7 +181,7 @@ final class LogIndex implements Closeable {
     return List.copyOf(opened);
   }
 
-  Sources sources() {
+  EntrySources sources() {
     return sources;
   }
 

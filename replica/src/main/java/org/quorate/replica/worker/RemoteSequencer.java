@@ -15,10 +15,10 @@ final class RemoteSequencer implements Ordering {
   /** A feed is answered within a second, even if it is empty. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  private final Peers peers;
+  private final PeerPorts peers;
   private final Endpoint sequencer;
 
-  RemoteSequencer(Peers peers) {
+  RemoteSequencer(PeerPorts peers) {
     this.peers = peers;
     this.sequencer = peers.sequencer(peers.self());
   }

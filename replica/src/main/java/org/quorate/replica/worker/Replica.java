@@ -13,7 +13,7 @@ record Replica(
     ElectionFolder election,
     ReplicaKeyring keys,
     Committee committee,
-    Peers peers,
+    PeerPorts peers,
     Clock clock,
     int threads,
     Metrics metrics,

@@ -11,14 +11,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.Chore;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.PendingFile;
+import org.quorate.base.RepeatedTask;
 import org.quorate.client.reading.BoardWatch;
 import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.ElectionRepair;
-import org.quorate.client.reading.Surroundings;
+import org.quorate.client.reading.HealthChecks;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.group.Group;
@@ -52,7 +52,7 @@ public final class ReplicaNode implements AutoCloseable {
       ElectionFolder election,
       ReplicaKeyring keys,
       Path data,
-      Part part,
+      ReplicaPart part,
       Clock clock,
       @Nullable PublicCertificate certificate,
       int threads,
@@ -63,7 +63,7 @@ public final class ReplicaNode implements AutoCloseable {
         ElectionFolder election,
         ReplicaKeyring keys,
         Path data,
-        Part part,
+        ReplicaPart part,
         Clock clock,
         @Nullable PublicCertificate certificate) {
       this(
@@ -104,8 +104,8 @@ public final class ReplicaNode implements AutoCloseable {
     Replica replica = replica(config, network);
     Definition.Replica own = manifest.definition().replica(self);
     List<Definition.Worker> all = network.book().workers(self);
-    List<Integer> workers = Part.workersOf(config.part(), own, all.size());
-    own(Chore.scrubWhole("scrub-data", data::scrub, config.onFatal()));
+    List<Integer> workers = ReplicaPart.workersOf(config.part(), own, all.size());
+    own(RepeatedTask.scrubWhole("scrub-data", data::scrub, config.onFatal()));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
     Supplier<Health> storage = files::health;
     BoardWatch board = own(BoardWatch.ofSequencers(replica.manifest(), network));
@@ -118,7 +118,7 @@ public final class ReplicaNode implements AutoCloseable {
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
     Ordering ordering = new RemoteSequencer(replica.peers());
-    if (Part.hasSequencerOf(config.part(), own)) {
+    if (ReplicaPart.hasSequencerOf(config.part(), own)) {
       LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, SEQUENCER_FOLDER)));
       sequencer.route(
           peerPorts.computeIfAbsent(
@@ -146,7 +146,7 @@ public final class ReplicaNode implements AutoCloseable {
               worker.publicRoutes(
                   both(
                       storage,
-                      Surroundings.of(
+                      HealthChecks.of(
                           published, config.certificate(), board, replica.metrics())))));
       LOG.info(
           "replica {}, worker {}, is listening on {}",
@@ -184,7 +184,7 @@ public final class ReplicaNode implements AutoCloseable {
         config.election(),
         config.keys(),
         new Committee(config.election().manifest().id(), keys),
-        new Peers(definition, config.keys().numberIn(definition), network),
+        new PeerPorts(definition, config.keys().numberIn(definition), network),
         config.clock(),
         config.threads(),
         new Metrics(),

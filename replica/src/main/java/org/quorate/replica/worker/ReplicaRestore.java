@@ -69,7 +69,7 @@ public final class ReplicaRestore {
   public static SignedHead run(
       Manifest manifest,
       int replica,
-      Part part,
+      ReplicaPart part,
       Path data,
       PublicRecord copy,
       Network network,
@@ -130,12 +130,13 @@ public final class ReplicaRestore {
     }
   }
 
-  private void write(CertifiedLog log, Part part, Path data, Progress progress) throws IOException {
+  private void write(CertifiedLog log, ReplicaPart part, Path data, Progress progress)
+      throws IOException {
     Definition.Replica own = manifest.definition().replica(self);
     Path staging = data.resolve(STAGING);
     delete(staging);
     List<String> names = new ArrayList<>();
-    for (int index : Part.workersOf(part, own)) {
+    for (int index : ReplicaPart.workersOf(part, own)) {
       names.add(ReplicaNode.workerFolder(index));
       bundles.put(index, new BundleFiles(staging.resolve(names.getLast())));
     }
@@ -165,7 +166,7 @@ public final class ReplicaRestore {
         store.put(tail);
       }
     }
-    if (Part.hasSequencerOf(part, own)) {
+    if (ReplicaPart.hasSequencerOf(part, own)) {
       names.add(ReplicaNode.SEQUENCER_FOLDER);
     }
     for (String name : names) {

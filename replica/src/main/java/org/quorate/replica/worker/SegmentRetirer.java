@@ -19,7 +19,7 @@ import org.quorate.tlog.Tile;
 final class SegmentRetirer {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final Peers peers;
+  private final PeerPorts peers;
   private final int worker;
   private final LogIndex log;
   private final BatchStore store;
@@ -28,7 +28,8 @@ final class SegmentRetirer {
   /** For each full segment, how far the replica must have settled for a look at it to pay. */
   private final Map<String, Long> dueAt = new HashMap<>();
 
-  SegmentRetirer(Peers peers, int worker, LogIndex log, BatchStore store, LongSupplier settled) {
+  SegmentRetirer(
+      PeerPorts peers, int worker, LogIndex log, BatchStore store, LongSupplier settled) {
     this.peers = peers;
     this.worker = worker;
     this.log = log;

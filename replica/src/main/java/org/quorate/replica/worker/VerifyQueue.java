@@ -15,8 +15,8 @@ import org.quorate.replica.worker.Admission.Verdict;
 /**
  * A worker's one queue for verifying, so that voters' ballots and peers' batches share threads and
  * vector lanes. A run starts when there is enough to fill the lanes, or when something is due:
- * voters' ballots at the next {@link Beat}, and a peer's batch after a moment's wait for others.
- * Callers bound what they submit. Futures complete on the queue's threads.
+ * voters' ballots at the next {@link BatchPace}, and a peer's batch after a moment's wait for
+ * others. Callers bound what they submit. Futures complete on the queue's threads.
  */
 final class VerifyQueue implements AutoCloseable {
   /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
@@ -33,7 +33,7 @@ final class VerifyQueue implements AutoCloseable {
   private record Run(List<Job> jobs, boolean own) {}
 
   private final Admission admission;
-  private final Beat beat;
+  private final BatchPace beat;
   private final BatchSender sender;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
@@ -58,7 +58,7 @@ final class VerifyQueue implements AutoCloseable {
   private long watchedUntil;
   private boolean closed;
 
-  VerifyQueue(int threads, Admission admission, Beat beat, BatchSender sender) {
+  VerifyQueue(int threads, Admission admission, BatchPace beat, BatchSender sender) {
     this.admission = admission;
     this.beat = beat;
     this.sender = sender;

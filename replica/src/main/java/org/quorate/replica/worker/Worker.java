@@ -39,7 +39,7 @@ final class Worker implements Closeable {
   private final Quota quota;
   private final Deadline deadline;
   private final DeadlineEntries deadlineEntries;
-  private final Beat beat = new Beat();
+  private final BatchPace beat = new BatchPace();
   private final VerifiedEntries verified;
   private final VerifyQueue queue;
   private final BatchReceiver receiver;
@@ -58,7 +58,7 @@ final class Worker implements Closeable {
     this.replica = replica;
     this.index = index;
     this.ordering = ordering;
-    Peers peers = replica.peers();
+    PeerPorts peers = replica.peers();
 
     log = new LogIndex(replica.manifest(), folder);
     store = new WorkerStore(replica, index, folder, log, this::ownsLane);
@@ -146,8 +146,8 @@ final class Worker implements Closeable {
     store.routePeers(routes);
   }
 
-  Routes publicRoutes(Supplier<Health> surroundings) {
-    Supplier<Health> health = () -> health().and(surroundings.get());
+  Routes publicRoutes(Supplier<Health> healthChecks) {
+    Supplier<Health> health = () -> health().and(healthChecks.get());
     RecordRoutes record = new RecordRoutes(replica, log, store);
     Routes routes =
         new Routes()

@@ -15,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.Chore;
 import org.quorate.base.Overloaded;
+import org.quorate.base.RepeatedTask;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
@@ -57,7 +57,7 @@ final class WorkerStore implements Closeable {
   private final ReadPool forVoters = new ReadPool("read-entry", 8, 2048);
   private final ReadPool forReaders = new ReadPool("read-bundle", 8, 256);
   private final ReadPool forPeers = new ReadPool("read-batch", 2, 1024);
-  private final List<Chore> chores = new ArrayList<>();
+  private final List<RepeatedTask> chores = new ArrayList<>();
 
   /** The head that an earlier run saved, until the log has reached it again. */
   private volatile @Nullable SignedHead onceKnown;
@@ -90,10 +90,12 @@ final class WorkerStore implements Closeable {
         .gauge(
             "quorate.batches.missing", "Bundles and batches still to be fetched", bundler::behind);
     Consumer<Throwable> onFatal = replica.onFatal();
-    chores.add(new Chore("bundle", STEP, () -> bundle(indexCurrent.getAsBoolean()), onFatal));
-    chores.add(new Chore("retire", UPKEEP, () -> upkeep(indexCurrent.getAsBoolean()), onFatal));
-    chores.add(Chore.scrub("scrub-bundles", bundler::scrub, onFatal));
-    chores.add(Chore.scrub("scrub-batches", batches::scrub, onFatal));
+    chores.add(
+        new RepeatedTask("bundle", STEP, () -> bundle(indexCurrent.getAsBoolean()), onFatal));
+    chores.add(
+        new RepeatedTask("retire", UPKEEP, () -> upkeep(indexCurrent.getAsBoolean()), onFatal));
+    chores.add(RepeatedTask.scrub("scrub-bundles", bundler::scrub, onFatal));
+    chores.add(RepeatedTask.scrub("scrub-batches", batches::scrub, onFatal));
   }
 
   private void bundle(boolean indexCurrent) throws IOException, InterruptedException {
@@ -174,8 +176,8 @@ final class WorkerStore implements Closeable {
     return forReaders.run(() -> find(from, to).encode());
   }
 
-  private Gathering find(long from, long to) {
-    Gathering found = finder.nearby(from, to);
+  private BundleAssembly find(long from, long to) {
+    BundleAssembly found = finder.nearby(from, to);
     if (!found.isComplete() && !indexed.isDone()) {
       // Just after a start they are likelier in an earlier run's batches than anywhere else.
       indexed.copy().completeOnTimeout(null, UPKEEP.toMillis(), TimeUnit.MILLISECONDS).join();
@@ -244,9 +246,9 @@ final class WorkerStore implements Closeable {
 
   @Override
   public void close() {
-    chores.forEach(Chore::stop);
+    chores.forEach(RepeatedTask::stop);
     batches.close();
-    chores.forEach(Chore::close);
+    chores.forEach(RepeatedTask::close);
     List.of(forVoters, forReaders, forPeers).forEach(ReadPool::close);
   }
 }

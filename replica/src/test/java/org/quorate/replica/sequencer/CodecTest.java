@@ -17,7 +17,7 @@ import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Fetch;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
-import org.quorate.consensus.Signed;
+import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.group.SigningKey;
@@ -51,7 +51,8 @@ class CodecTest {
     Block block = new Block(3, BlockId.GENESIS, Payload.encode(List.of(CERTIFICATE)));
     Vote vote = Vote.sign(Vote.Kind.FINALIZE, block.id(), new FakeKeys(1));
     QuorumCertificate proof =
-        new QuorumCertificate(vote.kind(), block.id(), List.of(new Signed(1, vote.signature())));
+        new QuorumCertificate(
+            vote.kind(), block.id(), List.of(new ReplicaSignature(1, vote.signature())));
     Envelope envelope =
         new Envelope(
             List.of(CERTIFICATE),

@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
+import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Signatures;
-import org.quorate.consensus.Signed;
 import org.quorate.tlog.TreeHead;
 
 /** Signatures that cost nothing. They are safe because simulated liars sign only as themselves. */
@@ -67,7 +67,7 @@ record FakeKeys(int self) implements Signatures, Heads {
   }
 
   @Override
-  public boolean[] verify(byte[] statement, List<Signed> signatures) {
+  public boolean[] verify(byte[] statement, List<ReplicaSignature> signatures) {
     boolean[] valid = new boolean[signatures.size()];
     for (int i = 0; i < valid.length; i++) {
       valid[i] = holds(signatures.get(i).replica(), statement, signatures.get(i).signature());

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.quorate.consensus.Timing;
 import org.quorate.group.SigningKey;
 import org.quorate.protocol.LogRule;
+import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.Policy;
@@ -42,13 +43,13 @@ final class LocalBoard implements AutoCloseable {
   Timing timing = Timing.DEFAULT;
 
   private final Path folder;
-  private final List<org.quorate.tlog.SigningKey> headKeys;
+  private final List<Ed25519SecretKey> headKeys;
   private final Map<Integer, Sequencer> running = new ConcurrentHashMap<>();
 
   LocalBoard(int size, Path folder) {
     this.folder = folder;
     keys = Stream.generate(SigningKey::generate).limit(size).toList();
-    headKeys = Stream.generate(org.quorate.tlog.SigningKey::generate).limit(2L * size).toList();
+    headKeys = Stream.generate(Ed25519SecretKey::generate).limit(2L * size).toList();
     committee =
         new Committee(MANIFEST.bytes(), keys.stream().map(SigningKey::verifyingKey).toList());
     policy =

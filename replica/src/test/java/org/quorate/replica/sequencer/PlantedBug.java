@@ -26,7 +26,7 @@ enum PlantedBug {
   COUNTS_A_SIGNER_TWICE(
       "consensus",
       "QuorumCertificate",
-      "!members.isQuorum(signatures.stream().map(Signed::replica).toList())",
+      "!members.isQuorum(signatures.stream().map(ReplicaSignature::replica).toList())",
       "signatures.size() < members.quorum()"),
   COUNTS_FORGED_VOTES("consensus", "Round", "if (!valid[i])", "if (false)"),
   TRUSTS_ITS_DISK("consensus", "Recovery", "abstainsThrough = round + 1;", "abstainsThrough = 0;"),
@@ -40,10 +40,10 @@ enum PlantedBug {
       "return false;"),
   NEVER_REPEATS_VOTES("consensus", "Repair", "effects.broadcast(own);", ""),
   FORGETS_BLOCKS_IT_VOTED_FOR("consensus", "Simplex", "effects.record(block); cast(", "cast("),
-  SENDS_VOTES_UNSYNCED("replica/sequencer", "Core", "journal.sync();", ""),
+  SENDS_VOTES_UNSYNCED("replica/sequencer", "SequencerCore", "journal.sync();", ""),
   SIGNS_HEADS_UNSYNCED("replica/sequencer", "ChainStore", "log.sync();", ""),
   SIGNS_HEADS_BEFORE_CATCHING_UP(
-      "replica/sequencer", "Core", "simplex.isReady() ? heads", "true ? heads"),
+      "replica/sequencer", "SequencerCore", "simplex.isReady() ? heads", "true ? heads"),
   COUNTS_FORGED_HEADS(
       "replica/sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
   TOO_FEW_VERIFIERS(
@@ -66,7 +66,7 @@ enum PlantedBug {
       "boolean verify = verifiers <= members.faults()",
       "boolean verify = flight.asks.isEmpty()"),
   ACCEPTS_FORGED_CERTIFICATES(
-      "replica/sequencer", "Gossip", "if (!check(unknown, now))", "if (false)"),
+      "replica/sequencer", "CertificateChecker", "if (!check(unknown, now))", "if (false)"),
   LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
   IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != Checksum.of(record)", "false");
 

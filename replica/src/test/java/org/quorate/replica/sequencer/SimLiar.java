@@ -10,8 +10,8 @@ import org.quorate.consensus.History;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Signatures;
-import org.quorate.consensus.Signed;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.consensus.Vote.Kind;
@@ -153,7 +153,8 @@ enum SimLiar {
           out.add(new Vote(vote.kind(), vote.subject(), noise));
       case QuorumCertificate real when random.nextInt(4) == 0 -> {
         BlockId subject = new BlockId(real.round() + 1, Digest.hash("forged", noise));
-        Signed own = new Signed(keys.self(), Vote.sign(Kind.FINALIZE, subject, keys).signature());
+        ReplicaSignature own =
+            new ReplicaSignature(keys.self(), Vote.sign(Kind.FINALIZE, subject, keys).signature());
         boolean repeatOwn = random.nextBoolean();
         out.add(
             new QuorumCertificate(

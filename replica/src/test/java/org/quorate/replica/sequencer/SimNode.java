@@ -12,7 +12,10 @@ import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 
-/** One simulated process: the real {@link Core} on a simulated disk, with a clock of its own. */
+/**
+ * One simulated process: the real {@link SequencerCore} on a simulated disk, with a clock of its
+ * own.
+ */
 final class SimNode {
   /** Small, so that crashes fall around compactions too. */
   private static final long JOURNAL_BYTES = 8 << 10;
@@ -50,9 +53,9 @@ final class SimNode {
   private final List<Letter> letters = new ArrayList<>();
   private final List<Certificate> submitted = new ArrayList<>();
   private final List<Letter> earliestLetters = new ArrayList<>();
-  private Core core;
+  private SequencerCore core;
   private StretchExchange stretches;
-  private Core.View view;
+  private SequencerCore.View view;
   private double clock;
   private long clockReadAt;
   private long nextTurnAt;
@@ -78,7 +81,7 @@ final class SimNode {
     return lie == null;
   }
 
-  Core.View view() {
+  SequencerCore.View view() {
     return view;
   }
 
@@ -94,8 +97,8 @@ final class SimNode {
     world.note(this, () -> "starts");
     FakeKeys keys = new FakeKeys(replica);
     long incarnation = world.random.nextLong(1, Long.MAX_VALUE / 2);
-    Core.Setup setup =
-        new Core.Setup(
+    SequencerCore.Setup setup =
+        new SequencerCore.Setup(
             new Simplex.Config(replica, world.members, keys, world.timing, incarnation),
             LocalBoard.MANIFEST,
             LocalBoard.LIMITS,
@@ -104,7 +107,7 @@ final class SimNode {
             keys,
             JOURNAL_BYTES);
     try {
-      core = new Core(setup, disk);
+      core = new SequencerCore(setup, disk);
       stretches = new StretchExchange(replica, world.members, core.stretches());
     } catch (SimDisk.Failure e) {
       failed();
@@ -118,7 +121,7 @@ final class SimNode {
     lastRoundVotedBeforeStart = lastRoundVoted;
     workers.restart();
     certifiedAtStart = world.checker.largestCertified;
-    view = new Core.View(0, 1, 0, new byte[0], false, false, false);
+    view = new SequencerCore.View(0, 1, 0, new byte[0], false, false, false);
     observe();
     nextTurnAt = Long.MAX_VALUE;
     turnAt(world.now);
@@ -277,7 +280,7 @@ final class SimNode {
   }
 
   private void observe() {
-    Core.View before = view;
+    SequencerCore.View before = view;
     view = core.view();
     if (!isHonest()) {
       return;

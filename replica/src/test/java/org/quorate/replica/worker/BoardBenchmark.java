@@ -25,7 +25,7 @@ import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.HttpNetwork;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.Entry;
@@ -123,7 +123,7 @@ public final class BoardBenchmark {
                 MemberKey.derive(manifest.definition(), some.mapToObj(seed::credential).toList()))
         .flatMap(
             keys ->
-                new LocalBooth(manifest, election.folder(), secrets)
+                new LocalCaster(manifest, election.folder(), secrets)
                     .cast(keys, Collections.nCopies(keys.size(), new boolean[QUESTIONS])).stream())
         .toList();
   }
@@ -142,7 +142,7 @@ public final class BoardBenchmark {
                 election.folder(),
                 keys,
                 data,
-                Part.worker(worker),
+                ReplicaPart.worker(worker),
                 Clock.systemUTC(),
                 null,
                 CORES,

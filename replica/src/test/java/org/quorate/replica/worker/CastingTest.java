@@ -125,7 +125,7 @@ class CastingTest {
       long verified = flood.stream().filter(answer -> answer.join().status() == 422).count();
       double seconds = (System.nanoTime() - began) / 1e9;
       assertTrue(
-          verified <= 2 * Standing.INITIAL + 240 * (seconds + 0.2),
+          verified <= 2 * ConnectionAllowance.INITIAL + 240 * (seconds + 0.2),
           verified + " in " + seconds + " s");
       assertTrue(
           flood.stream().allMatch(answer -> Set.of(422, 503).contains(answer.join().status())));

@@ -56,7 +56,7 @@ class RestoreTest {
         ReplicaRestore.run(
             board.manifest,
             replica,
-            part == TestBoard.SEQUENCER ? Part.SEQUENCER : Part.worker(part),
+            part == TestBoard.SEQUENCER ? ReplicaPart.SEQUENCER : ReplicaPart.worker(part),
             board.data(replica, part),
             copy,
             board.client,

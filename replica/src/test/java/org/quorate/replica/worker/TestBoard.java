@@ -32,7 +32,7 @@ import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -66,7 +66,7 @@ final class TestBoard implements AutoCloseable {
   private final PortBlock ports = PortBlock.reserve();
   private final Path folder;
   private final int workers;
-  private final LocalBooth booth;
+  private final LocalCaster caster;
   private final Set<Path> everStarted = new HashSet<>();
   private final Map<Path, Running> running = new HashMap<>();
 
@@ -104,7 +104,7 @@ final class TestBoard implements AutoCloseable {
     for (int j = 1; j <= 7; j++) {
       secrets.add(election.authorityKeys(j).secrets());
     }
-    booth = new LocalBooth(manifest, election.folder(), secrets);
+    caster = new LocalCaster(manifest, election.folder(), secrets);
   }
 
   TestBoard startAll() throws IOException {
@@ -139,7 +139,7 @@ final class TestBoard implements AutoCloseable {
             election.folder(),
             keys,
             data(replica, part),
-            part == SEQUENCER ? Part.SEQUENCER : Part.worker(part),
+            part == SEQUENCER ? ReplicaPart.SEQUENCER : ReplicaPart.worker(part),
             clock,
             null,
             2,
@@ -191,7 +191,7 @@ final class TestBoard implements AutoCloseable {
   }
 
   List<byte[]> ballots(int from, int to) throws IOException {
-    return booth.cast(
+    return caster.cast(
         keys(from, to), Collections.nCopies(to - from, new boolean[] {true, false, true}));
   }
 

@@ -3,9 +3,9 @@ package org.quorate.lab.drill.check;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
-import org.quorate.lab.drill.history.Attempt;
-import org.quorate.lab.drill.history.Attempt.Kind;
-import org.quorate.lab.drill.history.Attempt.Outcome;
+import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
+import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.workload.Amending;
 import org.quorate.lab.drill.workload.PlannedDeadline;
 import org.quorate.lab.drill.workload.Workload;
@@ -13,9 +13,9 @@ import org.quorate.protocol.Amendment;
 
 /** The promises about amendments and the deadline. */
 record ChangeChecks(Workload workload, Observations seen, RecordFacts record, BitSet onBoard) {
-  Verdict amendmentsTrue() {
-    Findings found =
-        new Findings(
+  PromiseVerdict amendmentsTrue() {
+    Violations found =
+        new Violations(
             "amendments-true",
             "An amendment applies whole or not at all, and of a ballot and its revocation one wins.");
     Set<Amendment> unexplained = new HashSet<>(record.changes().amendments());
@@ -29,7 +29,7 @@ record ChangeChecks(Workload workload, Observations seen, RecordFacts record, Bi
         activated.set(logged.activate());
       }
     }
-    for (Attempt attempt : seen.history()) {
+    for (AttemptRecord attempt : seen.history()) {
       int member = attempt.member();
       if (attempt.outcome() == Outcome.REVOKED && !revoked.get(member)) {
         found.add("member %d was told of a revocation that is not in the log", member);
@@ -56,9 +56,9 @@ record ChangeChecks(Workload workload, Observations seen, RecordFacts record, Bi
     return found.verdict();
   }
 
-  Verdict deadlineKept() {
-    Findings found =
-        new Findings("deadline-kept", "Voting ends as it was meant to, after any extension.");
+  PromiseVerdict deadlineKept() {
+    Violations found =
+        new Violations("deadline-kept", "Voting ends as it was meant to, after any extension.");
     PlannedDeadline planned = workload.deadline();
     long movedMs = planned == null ? 0 : Math.round((planned.lastS() - planned.atS()) * 1000);
     if (record.changes().extendedByMs() != movedMs) {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.quorate.lab.drill.history.Attempt;
-import org.quorate.lab.drill.history.Attempt.Kind;
-import org.quorate.lab.drill.history.Attempt.Outcome;
+import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
+import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Lie;
@@ -32,7 +32,8 @@ public final class Checker {
     Arrays.stream(record.memberAt()).filter(member -> member >= 0).forEach(onBoard::set);
   }
 
-  public static List<Verdict> check(Workload workload, Observations seen, RecordFacts record) {
+  public static List<PromiseVerdict> check(
+      Workload workload, Observations seen, RecordFacts record) {
     Checker checker = new Checker(workload, seen, record);
     ChangeChecks changes = new ChangeChecks(workload, seen, record, checker.onBoard);
     return List.of(
@@ -52,9 +53,9 @@ public final class Checker {
   }
 
   /** For each counted bit, how many of the attempts that hold a receipt set it. */
-  public static List<Long> expectedYes(int answers, List<Attempt> history) {
+  public static List<Long> expectedYes(int answers, List<AttemptRecord> history) {
     long[] yes = new long[answers];
-    for (Attempt attempt : history) {
+    for (AttemptRecord attempt : history) {
       if (attempt.hasReceipt()) {
         for (int q = 0; q < answers; q++) {
           yes[q] += attempt.answers().charAt(q) == '1' ? 1 : 0;
@@ -78,10 +79,10 @@ public final class Checker {
     return due;
   }
 
-  private Verdict nobodyLost() {
-    Findings found =
-        new Findings("nobody-lost", "Every voter ends with a receipt or a proven final refusal.");
-    for (Attempt attempt : seen.history()) {
+  private PromiseVerdict nobodyLost() {
+    Violations found =
+        new Violations("nobody-lost", "Every voter ends with a receipt or a proven final refusal.");
+    for (AttemptRecord attempt : seen.history()) {
       if (attempt.outcome() == Outcome.NONE) {
         found.add(
             "member %d (%s) arrived at %d ms and got no answer",
@@ -94,14 +95,14 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict receiptsMatchBoard() {
-    Findings found =
-        new Findings(
+  private PromiseVerdict receiptsMatchBoard() {
+    Violations found =
+        new Violations(
             "receipts-match-board",
             "The board holds every receipted ballot at its position, and no other ballot.");
     int[] memberAt = record.memberAt();
     BitSet receipted = new BitSet();
-    for (Attempt attempt : seen.history()) {
+    for (AttemptRecord attempt : seen.history()) {
       Long position = attempt.position();
       if (position == null) {
         continue;
@@ -128,9 +129,9 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict tallyExact() {
-    Findings found =
-        new Findings(
+  private PromiseVerdict tallyExact() {
+    Violations found =
+        new Violations(
             "tally-exact", "The tally equals the answers of the ballots that hold receipts.");
     List<Long> expected = expectedYes(workload.layout().answers(), seen.history());
     if (record.yes() != null && !expected.equals(record.yes())) {
@@ -146,10 +147,10 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict oneBallotEach() {
-    Findings found = new Findings("one-ballot-each", "A credential casts at most one ballot.");
+  private PromiseVerdict oneBallotEach() {
+    Violations found = new Violations("one-ballot-each", "A credential casts at most one ballot.");
     BitSet holders = new BitSet();
-    for (Attempt attempt : seen.history()) {
+    for (AttemptRecord attempt : seen.history()) {
       if (attempt.hasReceipt()) {
         if (holders.get(attempt.member())) {
           found.add("member %d holds a second receipt", attempt.member());
@@ -169,9 +170,9 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict refusalsTrue() {
-    Findings found = new Findings("refusals-true", "Nobody is sent away for a false reason.");
-    for (Attempt attempt : seen.history()) {
+  private PromiseVerdict refusalsTrue() {
+    Violations found = new Violations("refusals-true", "Nobody is sent away for a false reason.");
+    for (AttemptRecord attempt : seen.history()) {
       int member = attempt.member();
       Outcome outcome = attempt.outcome();
       if (outcome == Outcome.INVALID && attempt.kind() != Kind.MALFORMED) {
@@ -190,12 +191,12 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict malformedHarmless() {
-    Findings found =
-        new Findings("malformed-harmless", "A malformed ballot never uses up a credential.");
+  private PromiseVerdict malformedHarmless() {
+    Violations found =
+        new Violations("malformed-harmless", "A malformed ballot never uses up a credential.");
     BitSet spoilers = new BitSet();
     BitSet validHolders = new BitSet();
-    for (Attempt attempt : seen.history()) {
+    for (AttemptRecord attempt : seen.history()) {
       if (attempt.kind() == Kind.MALFORMED) {
         spoilers.set(attempt.member());
         if (attempt.hasReceipt()) {
@@ -205,7 +206,7 @@ public final class Checker {
         validHolders.set(attempt.member());
       }
     }
-    for (Attempt attempt : seen.history()) {
+    for (AttemptRecord attempt : seen.history()) {
       if (attempt.outcome() == Outcome.ALREADY_VOTED
           && spoilers.get(attempt.member())
           && !validHolders.get(attempt.member())) {
@@ -215,9 +216,9 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict oneHistory() {
-    Findings found =
-        new Findings(
+  private PromiseVerdict oneHistory() {
+    Violations found =
+        new Violations(
             "one-history", "All readers see one history, and no honest replica is accused.");
     for (SeenHead head : seen.heads()) {
       String root = record.roots().get(head.size());
@@ -235,8 +236,8 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict noEarlyResult() {
-    Findings found = new Findings("no-early-result", "No sum is opened before the close.");
+  private PromiseVerdict noEarlyResult() {
+    Violations found = new Violations("no-early-result", "No sum is opened before the close.");
     for (int authority : seen.openedEarly()) {
       found.add("authority %d showed an opening or a result before the close", authority);
     }
@@ -247,9 +248,9 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict tallyPublished() {
-    Findings found =
-        new Findings(
+  private PromiseVerdict tallyPublished() {
+    Violations found =
+        new Violations(
             "tally-published",
             "Four right openings give the tally, fewer give none, and only liars are excluded.");
     if (record.closePosition() < 0) {
@@ -281,16 +282,16 @@ public final class Checker {
     return found.verdict();
   }
 
-  private Verdict auditPassed() {
-    Findings found = new Findings("audit-passes", "The public record passes a full audit.");
+  private PromiseVerdict auditPassed() {
+    Violations found = new Violations("audit-passes", "The public record passes a full audit.");
     if (record.auditFailure() != null) {
       found.add("%s", record.auditFailure());
     }
     return found.verdict();
   }
 
-  private Verdict nodesStayedUp() {
-    Findings found = new Findings("nodes-stay-up", "No node stops unless a fault stops it.");
+  private PromiseVerdict nodesStayedUp() {
+    Violations found = new Violations("nodes-stay-up", "No node stops unless a fault stops it.");
     seen.crashes().forEach(crash -> found.add("%s", crash));
     return found.verdict();
   }

@@ -3,7 +3,7 @@ package org.quorate.lab.drill.check;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.workload.Fault;
 
@@ -21,7 +21,7 @@ import org.quorate.lab.drill.workload.Fault;
  * @param crashes the nodes that stopped although no fault stopped them
  */
 public record Observations(
-    List<Attempt> history,
+    List<AttemptRecord> history,
     long scheduled,
     Set<SeenHead> heads,
     List<Fault> faults,

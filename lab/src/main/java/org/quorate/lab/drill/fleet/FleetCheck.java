@@ -41,19 +41,23 @@ public final class FleetCheck implements Stage {
   private static final Duration HOST_POLL = Duration.ofSeconds(3);
 
   private final Plan plan;
-  private final Exchange exchange;
+  private final FileSharing exchange;
   private final Path scratch;
   private final @Nullable Path outsideFaultsFile;
   private final Narrator say;
 
   /** The latest notice of each run of each {@code drill host}. */
-  private final Map<String, Notice.Nodes> hosts = new ConcurrentSkipListMap<>();
+  private final Map<String, HostStatus.Nodes> hosts = new ConcurrentSkipListMap<>();
 
   private volatile List<Fault> outsideFaults = List.of();
   private boolean votersFinished;
 
   private FleetCheck(
-      Plan plan, Exchange exchange, Path scratch, @Nullable Path outsideFaultsFile, Narrator say) {
+      Plan plan,
+      FileSharing exchange,
+      Path scratch,
+      @Nullable Path outsideFaultsFile,
+      Narrator say) {
     this.plan = plan;
     this.exchange = exchange;
     this.scratch = scratch;
@@ -72,7 +76,7 @@ public final class FleetCheck implements Stage {
     Plan plan = folder.plan();
     Path scratch = out.resolve("cluster");
     try (OutputFolder _ = OutputFolder.claim(out);
-        Exchange exchange = new Exchange(folder)) {
+        FileSharing exchange = new FileSharing(folder)) {
       progress.println("Waiting for the election from " + plan.nodeHosts().getFirst().name());
       Manifest manifest = exchange.fetchManifest(scratch);
       var officer =
@@ -107,7 +111,7 @@ public final class FleetCheck implements Stage {
                 .map(
                     host ->
                         exchange
-                            .notice(host.nodesAddress(), Notice.Nodes.class)
+                            .notice(host.nodesAddress(), HostStatus.Nodes.class)
                             .thenAccept(
                                 answer ->
                                     answer.ifPresent(
@@ -121,9 +125,9 @@ public final class FleetCheck implements Stage {
     int allHeardMs = say.clock().millis();
     int tellAtMs = PROGRESS_EVERY_MS;
     while (!votersFinished) {
-      List<Optional<Notice.Load>> notices = exchange.loadNotices();
+      List<Optional<HostStatus.Load>> notices = exchange.loadNotices();
       int now = say.clock().millis();
-      int silent = notices.indexOf(Optional.<Notice.Load>empty());
+      int silent = notices.indexOf(Optional.<HostStatus.Load>empty());
       if (silent < 0) {
         allHeardMs = now;
         votersFinished = notices.stream().allMatch(n -> n.orElseThrow().finished());
@@ -138,7 +142,7 @@ public final class FleetCheck implements Stage {
             notices.stream().flatMap(Optional::stream).mapToLong(n -> n.receipts()).sum();
         say.accept(receipts + " receipts");
       }
-      Thread.sleep(Exchange.POLL);
+      Thread.sleep(FileSharing.POLL);
     }
   }
 

@@ -31,14 +31,14 @@ public final class LoadHost {
   private final Plan plan;
   private final Host host;
   private final Path data;
-  private final Exchange exchange;
+  private final FileSharing exchange;
   private final PrintStream out;
   private volatile boolean warm;
   private volatile boolean finished;
   private volatile @Nullable Long startMs;
   private volatile @Nullable LoadGenerator playing;
 
-  private LoadHost(Plan plan, Host host, Path data, Exchange exchange, PrintStream out) {
+  private LoadHost(Plan plan, Host host, Path data, FileSharing exchange, PrintStream out) {
     this.plan = plan;
     this.host = host;
     this.data = data;
@@ -59,7 +59,7 @@ public final class LoadHost {
     if (host.loadShare() == 0) {
       throw new IllegalArgumentException("the plan gives " + name + " no share of the load");
     }
-    try (Exchange exchange = new Exchange(folder)) {
+    try (FileSharing exchange = new FileSharing(folder)) {
       new LoadHost(folder.plan(), host, data.resolve("load"), exchange, out).run(startAt);
     }
   }
@@ -135,13 +135,13 @@ public final class LoadHost {
             "Waiting for %d load generators and %d nodes, such as %s%n",
             cold, nodes.size(), nodes.stream().limit(4).toList());
       }
-      Thread.sleep(Exchange.POLL);
+      Thread.sleep(FileSharing.POLL);
     }
   }
 
-  private Notice notice() {
+  private HostStatus notice() {
     LoadGenerator generator = playing;
-    return new Notice.Load(
+    return new HostStatus.Load(
         plan.run(), warm, startMs, generator == null ? 0 : generator.receipts(), finished);
   }
 }

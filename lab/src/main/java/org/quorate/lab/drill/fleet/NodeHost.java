@@ -27,12 +27,12 @@ public final class NodeHost {
   private final Plan plan;
   private final Host host;
   private final Path data;
-  private final Exchange exchange;
+  private final FileSharing exchange;
   private final PrintStream out;
   private final UsageMeter meter = new UsageMeter();
   private volatile @Nullable Cluster running;
 
-  private NodeHost(Plan plan, Host host, Path data, Exchange exchange, PrintStream out) {
+  private NodeHost(Plan plan, Host host, Path data, FileSharing exchange, PrintStream out) {
     this.plan = plan;
     this.host = host;
     this.data = data;
@@ -47,7 +47,7 @@ public final class NodeHost {
     if (host.nodes().isEmpty()) {
       throw new IllegalArgumentException("the plan gives " + name + " no node to run");
     }
-    try (Exchange exchange = new Exchange(folder)) {
+    try (FileSharing exchange = new FileSharing(folder)) {
       new NodeHost(folder.plan(), host, data, exchange, out).run();
     }
   }
@@ -119,10 +119,10 @@ public final class NodeHost {
         : exchange.election().replicaKeyFile(node.owner().number());
   }
 
-  private Notice notice() {
+  private HostStatus notice() {
     Cluster cluster = running;
     meter.add(cluster == null ? List.of() : cluster.samples());
-    return new Notice.Nodes(
+    return new HostStatus.Nodes(
         plan.run(),
         ProcessHandle.current().pid(),
         meter.usage(),

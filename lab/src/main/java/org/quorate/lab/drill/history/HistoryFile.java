@@ -19,23 +19,23 @@ public final class HistoryFile {
 
   private HistoryFile() {}
 
-  public static void write(Path file, List<Attempt> attempts) throws IOException {
-    ObjectWriter writer = Json.MAPPER.writerFor(Attempt.class);
+  public static void write(Path file, List<AttemptRecord> attempts) throws IOException {
+    ObjectWriter writer = Json.MAPPER.writerFor(AttemptRecord.class);
     try (OutputStream raw = Files.newOutputStream(file);
         OutputStream out =
             new BufferedOutputStream(
                 compressed(file) ? new GZIPOutputStream(raw, BUFFER_BYTES) : raw, BUFFER_BYTES)) {
-      for (Attempt attempt : attempts) {
+      for (AttemptRecord attempt : attempts) {
         out.write(writer.writeValueAsBytes(attempt));
         out.write('\n');
       }
     }
   }
 
-  public static List<Attempt> read(Path file) throws IOException {
+  public static List<AttemptRecord> read(Path file) throws IOException {
     try (InputStream raw = Files.newInputStream(file);
         InputStream in = compressed(file) ? new GZIPInputStream(raw, BUFFER_BYTES) : raw) {
-      return Json.MAPPER.readerFor(Attempt.class).<Attempt>readValues(in).readAll();
+      return Json.MAPPER.readerFor(AttemptRecord.class).<AttemptRecord>readValues(in).readAll();
     } catch (JacksonException e) {
       throw new IOException(file + " is not a whole history: " + e.getOriginalMessage(), e);
     }

@@ -25,7 +25,7 @@ import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.check.Checker;
 import org.quorate.lab.drill.check.Observations;
 import org.quorate.lab.drill.check.RecordFacts;
-import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.load.LoadSummary;
@@ -73,7 +73,7 @@ public record Judge(
     }
     List<Usage> usage = new ArrayList<>(stage.usage());
     List<LoadSummary> loads = new ArrayList<>();
-    List<Attempt> history = new ArrayList<>();
+    List<AttemptRecord> history = new ArrayList<>();
     Set<SeenHead> heads = new HashSet<>(watcher.heads());
     for (LoadSummary.WithHistory load : stage.histories()) {
       loads.add(load.summary());
@@ -81,7 +81,7 @@ public record Judge(
       heads.addAll(load.summary().heads());
       usage.add(load.summary().usage());
     }
-    history.sort(Comparator.comparingInt(Attempt::arrivedMs));
+    history.sort(Comparator.comparingInt(AttemptRecord::arrivedMs));
     HistoryFile.write(out.resolve("history.jsonl"), history);
     writeReceipts(loads, out.resolve("receipts"));
     RecordFacts record = takeRecord(stage, out.resolve("board"), heads);

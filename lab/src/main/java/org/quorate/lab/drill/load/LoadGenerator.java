@@ -21,7 +21,7 @@ import org.quorate.group.Group;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.cluster.Sample;
-import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
@@ -127,7 +127,7 @@ public final class LoadGenerator implements AutoCloseable {
             .mapToLong(
                 a -> a.behaviour() == Behaviour.RACE || a.behaviour() == Behaviour.AMEND ? 2 : 1)
             .sum();
-    Recorder recorder = new Recorder(manifest.policy(), clock, scheduled);
+    HistoryRecorder recorder = new HistoryRecorder(manifest.policy(), clock, scheduled);
     receipts = recorder::receiptCount;
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
     Visitors visitors =
@@ -155,7 +155,7 @@ public final class LoadGenerator implements AutoCloseable {
       Thread.sleep(POLL);
       ticker.tick();
     }
-    List<Attempt> history = recorder.finish();
+    List<AttemptRecord> history = recorder.finish();
     Sample after = sample();
     Usage usage =
         new Usage(
@@ -235,11 +235,11 @@ public final class LoadGenerator implements AutoCloseable {
 
   private static final class Ticker {
     private final LoadClock clock;
-    private final Recorder recorder;
+    private final HistoryRecorder recorder;
     private final Consumer<String> say;
     private int nextMs = PROGRESS_EVERY_MS;
 
-    Ticker(LoadClock clock, Recorder recorder, Consumer<String> say) {
+    Ticker(LoadClock clock, HistoryRecorder recorder, Consumer<String> say) {
       this.clock = clock;
       this.recorder = recorder;
       this.say = say;

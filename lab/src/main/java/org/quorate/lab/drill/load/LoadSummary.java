@@ -3,7 +3,7 @@ package org.quorate.lab.drill.load;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.report.Usage;
 
@@ -27,5 +27,5 @@ public record LoadSummary(
     List<String> shortages) {
 
   /** All that one load generator saw. */
-  public record WithHistory(LoadSummary summary, List<Attempt> history) {}
+  public record WithHistory(LoadSummary summary, List<AttemptRecord> history) {}
 }

@@ -13,9 +13,9 @@ import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.Verdict;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.lab.drill.LoadClock;
-import org.quorate.lab.drill.history.Attempt.Kind;
-import org.quorate.lab.drill.history.Attempt.Outcome;
-import org.quorate.lab.drill.load.Recorder.Pending;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
+import org.quorate.lab.drill.history.AttemptRecord.Outcome;
+import org.quorate.lab.drill.load.HistoryRecorder.Pending;
 import org.quorate.lab.drill.workload.Amending;
 import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
@@ -43,7 +43,7 @@ final class Visitors {
   private final IntFunction<Credential> credentials;
   private final AmendingRegistrar registrar;
   private final LongAdder newCodes = new LongAdder();
-  private final Recorder recorder;
+  private final HistoryRecorder recorder;
   private final LoadClock clock;
 
   /** For each member who will repeat, the end of her first visit. Only read after construction. */
@@ -57,7 +57,7 @@ final class Visitors {
       IntFunction<Credential> credentials,
       AmendingRegistrar registrar,
       List<Arrival> arrivals,
-      Recorder recorder,
+      HistoryRecorder recorder,
       LoadClock clock) {
     this.workload = workload;
     this.manifest = manifest;

@@ -19,7 +19,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Manifest;
@@ -140,11 +140,11 @@ final class AuthorityLies {
           .thenApply(
               reply ->
                   reply.status() == 200 && (step.equals("open") || step.equals("mask"))
-                      ? meddled(BoothRequest.decode(parameters, request.body()).step(), reply)
+                      ? meddled(CastingRequest.decode(parameters, request.body()).step(), reply)
                       : reply);
     }
 
-    private Response meddled(BoothRequest.Step step, Response reply) {
+    private Response meddled(CastingRequest.Step step, Response reply) {
       Delivery real = Delivery.decode(parameters, step, reply.body());
       List<byte[]> all = List.copyOf(real.notes().values());
       SortedMap<Integer, byte[]> notes = new TreeMap<>();

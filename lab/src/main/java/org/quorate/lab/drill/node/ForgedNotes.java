@@ -9,7 +9,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.BoothRequest;
+import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskIssuer;
@@ -62,10 +62,10 @@ final class ForgedNotes implements Meddler {
   }
 
   private Response delivery(Request http, Response real) {
-    BoothRequest request = BoothRequest.decode(parameters, http.body());
+    CastingRequest request = CastingRequest.decode(parameters, http.body());
     Delivery delivery = Delivery.decode(parameters, request.step(), real.body());
     MaskJob job =
-        request.step() == BoothRequest.Step.MASK
+        request.step() == CastingRequest.Step.MASK
             ? MaskRequest.of(parameters, request).job(request)
             : new MaskJob(
                 request.member(),

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.quorate.authority.AuthorityNode;
+import org.quorate.authority.AuthorityPart;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -26,6 +27,7 @@ import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.Definition;
 import org.quorate.replica.worker.LateStart;
 import org.quorate.replica.worker.ReplicaNode;
+import org.quorate.replica.worker.ReplicaPart;
 
 /**
  * The same authority or replica as operators run, behind a network that can be cut, slowed or made
@@ -55,11 +57,11 @@ public final class RunningNode {
 
   private AuthorityNode startAuthority(
       ElectionFolder folder, AuthorityKeyring keys, Path data, NodeSpec spec) throws IOException {
-    org.quorate.authority.Part part =
+    AuthorityPart part =
         switch (spec.part()) {
-          case COUNTER -> new org.quorate.authority.Part.Counter();
-          case SHARD -> new org.quorate.authority.Part.Shard(spec.address());
-          default -> new org.quorate.authority.Part.Server(spec.index());
+          case COUNTER -> new AuthorityPart.Counter();
+          case SHARD -> new AuthorityPart.Shard(spec.address());
+          default -> new AuthorityPart.Server(spec.index());
         };
     return AuthorityNode.start(
         AuthorityNode.Config.of(folder, keys, data)
@@ -71,10 +73,10 @@ public final class RunningNode {
 
   private ReplicaNode startReplica(
       ElectionFolder folder, ReplicaKeyring keys, Path data, NodeSpec spec) throws IOException {
-    org.quorate.replica.worker.Part part =
+    ReplicaPart part =
         spec.part() == NodeSpec.Part.SEQUENCER
-            ? org.quorate.replica.worker.Part.SEQUENCER
-            : org.quorate.replica.worker.Part.worker(spec.index() + 1);
+            ? ReplicaPart.SEQUENCER
+            : ReplicaPart.worker(spec.index() + 1);
     Network network = network(keys.tls(), ReplicaLies.of(folder.manifest(), keys));
     ReplicaNode node =
         ReplicaNode.start(new ReplicaNode.Config(folder, keys, data, part, clock(), null), network);

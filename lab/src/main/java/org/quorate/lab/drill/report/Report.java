@@ -3,7 +3,7 @@ package org.quorate.lab.drill.report;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.quorate.lab.drill.check.Verdict;
+import org.quorate.lab.drill.check.PromiseVerdict;
 import org.quorate.lab.drill.workload.Fault;
 
 /** The contents of report.json; docs/drills.md explains each field. */
@@ -11,7 +11,7 @@ public record Report(
     int version,
     String name,
     boolean ok,
-    List<Verdict> promises,
+    List<PromiseVerdict> promises,
     long ballots,
     @Nullable List<Long> yes,
     List<Long> expectedYes,

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.check.Checker;
 import org.quorate.lab.drill.check.Observations;
+import org.quorate.lab.drill.check.PromiseVerdict;
 import org.quorate.lab.drill.check.RecordFacts;
-import org.quorate.lab.drill.check.Verdict;
-import org.quorate.lab.drill.history.Attempt;
-import org.quorate.lab.drill.history.Attempt.Kind;
+import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
 import org.quorate.lab.drill.report.Report.FaultEffect;
 import org.quorate.lab.drill.report.Report.Outage;
 import org.quorate.lab.drill.report.Report.RoleUsage;
@@ -48,21 +48,25 @@ public final class Reports {
       @Nullable Double closeToTallyS,
       Map<String, Long> clientCounters,
       List<String> notes) {
-    List<Verdict> verdicts = Checker.check(workload, seen, record);
-    List<Attempt> voters =
+    List<PromiseVerdict> verdicts = Checker.check(workload, seen, record);
+    List<AttemptRecord> voters =
         seen.history().stream()
             .filter(a -> a.kind() == Kind.FIRST || a.kind() == Kind.RACE)
             .toList();
     long ballots = Arrays.stream(record.memberAt()).filter(member -> member >= 0).count();
     Timeline timeline = new Timeline(seen.faults(), workload.tolerated());
     List<Second> seconds = seconds(voters);
-    long receipts = voters.stream().filter(Attempt::hasReceipt).count();
+    long receipts = voters.stream().filter(AttemptRecord::hasReceipt).count();
     int lastMs =
-        voters.stream().filter(Attempt::hasReceipt).mapToInt(Attempt::endedMs).max().orElse(0);
+        voters.stream()
+            .filter(AttemptRecord::hasReceipt)
+            .mapToInt(AttemptRecord::endedMs)
+            .max()
+            .orElse(0);
     return new Report(
         Report.VERSION,
         workload.name(),
-        verdicts.stream().allMatch(Verdict::held),
+        verdicts.stream().allMatch(PromiseVerdict::held),
         verdicts,
         ballots,
         record.yes(),
@@ -90,10 +94,12 @@ public final class Reports {
     Files.writeString(folder.resolve("report.html"), HtmlReport.render(report));
   }
 
-  private static Map<String, Map<String, Long>> outcomes(List<Attempt> history) {
+  private static Map<String, Map<String, Long>> outcomes(List<AttemptRecord> history) {
     Map<String, Map<String, Long>> counts = new LinkedHashMap<>();
     history.stream()
-        .collect(groupingBy(Attempt::kind, TreeMap::new, groupingBy(Attempt::outcome, counting())))
+        .collect(
+            groupingBy(
+                AttemptRecord::kind, TreeMap::new, groupingBy(AttemptRecord::outcome, counting())))
         .forEach(
             (kind, outcomes) -> {
               Map<String, Long> named = new LinkedHashMap<>();
@@ -103,7 +109,7 @@ public final class Reports {
     return counts;
   }
 
-  private static Map<String, Waits> waits(List<Attempt> voters, Timeline timeline) {
+  private static Map<String, Waits> waits(List<AttemptRecord> voters, Timeline timeline) {
     Map<String, Waits> waits = new LinkedHashMap<>();
     waits.put("all", Waits.of(voters.stream()));
     for (Period period : Period.values()) {
@@ -114,7 +120,7 @@ public final class Reports {
     return waits;
   }
 
-  private static FaultEffect effect(Fault fault, List<Attempt> voters) {
+  private static FaultEffect effect(Fault fault, List<AttemptRecord> voters) {
     return new FaultEffect(
         fault,
         waitsAfter(fault.atS(), voters),
@@ -122,30 +128,30 @@ public final class Reports {
         fault.forS() == null ? null : waitsAfter(fault.endS(), voters));
   }
 
-  private static Waits waitsAfter(double seconds, List<Attempt> voters) {
+  private static Waits waitsAfter(double seconds, List<AttemptRecord> voters) {
     return waitsIn(new Span(seconds, seconds + Timeline.AFTER_FAULT_S), voters);
   }
 
-  private static Waits waitsIn(Span span, List<Attempt> voters) {
+  private static Waits waitsIn(Span span, List<AttemptRecord> voters) {
     return Waits.of(voters.stream().filter(a -> span.contains(a.castMs() / 1000.0)));
   }
 
-  private static Outage outage(Span span, List<Attempt> voters) {
+  private static Outage outage(Span span, List<AttemptRecord> voters) {
     if (Double.isInfinite(span.toS())) {
       return new Outage(span.fromS(), null, 0, null, null);
     }
     double backMs = span.toS() * 1000;
-    List<Attempt> later = voters.stream().filter(a -> a.endedMs() >= backMs).toList();
-    List<Attempt> backlog = later.stream().filter(a -> a.castMs() < backMs).toList();
+    List<AttemptRecord> later = voters.stream().filter(a -> a.endedMs() >= backMs).toList();
+    List<AttemptRecord> backlog = later.stream().filter(a -> a.castMs() < backMs).toList();
     // Only those who came after it began: an earlier ballot may have been on the board already.
-    Stream<Attempt> served =
+    Stream<AttemptRecord> served =
         later.stream().filter(a -> a.hasReceipt() && a.castMs() >= span.fromS() * 1000);
     return new Outage(
         round(span.fromS()),
         round(span.toS()),
         backlog.size(),
-        since(backMs, served.mapToInt(Attempt::endedMs).min()),
-        since(backMs, backlog.stream().mapToInt(Attempt::endedMs).max()));
+        since(backMs, served.mapToInt(AttemptRecord::endedMs).min()),
+        since(backMs, backlog.stream().mapToInt(AttemptRecord::endedMs).max()));
   }
 
   private static @Nullable Double since(double fromMs, OptionalInt atMs) {
@@ -166,16 +172,16 @@ public final class Reports {
     return roles;
   }
 
-  private static List<Second> seconds(List<Attempt> voters) {
+  private static List<Second> seconds(List<AttemptRecord> voters) {
     int length =
         voters.stream().mapToInt(a -> Math.max(a.castMs(), a.endedMs()) / 1000 + 1).max().orElse(0);
     int[] receipts = new int[length];
-    voters.stream().filter(Attempt::hasReceipt).forEach(a -> receipts[a.endedMs() / 1000]++);
-    Map<Integer, List<Attempt>> arrivals =
+    voters.stream().filter(AttemptRecord::hasReceipt).forEach(a -> receipts[a.endedMs() / 1000]++);
+    Map<Integer, List<AttemptRecord>> arrivals =
         voters.stream().collect(groupingBy(a -> a.castMs() / 1000, toList()));
     List<Second> seconds = new ArrayList<>();
     for (int s = 0; s < length; s++) {
-      List<Attempt> arrived = arrivals.getOrDefault(s, List.of());
+      List<AttemptRecord> arrived = arrivals.getOrDefault(s, List.of());
       Waits waits = Waits.of(arrived.stream());
       seconds.add(new Second(arrived.size(), receipts[s], waits.p50Ms(), waits.p99Ms()));
     }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.quorate.lab.drill.check.Verdict;
+import org.quorate.lab.drill.check.PromiseVerdict;
 import org.quorate.lab.drill.report.Report.FaultEffect;
 import org.quorate.lab.drill.report.Report.Outage;
 import org.quorate.lab.drill.workload.Fault;
@@ -33,7 +33,7 @@ record Table(List<String> headings, List<List<String>> rows) {
 
   private static Table promises(Report report) {
     List<List<String>> rows = new ArrayList<>();
-    for (Verdict verdict : report.promises()) {
+    for (PromiseVerdict verdict : report.promises()) {
       String word = verdict.held() ? "held" : "BROKEN (" + verdict.violations() + ")";
       rows.add(List.of(verdict.promise(), word));
       verdict.examples().forEach(example -> rows.add(List.of("  - " + example, "")));

@@ -1,13 +1,17 @@
 package org.quorate.lab.drill.report;
 
 import java.util.stream.Stream;
-import org.quorate.lab.drill.history.Attempt;
+import org.quorate.lab.drill.history.AttemptRecord;
 
 /** Exact nearest-rank percentiles of the wait from the scheduled Cast to the verified receipt. */
 public record Waits(int count, int p50Ms, int p99Ms, int p999Ms, int maxMs) {
-  static Waits of(Stream<Attempt> attempts) {
+  static Waits of(Stream<AttemptRecord> attempts) {
     int[] sorted =
-        attempts.filter(Attempt::hasReceipt).mapToInt(Attempt::waitMs).sorted().toArray();
+        attempts
+            .filter(AttemptRecord::hasReceipt)
+            .mapToInt(AttemptRecord::waitMs)
+            .sorted()
+            .toArray();
     return new Waits(
         sorted.length, rank(sorted, 500), rank(sorted, 990), rank(sorted, 999), rank(sorted, 1000));
   }

@@ -17,7 +17,7 @@ import org.quorate.protocol.QuestionRule;
 public record QuestionKind(double abstainShare, int options, int choose) {
   static final QuestionKind PLAIN = new QuestionKind(0, 0, 1);
 
-  static QuestionKind read(Fields f) {
+  static QuestionKind read(JsonFields f) {
     int options = f.has("options") ? (int) f.integer("options", 0, QuestionRule.MAX_OPTIONS) : 0;
     int choose = f.has("choose") ? (int) f.integer("choose", 1, Math.max(1, options)) : 1;
     return new QuestionKind(f.numberOrZero("abstain_share", 1), options, choose);

@@ -54,12 +54,12 @@ public final class WorkloadFile {
 
   /** Reads {@code {"faults": [...]}}: what was done to a cluster on separate machines. */
   public static List<Fault> readFaults(Path file, int replicas) throws IOException {
-    return read(file, bytes -> Fields.read(tree(bytes), fields -> faults(fields, replicas)));
+    return read(file, bytes -> JsonFields.read(tree(bytes), fields -> faults(fields, replicas)));
   }
 
   /** Parses a workload, or throws IllegalArgumentException naming the field at fault. */
   public static Workload parse(byte[] json) {
-    Workload workload = Fields.read(tree(json), WorkloadFile::workload);
+    Workload workload = JsonFields.read(tree(json), WorkloadFile::workload);
     if (workload.raceShare() + workload.abandonShare() + workload.lostReplyShare() > 1 + 1e-9) {
       throw new IllegalArgumentException(
           "race_share, abandon_share and lost_reply_share add up to more than 1");
@@ -114,7 +114,7 @@ public final class WorkloadFile {
     }
   }
 
-  private static Workload workload(Fields f) {
+  private static Workload workload(JsonFields f) {
     int replicas =
         f.has("replicas") ? (int) f.integer("replicas", 4, MAX_REPLICAS) : DEFAULT_REPLICAS;
     checkReplicas(replicas);
@@ -123,11 +123,12 @@ public final class WorkloadFile {
         f.has("seed") ? f.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 0,
         (int) f.integer("members", 1, MAX_MEMBERS),
         replicas,
-        f.list("yes_share", 1, MAX_ITEMS, node -> Fields.number(node, "a share", 0, 1)),
+        f.list("yes_share", 1, MAX_ITEMS, node -> JsonFields.number(node, "a share", 0, 1)),
         f.has("question_kinds")
-            ? f.list("question_kinds", 1, MAX_ITEMS, node -> Fields.read(node, QuestionKind::read))
+            ? f.list(
+                "question_kinds", 1, MAX_ITEMS, node -> JsonFields.read(node, QuestionKind::read))
             : List.of(QuestionKind.PLAIN),
-        f.list("phases", 1, MAX_ITEMS, node -> Fields.read(node, WorkloadFile::phase)),
+        f.list("phases", 1, MAX_ITEMS, node -> JsonFields.read(node, WorkloadFile::phase)),
         f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
         f.numberOrZero("reading_s", MAX_READING_S),
         f.has("direct") && f.flag("direct"),
@@ -144,27 +145,27 @@ public final class WorkloadFile {
         faults(f, replicas));
   }
 
-  private static PlannedDeadline deadline(Fields f) {
+  private static PlannedDeadline deadline(JsonFields f) {
     return new PlannedDeadline(
         f.number("at_s", 0, MAX_SECONDS),
         f.optionalNumber("extend_at_s", MAX_SECONDS),
         f.optionalNumber("extend_to_s", MAX_SECONDS));
   }
 
-  private static Phase phase(Fields f) {
+  private static Phase phase(JsonFields f) {
     return new Phase(
         f.number("seconds", 0, MAX_SECONDS),
         f.number("from_per_s", 0, MAX_PER_SECOND),
         f.number("to_per_s", 0, MAX_PER_SECOND));
   }
 
-  private static List<Fault> faults(Fields f, int replicas) {
+  private static List<Fault> faults(JsonFields f, int replicas) {
     return f.has("faults")
-        ? f.list("faults", 0, MAX_ITEMS, node -> Fields.read(node, g -> fault(g, replicas)))
+        ? f.list("faults", 0, MAX_ITEMS, node -> JsonFields.read(node, g -> fault(g, replicas)))
         : List.of();
   }
 
-  private static Fault fault(Fields f, int replicas) {
+  private static Fault fault(JsonFields f, int replicas) {
     Target target = Target.parse(f.text("target"));
     int count = target.isAuthority() ? Workload.AUTHORITIES : replicas;
     if (target.number() > count) {

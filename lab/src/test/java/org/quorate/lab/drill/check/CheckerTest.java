@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.quorate.lab.drill.Workloads;
-import org.quorate.lab.drill.history.Attempt;
-import org.quorate.lab.drill.history.Attempt.Kind;
-import org.quorate.lab.drill.history.Attempt.Outcome;
+import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
+import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Lie;
@@ -21,7 +21,7 @@ import org.quorate.protocol.Amendment;
 
 /** Starts from a sound election, plants one failure, and expects exactly the right verdicts. */
 class CheckerTest {
-  private final List<Attempt> history =
+  private final List<AttemptRecord> history =
       new ArrayList<>(
           List.of(
               attempt(7, Kind.MALFORMED, "11", Outcome.INVALID, null),
@@ -169,7 +169,7 @@ class CheckerTest {
     assertBroken("amendments-true");
     history.add(attempt(2, Kind.AMENDMENT, "11", Outcome.LOGGED, null));
     assertBroken();
-    history.add(new Attempt(6, Kind.AMENDMENT, "11", 100, 100, 200, Outcome.REFUSED, null));
+    history.add(new AttemptRecord(6, Kind.AMENDMENT, "11", 100, 100, 200, Outcome.REFUSED, null));
     assertBroken("amendments-true");
   }
 
@@ -219,7 +219,7 @@ class CheckerTest {
         Set.of(names),
         Checker.check(Workloads.steady(1, 10, ""), seen, record).stream()
             .filter(verdict -> !verdict.held())
-            .map(Verdict::name)
+            .map(PromiseVerdict::name)
             .collect(Collectors.toSet()));
   }
 
@@ -227,7 +227,8 @@ class CheckerTest {
     return Fault.lie(target, how);
   }
 
-  private static Attempt attempt(int member, Kind kind, String answers, Outcome end, Long at) {
-    return new Attempt(member, kind, answers, 100, 100, 600, end, at);
+  private static AttemptRecord attempt(
+      int member, Kind kind, String answers, Outcome end, Long at) {
+    return new AttemptRecord(member, kind, answers, 100, 100, 600, end, at);
   }
 }

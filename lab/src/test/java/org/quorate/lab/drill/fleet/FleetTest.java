@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.Workloads;
 import org.quorate.lab.drill.report.Report;
-import org.quorate.lab.drill.report.Summary;
+import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.PortBlock;
 
@@ -59,7 +59,7 @@ class FleetTest {
 
       Report report = FleetCheck.run(plan, folder.resolve("out"), null, QUIET);
 
-      assertTrue(report.ok(), Summary.render(report));
+      assertTrue(report.ok(), TerminalReport.render(report));
       assertNotNull(report.yes());
       assertEquals(report.attempts().get("first").get("receipt"), report.ballots());
       assertEquals(2, report.roles().get("voters").processes());

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.lab.drill.Workloads;
 import org.quorate.lab.drill.check.Observations;
 import org.quorate.lab.drill.check.RecordFacts;
-import org.quorate.lab.drill.history.Attempt;
-import org.quorate.lab.drill.history.Attempt.Kind;
-import org.quorate.lab.drill.history.Attempt.Outcome;
+import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
+import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Target;
@@ -37,7 +37,7 @@ class ReportsTest {
             {'at_s': 20, 'for_s': 4, 'kind': 'pause', 'target': 'replica:2'}]""");
 
   /** A voter each second. Those of the outage are served from 24.5 s on, one each second. */
-  private static final List<Attempt> HISTORY =
+  private static final List<AttemptRecord> HISTORY =
       IntStream.range(0, 60)
           .mapToObj(s -> receipt(s, s * 1000, s * 1000 + (s >= 20 && s < 24 ? 4500 : 700)))
           .toList();
@@ -62,7 +62,7 @@ class ReportsTest {
 
   @Test
   void aWaitRunsFromCastAndLeavesTheReadingOut() {
-    var reader = new Attempt(1, Kind.FIRST, "10", 1000, 61_000, 61_080, Outcome.RECEIPT, 2L);
+    var reader = new AttemptRecord(1, Kind.FIRST, "10", 1000, 61_000, 61_080, Outcome.RECEIPT, 2L);
     assertEquals(new Waits(1, 80, 80, 80, 80), Waits.of(Stream.of(reader)));
   }
 
@@ -112,8 +112,8 @@ class ReportsTest {
         WORKLOAD, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), List.of());
   }
 
-  private static Attempt receipt(int member, int arrivedMs, int endedMs) {
-    return new Attempt(
+  private static AttemptRecord receipt(int member, int arrivedMs, int endedMs) {
+    return new AttemptRecord(
         member, Kind.FIRST, "10", arrivedMs, arrivedMs, endedMs, Outcome.RECEIPT, member + 1L);
   }
 }

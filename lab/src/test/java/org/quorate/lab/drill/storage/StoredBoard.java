@@ -33,7 +33,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.lab.fixture.memory.LocalBooth;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -46,8 +46,8 @@ import org.quorate.protocol.MemberKey;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.sequencer.RestoredLog;
-import org.quorate.replica.worker.Part;
 import org.quorate.replica.worker.ReplicaNode;
+import org.quorate.replica.worker.ReplicaPart;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -158,9 +158,9 @@ final class StoredBoard implements AutoCloseable {
 
   private Ballots realBallots() {
     var secrets = IntStream.rangeClosed(1, 7).mapToObj(j -> election.authorityKeys(j).secrets());
-    LocalBooth booth = new LocalBooth(manifest, election.folder(), secrets.toList());
+    LocalCaster caster = new LocalCaster(manifest, election.folder(), secrets.toList());
     return (from, to) ->
-        booth.cast(
+        caster.cast(
             MemberKey.derive(
                 manifest.definition(),
                 election.credentials().credentials(IntStream.range(from, to).toArray())),
@@ -235,7 +235,7 @@ final class StoredBoard implements AutoCloseable {
             election.folder(),
             election.replicaKeys(replica),
             data(replica),
-            Part.WHOLE,
+            ReplicaPart.WHOLE,
             Clock.systemUTC(),
             null,
             2,

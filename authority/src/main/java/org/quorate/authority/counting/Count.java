@@ -1,0 +1,266 @@
+package org.quorate.authority.counting;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.identity.Authority;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Outcome;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Extension;
+import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.PrivateSums;
+import org.quorate.protocol.PublicSums;
+import org.quorate.protocol.Result;
+import org.quorate.protocol.Tally;
+import org.quorate.protocol.VerifiedBallot;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * What a range of the log adds up to: a pure function of the authority's keys and those entries.
+ * Counts of neighbouring ranges join, and only those, so nothing is added twice or skipped. It
+ * holds secret sums. One thread at a time.
+ */
+final class Count {
+  /**
+   * Larger batches verify hardly any cheaper, and their decoded points outlive young collections.
+   */
+  private static final int VERIFIED_TOGETHER = 256;
+
+  /** The close entry, and the tree head that ends with it. */
+  record Closing(long size, byte[] root, byte[] entry) {
+    Closing {
+      requireNonNull(root);
+      requireNonNull(entry);
+    }
+  }
+
+  record LoggedEntry(long position, byte[] entry) {
+    LoggedEntry {
+      requireNonNull(entry);
+    }
+  }
+
+  /** A count as JSON, for checkpoints and shards. Those of release 0.2.0 lack {@code changes}. */
+  record Stored(
+      long from,
+      long to,
+      byte[] publicSums,
+      byte[] privateSums,
+      @Nullable Closing closing,
+      List<LoggedEntry> openings,
+      @Nullable List<LoggedEntry> changes) {
+    Stored {
+      requireNonNull(publicSums);
+      requireNonNull(privateSums);
+      openings = List.copyOf(openings);
+    }
+  }
+
+  /** A range's count, and the members whose ballots are in it. */
+  record Segment(Count count, int[] members) {}
+
+  private final Authority self;
+  private final long from;
+  private long to;
+  private final PublicSums publicSums;
+  private final PrivateSums privateSums;
+  private @Nullable Closing closing;
+
+  /** The amendments and extensions. */
+  private final List<LoggedEntry> changes = new ArrayList<>();
+
+  private final List<LoggedEntry> openings = new ArrayList<>();
+
+  private Count(Authority self, long from, PublicSums publicSums, PrivateSums privateSums) {
+    this.self = self;
+    this.from = from;
+    this.to = from;
+    this.publicSums = publicSums;
+    this.privateSums = privateSums;
+  }
+
+  static Count empty(Authority self, long from) {
+    return new Count(
+        self,
+        from,
+        new PublicSums(self.parameters()),
+        new PrivateSums(self.manifest(), self.number(), self.secrets()));
+  }
+
+  /**
+   * Verifies and adds up the log's entries from a position on.
+   *
+   * @throws Halt if an entry is invalid. The {@link CountedPrefix} checks their order
+   */
+  static Segment verify(
+      Authority self,
+      Function<List<byte[]>, List<Result<VerifiedBallot>>> verifier,
+      CertifiedLog log,
+      long from,
+      List<byte[]> entries)
+      throws IOException {
+    Count count = empty(self, from);
+    List<byte[]> ballots = new ArrayList<>();
+    List<Long> positions = new ArrayList<>();
+    for (byte[] entry : entries) {
+      long position = count.to++;
+      try {
+        if (count.place(log, position, entry) == Entry.Kind.BALLOT) {
+          ballots.add(entry);
+          positions.add(position);
+        }
+      } catch (IllegalArgumentException e) {
+        throw new Halt("entry " + position + " is invalid: " + e.getMessage());
+      }
+    }
+    for (int start = 0; start < ballots.size(); start += VERIFIED_TOGETHER) {
+      List<VerifiedBallot> verified = new ArrayList<>();
+      int end = Math.min(ballots.size(), start + VERIFIED_TOGETHER);
+      for (Result<VerifiedBallot> result : verifier.apply(ballots.subList(start, end))) {
+        if (!result.ok()) {
+          long position = positions.get(start + verified.size());
+          throw new Halt("entry " + position + " is an invalid ballot: " + result.cause());
+        }
+        verified.add(result.value());
+      }
+      count.publicSums.add(verified);
+      count.privateSums.add(verified);
+    }
+    return new Segment(count, ballots.stream().mapToInt(Entry::member).toArray());
+  }
+
+  /** Checks and keeps an entry, unless it is a ballot or the manifest. */
+  private Entry.Kind place(CertifiedLog log, long position, byte[] entry) throws IOException {
+    Entry.Kind kind = Entry.kind(entry);
+    if (position == 0 || kind == Entry.Kind.MANIFEST) {
+      if (position != 0 || !Arrays.equals(entry, self.election().manifestBytes())) {
+        throw new IllegalArgumentException("this election's manifest belongs at 0, and only there");
+      }
+    } else if (kind == Entry.Kind.OPENING) {
+      Opening.decode(self.manifest(), entry);
+      openings.add(new LoggedEntry(position, entry));
+    } else if (kind == Entry.Kind.AMENDMENT) {
+      Amendment.decode(self.manifest(), self.election(), entry);
+      changes.add(new LoggedEntry(position, entry));
+    } else if (kind == Entry.Kind.EXTENSION) {
+      Extension.decode(self.manifest(), entry);
+      changes.add(new LoggedEntry(position, entry));
+    } else if (kind == Entry.Kind.CLOSE) {
+      if (closing != null) {
+        throw new IllegalArgumentException("it is a second close entry");
+      }
+      for (TreeHead head : Close.decode(self.manifest(), entry).heads()) {
+        if (head.size() > position || !log.root(head.size()).equals(head.root())) {
+          throw new IllegalArgumentException("it closes another log than this one");
+        }
+      }
+      closing = new Closing(position + 1, log.root(position + 1).bytes(), entry);
+    }
+    return kind;
+  }
+
+  /** Extends this count with that of the range right after it. */
+  void append(Count next) {
+    if (next.from != to) {
+      throw new IllegalStateException("a count to " + to + " cannot take one from " + next.from);
+    }
+
+    publicSums.merge(next.publicSums);
+    privateSums.merge(next.privateSums);
+    closing = closing == null ? next.closing : closing;
+    openings.addAll(next.openings);
+    changes.addAll(next.changes);
+    to = next.to;
+  }
+
+  long from() {
+    return from;
+  }
+
+  long to() {
+    return to;
+  }
+
+  long ballots() {
+    return publicSums.ballots();
+  }
+
+  Optional<Closing> closing() {
+    return Optional.ofNullable(closing);
+  }
+
+  Optional<Close> close() {
+    return closing().map(known -> Close.decode(self.manifest(), known.entry()));
+  }
+
+  /** Every entry but the manifest and the ballots, by position. */
+  SortedMap<Long, LogEvent> events() {
+    SortedMap<Long, LogEvent> events = new TreeMap<>();
+    Stream.concat(changes.stream(), openings.stream())
+        .forEach(each -> events.put(each.position(), LogEvent.of(each.entry())));
+    closing().ifPresent(known -> events.put(known.size() - 1, LogEvent.of(known.entry())));
+    return events;
+  }
+
+  List<Tally.Logged> openings() {
+    return openings.stream()
+        .map(
+            each ->
+                new Tally.Logged(each.position(), Opening.decode(self.manifest(), each.entry())))
+        .toList();
+  }
+
+  /** Where the election stands, if this count is of a prefix of the log. */
+  Outcome outcome() {
+    if (closing == null) {
+      return Outcome.open(ballots());
+    }
+    Tally tally = Tally.of(publicSums, closing.size(), closing.root(), openings());
+    return Outcome.of(tally, closing.size(), closing.root());
+  }
+
+  /** This authority's opening; throws IllegalStateException unless it opens the public sums. */
+  Opening open(long size, byte[] root) {
+    return privateSums.open(publicSums, size, root);
+  }
+
+  Stored store() {
+    return new Stored(
+        from, to, publicSums.encode(), privateSums.encode(), closing, openings, changes);
+  }
+
+  /** Throws IllegalArgumentException unless the sums decode and this authority's keys open them. */
+  static Count restore(Authority self, Stored stored) {
+    Count count =
+        new Count(
+            self,
+            stored.from(),
+            PublicSums.decode(self.parameters(), stored.publicSums()),
+            PrivateSums.decode(
+                self.manifest(), self.number(), self.secrets(), stored.privateSums()));
+    count.to = stored.to();
+    count.closing = stored.closing();
+    count.openings.addAll(stored.openings());
+    count.changes.addAll(Objects.requireNonNullElse(stored.changes(), List.of()));
+    try {
+      count.open(1, new byte[32]);
+    } catch (IllegalStateException e) {
+      throw new IllegalArgumentException("the secret sums do not open the public ones", e);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,54 @@
+package org.quorate.authority.counting;
+
+import java.util.BitSet;
+import java.util.Map;
+import org.quorate.authority.identity.Authority;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
+import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.LogRule;
+
+/** The count of a prefix of the log, and the state of the log's rule after it. */
+record CountedPrefix(Count count, LogRule rule) {
+  static CountedPrefix empty(Authority self) {
+    return new CountedPrefix(
+        Count.empty(self, 0), new LogRule(LogRule.Limits.of(self.definition())));
+  }
+
+  /** Throws IllegalArgumentException unless the count and the voters make up a log. */
+  static CountedPrefix restore(Authority self, Count count, BitSet voted) {
+    LogRule.Limits limits = LogRule.Limits.of(self.definition());
+    return new CountedPrefix(count, LogRule.restore(limits, count.to(), voted, count.events()));
+  }
+
+  /** How many entries have been counted. */
+  long size() {
+    return count.to();
+  }
+
+  /**
+   * Adds the next range.
+   *
+   * @throws Halt if it breaks the rule; the ledger must then be neither saved nor opened
+   */
+  void append(Count.Segment segment) {
+    Map<Long, LogEvent> others = segment.count().events();
+    int ballots = 0;
+    for (long at = Math.max(1, segment.count().from()); at < segment.count().to(); at++) {
+      LogEvent other = others.get(at);
+      try {
+        rule.append(other != null ? other : new LogEvent.Cast(segment.members()[ballots++]));
+      } catch (IllegalArgumentException e) {
+        throw new Halt("entry " + at + " is out of place: " + e.getMessage());
+      }
+    }
+    count.append(segment.count());
+  }
+
+  /** Where the election stands. */
+  Outcome outcome() {
+    return count
+        .outcome()
+        .with(Proceedings.of(rule.deadline(), rule.amendments(), count.close().orElse(null)));
+  }
+}

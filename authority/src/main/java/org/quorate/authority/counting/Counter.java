@@ -1,0 +1,276 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.Outcome;
+import org.quorate.net.Health;
+import org.quorate.net.Metrics;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.tlog.ForkEvidence;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the certified log on one thread: counts it, checkpoints the sums, lets the {@link Opener}
+ * open them, and publishes the result. A crash at any point costs a replay from the last
+ * checkpoint.
+ */
+public final class Counter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Counter.class);
+
+  /** The pause between looks at the board. It sets the size of a batch while voting is live. */
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** The same, between the close and the result. */
+  private static final Duration EAGER_POLL = Duration.ofMillis(100);
+
+  /** The most counting that a crash can cost. */
+  private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(5);
+
+  private static final Duration COMPARE_EVERY = Duration.ofSeconds(10);
+  private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(30);
+
+  /** How long a shutdown waits for a last checkpoint before it interrupts the thread. */
+  private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(1);
+
+  private static final String FORKED = "the board has forked";
+
+  private final Authority self;
+  private final HeadTracker heads;
+  private final Dispatcher dispatcher;
+  private final CounterFiles counterFiles;
+  private final HeadComparer headComparer;
+  private final Opener opener;
+  private final DeadlineSigner deadline;
+  private final Thread thread = Thread.ofPlatform().daemon().name("counter").unstarted(this::run);
+  private final CountDownLatch stopping = new CountDownLatch(1);
+
+  // The counter's thread alone uses these.
+  private CountedPrefix ledger;
+  private Optional<CounterFiles.Checkpoint> unchecked;
+  private long savedSize;
+  private boolean caughtUp;
+  private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
+  private final Interval comparisons = new Interval(COMPARE_EVERY);
+  private final Interval complaints = new Interval(COMPLAIN_EVERY);
+
+  private volatile AuthorityStatus status;
+  private volatile Outcome outcome;
+  private volatile @Nullable String haltedBy;
+  private volatile byte @Nullable [] evidence;
+
+  public Counter(
+      Authority self,
+      HeadTracker heads,
+      Dispatcher dispatcher,
+      CounterFiles counterFiles,
+      HeadComparer headComparer,
+      Opener opener) {
+    this.deadline = opener.deadlineSigner();
+    this.self = self;
+    this.heads = heads;
+    this.dispatcher = dispatcher;
+    this.counterFiles = counterFiles;
+    this.headComparer = headComparer;
+    this.opener = opener;
+    ledger = CountedPrefix.empty(self);
+    unchecked = counterFiles.loadCheckpoint();
+    evidence = counterFiles.loadEvidence().orElse(null);
+    haltedBy = evidence == null ? null : FORKED;
+    status =
+        new AuthorityStatus(self.manifest().idHex(), self.number(), health(), 0, 0, false, false);
+    outcome = ledger.outcome();
+  }
+
+  public void addTo(Routes routes, Metrics metrics, Supplier<Health> healthChecks) {
+    routes.get("/status", _ -> Response.json(status.and(healthChecks.get())).now());
+    routes.post("/extension/signatures", deadline::receive);
+    routes.get("/result", _ -> Response.json(outcome).now());
+    routes.get("/checkpoint", _ -> latestHead().now());
+    routes.get("/evidence", _ -> savedEvidence().now());
+    metrics.gauge("quorate.counter.entries", "Log entries verified", () -> status.size());
+    metrics.gauge("quorate.counter.ballots", "Ballots verified", () -> status.ballots());
+    metrics.gauge(
+        "quorate.counter.lag",
+        "Certified entries not verified yet",
+        () -> heads.latest().map(CertifiedLog::size).orElse(0L) - status.size());
+    metrics.gauge(
+        "quorate.counter.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
+    metrics.gauge(
+        "quorate.counter.halted",
+        "1 after a fork or an invalid log",
+        () -> haltedBy != null ? 1 : 0);
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  public AuthorityStatus status() {
+    return status;
+  }
+
+  private Health health() {
+    String cause = haltedBy;
+    if (cause != null) {
+      return Health.halted(cause);
+    }
+    return caughtUp ? Health.READY : Health.starting("it is catching up");
+  }
+
+  @Override
+  public void close() {
+    stopping.countDown();
+    try {
+      if (thread.isAlive() && !thread.join(SHUTDOWN_PATIENCE)) {
+        thread.interrupt();
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Response latestHead() {
+    return heads
+        .latest()
+        .map(log -> Response.ok(log.head().note()))
+        .orElseGet(() -> Response.busy(POLL, "no certified head seen yet"));
+  }
+
+  private Response savedEvidence() {
+    byte[] file = evidence;
+    return file == null ? Response.text(404, "no fork seen") : Response.ok(file);
+  }
+
+  private void run() {
+    try {
+      do {
+        try {
+          follow();
+        } catch (IOException e) {
+          if (complaints.isDue() && stopping.getCount() > 0) {
+            LOG.warn("cannot follow the board just now, and will keep trying: {}", e.getMessage());
+          }
+        }
+        haltOnFork();
+      } while (!stopping.await(pause().toMillis(), TimeUnit.MILLISECONDS));
+      saveCheckpoint();
+    } catch (InterruptedException | IOException e) {
+      LOG.debug("stopped without a last checkpoint: {}", e.toString());
+    } catch (RuntimeException e) {
+      if (stopping.getCount() > 0) {
+        haltedBy = evidence == null ? "its counter has stopped; see its log" : FORKED;
+        publishStatus();
+        LOG.error("the counter has stopped and will not open: {}", e.getMessage(), traceOf(e));
+      }
+    }
+  }
+
+  private static @Nullable Throwable traceOf(RuntimeException e) {
+    return e instanceof Halt ? null : e;
+  }
+
+  private Duration pause() {
+    return outcome.state() == Outcome.State.WAITING ? EAGER_POLL : POLL;
+  }
+
+  private void follow() throws IOException, InterruptedException {
+    haltOnFork();
+    deadline.load();
+    restore();
+    CertifiedLog log = heads.refresh();
+    haltOnFork();
+    dispatcher.count(log, ledger.size(), this::append);
+    caughtUp = true;
+    publishStatus();
+    if (comparisons.isDue()) {
+      Futures.then(headComparer.ask(), (_, _) -> {});
+    }
+    deadline.advance(ledger, log);
+    opener.advance(ledger.count());
+    publishStatus();
+    if (checkpoints.isDue() || outcome.state() == Outcome.State.FINAL) {
+      saveCheckpoint();
+    }
+    headComparer.settle();
+  }
+
+  /** Takes up the checkpoint from disk, once the board shows that it is of this log. */
+  private void restore() throws IOException {
+    if (unchecked.isEmpty()) {
+      return;
+    }
+    CounterFiles.Checkpoint checkpoint = unchecked.get();
+    // The board's head goes first: a fork from the saved one then shows without the saved one's
+    // tiles.
+    heads.refresh();
+    heads.offer(checkpoint.head());
+    haltOnFork();
+    CertifiedLog log = heads.latest().orElseThrow();
+    long size = checkpoint.ledger().size();
+    if (log.root(size).equals(checkpoint.root())) {
+      ledger = checkpoint.ledger();
+      savedSize = size;
+      outcome = ledger.outcome();
+      LOG.info("resuming from the checkpoint at {} entries", size);
+    } else {
+      LOG.warn("the checkpoint is not of this log; counting from the start");
+    }
+    unchecked = Optional.empty();
+  }
+
+  private void append(Count.Segment segment) throws IOException {
+    ledger.append(segment);
+    outcome = ledger.outcome();
+    publishStatus();
+    if (checkpoints.isDue()) {
+      saveCheckpoint();
+    }
+  }
+
+  private void saveCheckpoint() throws IOException {
+    if (ledger.size() > savedSize) {
+      CertifiedLog log = heads.latest().orElseThrow();
+      counterFiles.saveCheckpoint(
+          new CounterFiles.Checkpoint(ledger, log.root(ledger.size()), log.head()));
+      savedSize = ledger.size();
+    }
+  }
+
+  private void haltOnFork() {
+    Optional<ForkEvidence> fork = opener.fork();
+    if (fork.isPresent() && evidence == null) {
+      byte[] file = fork.get().withContext(self.election().manifestBytes()).encode();
+      counterFiles.saveEvidence(file);
+      evidence = file;
+    }
+    if (evidence != null) {
+      throw new Halt(FORKED + ". See: quorate evidence check " + counterFiles.evidenceFile());
+    }
+  }
+
+  private void publishStatus() {
+    Count count = ledger.count();
+    status =
+        new AuthorityStatus(
+            self.manifest().idHex(),
+            self.number(),
+            health(),
+            count.to(),
+            count.ballots(),
+            count.closing().isPresent(),
+            opener.logged());
+  }
+}

@@ -1,0 +1,191 @@
+package org.quorate.authority.counting;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.DataFolder;
+import org.quorate.base.Json;
+import org.quorate.protocol.Opening;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.SignedHead;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The counter's three files: its checkpoint, the opening that it signed, and fork evidence. Each
+ * write is atomic and durable, and a failed one stops the node.
+ */
+public final class CounterFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
+  private static final byte[] MAGIC = "quorate-sums/1\n".getBytes(US_ASCII);
+
+  /** Far above the checkpoint of the largest roll; a larger file is not one of ours. */
+  private static final long MAX_FILE_BYTES = 1 << 29;
+
+  /** A ledger, the log's root at its size, and a certified head that covers it. */
+  record Checkpoint(CountedPrefix ledger, Hash root, SignedHead head) {}
+
+  private record Stored(int authority, byte[] head, byte[] root, Count.Stored count, byte[] voted) {
+    private Stored {
+      requireNonNull(head);
+      requireNonNull(root);
+      requireNonNull(count);
+      requireNonNull(voted);
+    }
+  }
+
+  private final Authority self;
+  private final DataFolder folder;
+  private final Consumer<Throwable> onFatal;
+
+  public CounterFiles(Authority self, DataFolder folder, Consumer<Throwable> onFatal) {
+    this.self = self;
+    this.folder = folder;
+    this.onFatal = onFatal;
+  }
+
+  Path checkpointFile() {
+    return file("sums");
+  }
+
+  Path openingFile() {
+    return file("opening");
+  }
+
+  Path evidenceFile() {
+    return file("fork-evidence");
+  }
+
+  /** Names hold the election id, so that a folder used twice keeps both elections' records. */
+  private Path file(String kind) {
+    return folder.resolve(kind + "-" + self.manifest().idHex().substring(0, 16));
+  }
+
+  void saveCheckpoint(Checkpoint checkpoint) {
+    byte[] json =
+        Json.MAPPER.writeValueAsBytes(
+            new Stored(
+                self.number(),
+                checkpoint.head().note(),
+                checkpoint.root().bytes(),
+                checkpoint.ledger().count().store(),
+                checkpoint.ledger().rule().voted().toByteArray()));
+    ByteBuffer file = ByteBuffer.allocate(MAGIC.length + Hash.SIZE + json.length);
+    write(checkpointFile(), file.put(MAGIC).put(Merkle.leaf(json).bytes()).put(json).array());
+  }
+
+  /** The checkpoint, if it is whole and this authority's. The caller checks it against the log. */
+  Optional<Checkpoint> loadCheckpoint() {
+    return read(checkpointFile(), this::decodeCheckpoint);
+  }
+
+  private Checkpoint decodeCheckpoint(byte[] file) {
+    int start = MAGIC.length + Hash.SIZE;
+    if (file.length < start || !Arrays.equals(file, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
+      throw new IllegalArgumentException("it is not a checkpoint of this version");
+    }
+    byte[] json = Arrays.copyOfRange(file, start, file.length);
+    if (!Merkle.leaf(json).equals(Hash.read(file, MAGIC.length))) {
+      throw new IllegalArgumentException("its checksum is wrong");
+    }
+    Stored stored = Json.read(json, Stored.class);
+    SignedHead head = self.manifest().policy().verify(stored.head());
+    if (stored.authority() != self.number()) {
+      throw new IllegalArgumentException("it belongs to authority " + stored.authority());
+    }
+    CountedPrefix ledger =
+        CountedPrefix.restore(
+            self, Count.restore(self, stored.count()), BitSet.valueOf(stored.voted()));
+    if (ledger.count().from() != 0
+        || ledger.size() < 1
+        || ledger.size() > head.size()
+        || ledger.rule().ballots() != ledger.count().ballots()) {
+      throw new IllegalArgumentException("its parts disagree");
+    }
+    return new Checkpoint(ledger, Hash.of(stored.root()), head);
+  }
+
+  /** Removes the secret sums, and any half-written copy. */
+  void deleteCheckpoint() throws IOException {
+    String name = checkpointFile().getFileName().toString();
+    folder.delete(name);
+    folder.delete(name + ".next"); // What a write by release 0.2.0 may have left.
+  }
+
+  /** Records the signed opening, which names its head, before anyone else sees it. */
+  void saveOpening(byte[] entry) {
+    write(openingFile(), entry);
+    write(openingCopy(), entry);
+  }
+
+  /** The log cannot show an opening that never reached it, so this one fact is kept twice. */
+  private Path openingCopy() {
+    return Path.of(openingFile() + ".copy");
+  }
+
+  /** The signed opening, if either copy is whole. */
+  Optional<byte[]> loadOpening() {
+    Function<byte[], byte[]> check =
+        entry -> {
+          Opening.decode(self.manifest(), entry);
+          return entry;
+        };
+    Optional<byte[]> opening = read(openingFile(), check).or(() -> read(openingCopy(), check));
+    for (Path file : List.of(openingFile(), openingCopy())) {
+      opening.ifPresent(entry -> folder.guard(file.getFileName().toString(), entry));
+    }
+    return opening;
+  }
+
+  void saveEvidence(byte[] evidence) {
+    write(evidenceFile(), evidence);
+  }
+
+  /** Whatever the evidence file holds. Even a damaged one shows that a fork was seen. */
+  Optional<byte[]> loadEvidence() {
+    Optional<byte[]> evidence = read(evidenceFile(), bytes -> bytes);
+    return Files.exists(evidenceFile()) ? evidence.or(() -> Optional.of(new byte[0])) : evidence;
+  }
+
+  private <T> Optional<T> read(Path file, Function<byte[], T> decode) {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw new IllegalArgumentException("it is too large");
+      }
+      byte[] bytes = Files.readAllBytes(file);
+      T decoded = decode.apply(bytes);
+      folder.guard(file.getFileName().toString(), bytes);
+      return Optional.of(decoded);
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("cannot use {}: {}. The log takes its place.", file, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private void write(Path file, byte[] bytes) {
+    try {
+      folder.write(file.getFileName().toString(), bytes);
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new Halt("shut down during a write, which leaves the old file whole");
+      }
+      onFatal.accept(e);
+      throw new Halt("cannot write " + file + ": " + e.getMessage());
+    }
+  }
+}

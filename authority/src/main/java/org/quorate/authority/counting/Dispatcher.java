@@ -1,0 +1,130 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongToIntFunction;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spreads ranges of the log over shards and local cores, and hands their counts back in order. A
+ * range that a shard fails is counted here. For the counter's thread alone.
+ */
+public final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+  /** How long a shard gets no work after failing. */
+  private static final Duration SHARD_REST = Duration.ofSeconds(10);
+
+  /** Counts that may wait behind a slow one, at a few kilobytes each. */
+  private static final int MAX_WAITING = 4096;
+
+  /** How often the local allowance is read again while nothing finishes. */
+  private static final long RECHECK_MILLIS = 50;
+
+  /** Takes the counts in log order. */
+  interface Sink {
+    void accept(Count.Segment segment) throws IOException;
+  }
+
+  private final Authority self;
+  private final Network network;
+  private final LocalCounting local;
+  private final LongToIntFunction allowance;
+
+  /** Each shard appears once for every further range that it may be given. */
+  private final Queue<Endpoint> idleShards = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger runningLocally = new AtomicInteger();
+  private final Semaphore finished = new Semaphore(0);
+
+  /** {@code allowance} maps the entries left to the ranges that may run locally at once. */
+  public Dispatcher(
+      Authority self,
+      Network network,
+      LocalCounting local,
+      List<Endpoint> shards,
+      LongToIntFunction allowance) {
+    this.self = self;
+    this.network = network;
+    this.local = local;
+    this.allowance = allowance;
+    for (int i = 0; i < Shard.WIDTH; i++) {
+      idleShards.addAll(shards);
+    }
+  }
+
+  /** Counts from a position to the end of the log. On failure the sink has had a prefix of that. */
+  void count(CertifiedLog log, long from, Sink sink) throws IOException, InterruptedException {
+    Deque<CompletableFuture<Count.Segment>> started = new ArrayDeque<>();
+    long next = from;
+    while (next < log.size() || !started.isEmpty()) {
+      finished.drainPermits();
+      if (!started.isEmpty() && started.getFirst().isDone()) {
+        sink.accept(result(started.removeFirst()));
+        continue;
+      }
+      long end = Math.min(log.size(), (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE);
+      boolean more = next < end && started.size() < MAX_WAITING;
+      Endpoint shard = more ? idleShards.poll() : null;
+      int allowed = Math.clamp(allowance.applyAsInt(log.size() - next), 1, local.width());
+      if (shard != null || (more && runningLocally.get() < allowed)) {
+        var count = shard != null ? onShard(shard, log, next, end) : locally(log, next, end);
+        Futures.then(count, (_, _) -> finished.release());
+        started.add(count);
+        next = end;
+      } else {
+        var _ = finished.tryAcquire(RECHECK_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
+  private CompletableFuture<Count.Segment> locally(CertifiedLog log, long from, long to) {
+    runningLocally.incrementAndGet();
+    return local.count(log, from, to).whenComplete((_, _) -> runningLocally.decrementAndGet());
+  }
+
+  private CompletableFuture<Count.Segment> onShard(
+      Endpoint shard, CertifiedLog log, long from, long to) {
+    return Shard.ask(self, network, shard, log, from, to)
+        .thenApply(
+            segment -> {
+              idleShards.add(shard);
+              return segment;
+            })
+        .exceptionallyCompose(
+            failure -> {
+              String cause = Futures.cause(failure).getMessage();
+              LOG.warn("counting from {} here, since shard {} failed: {}", from, shard, cause);
+              network.after(SHARD_REST, () -> idleShards.add(shard));
+              return locally(log, from, to);
+            });
+  }
+
+  private static Count.Segment result(CompletableFuture<Count.Segment> done)
+      throws IOException, InterruptedException {
+    try {
+      return done.get();
+    } catch (ExecutionException e) {
+      if (Futures.cause(e) instanceof Halt halt) {
+        throw halt;
+      }
+      throw new IOException(Futures.cause(e).toString(), e);
+    }
+  }
+}

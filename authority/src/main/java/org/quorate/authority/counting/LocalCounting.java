@@ -1,0 +1,113 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.quorate.authority.identity.Authority;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.Entries;
+import org.quorate.net.Network;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Result;
+import org.quorate.protocol.VerifiedBallot;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Tile;
+
+/** Fetches and counts ranges of the log on this machine's cores. */
+public final class LocalCounting implements AutoCloseable {
+  /** Entries in a range: four tiles, which is worth a request to a shard. */
+  static final int RANGE = 4 * Tile.WIDTH;
+
+  /** Over a long link a range takes several times longer to fetch than to verify. */
+  private static final int LEAST_WIDTH = 16;
+
+  private final Authority self;
+  private final BallotVerifier verifier;
+  private final OwnReplica ownReplica;
+  private final LongAdder skipped = new LongAdder();
+  private final int width;
+  private final Semaphore cores;
+  private final ExecutorService pool;
+
+  public LocalCounting(Authority self, int threads, Network network) {
+    this.ownReplica = new OwnReplica(self, network);
+    this.self = self;
+    this.verifier = new BallotVerifier(self.manifest(), self.election());
+    this.width = Math.max(LEAST_WIDTH, 2 * threads);
+    this.cores = new Semaphore(threads);
+    this.pool =
+        Executors.newFixedThreadPool(
+            width, Thread.ofPlatform().daemon().name("count-", 0).factory());
+  }
+
+  /** Ranges in progress that keep every core busy: at least one fetched for each verified. */
+  int width() {
+    return width;
+  }
+
+  /** Fails with IOException if the entries cannot be had now, and with Halt if they are invalid. */
+  CompletableFuture<Count.Segment> count(CertifiedLog log, long from, long to) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return fetchAndVerify(log, from, to);
+          } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
+          }
+        },
+        pool);
+  }
+
+  private Count.Segment fetchAndVerify(CertifiedLog log, long from, long to)
+      throws IOException, InterruptedException {
+    CompletableFuture<Set<Hash>> vouchedFor = ownReplica.verified(from, to);
+    List<Entries> bundles = new ArrayList<>();
+    log.read(from, to, 1, bundle -> bundle, bundles::add);
+    Set<Hash> leaves = vouchedFor.join();
+    List<byte[]> entries = new ArrayList<>();
+    Set<byte[]> verified = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Entries bundle : bundles) {
+      entries.addAll(bundle.entries());
+      for (int i = 0; i < bundle.leaves().size(); i++) {
+        if (leaves.contains(bundle.leaves().get(i))) {
+          verified.add(bundle.entries().get(i));
+        }
+      }
+    }
+    cores.acquire();
+    try {
+      return Count.verify(self, ballots -> check(ballots, verified::contains), log, from, entries);
+    } finally {
+      cores.release();
+    }
+  }
+
+  /** One verdict for each ballot, in order. */
+  private List<Result<VerifiedBallot>> check(List<byte[]> ballots, Predicate<byte[]> verified) {
+    List<byte[]> vouchedFor = ballots.stream().filter(verified).toList();
+    skipped.add(vouchedFor.size());
+    var read = verifier.readVerified(vouchedFor).iterator();
+    var checked = verifier.verify(ballots.stream().filter(verified.negate()).toList()).iterator();
+    return ballots.stream().map(ballot -> (verified.test(ballot) ? read : checked).next()).toList();
+  }
+
+  /** How many ballots' proofs this process has left to its organisation's replica. */
+  public long skipped() {
+    return skipped.sum();
+  }
+
+  @Override
+  public void close() {
+    pool.shutdownNow();
+  }
+}

@@ -1,0 +1,184 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.protocol.Close;
+import org.quorate.protocol.Opening;
+import org.quorate.protocol.Tally;
+import org.quorate.tlog.ForkEvidence;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The only code that lets an authority's sums out. Two openings that differ by one ballot would
+ * reveal that ballot, so it opens one head, once, and not on a known fork. For the counter's thread
+ * alone.
+ */
+public final class Opener {
+  private static final Logger LOG = LoggerFactory.getLogger(Opener.class);
+
+  /** The time between posts, each to the next replica, so that a dead one costs only this. */
+  private static final Duration REPOST = Duration.ofMillis(400);
+
+  private static final Duration POST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Authority self;
+  private final Clock clock;
+  private final Network network;
+  private final HeadTracker heads;
+  private final HeadComparer headComparer;
+  private final CounterFiles counterFiles;
+
+  /** The opening, once it is on disk. */
+  private byte @Nullable [] signed;
+
+  private boolean logged;
+  private int posts;
+  private final Interval reposts = new Interval(REPOST);
+
+  public Opener(
+      Authority self,
+      Clock clock,
+      Network network,
+      HeadTracker heads,
+      HeadComparer headComparer,
+      CounterFiles counterFiles) {
+    this.self = self;
+    this.clock = clock;
+    this.network = network;
+    this.heads = heads;
+    this.headComparer = headComparer;
+    this.counterFiles = counterFiles;
+  }
+
+  DeadlineSigner deadlineSigner() {
+    return new DeadlineSigner(
+        self, clock, network, Objects.requireNonNull(counterFiles.checkpointFile().getParent()));
+  }
+
+  /** Whether the certified log holds this authority's opening. */
+  boolean logged() {
+    return logged;
+  }
+
+  /** Two conflicting certified heads, whoever found them. */
+  Optional<ForkEvidence> fork() {
+    return heads.fork().or(headComparer::fork);
+  }
+
+  /**
+   * Takes whichever step towards a logged opening is due. Call it after each round of counting.
+   *
+   * @throws IOException if a head cannot be compared yet
+   * @throws Halt if this authority must never open this log
+   */
+  void advance(Count count) throws IOException {
+    Count.Closing closing = count.closing().orElse(null);
+    if (logged || closing == null) {
+      return;
+    }
+    Opening opening = checkedOpening(count, closing);
+    List<Opening> inLog = ownOpenings(count);
+    logged = inLog.stream().anyMatch(earlier -> same(earlier, opening));
+    if (logged) {
+      LOG.info("this authority's opening of {} ballots is in the log", count.ballots());
+      return;
+    }
+    if (signed == null) {
+      if (!isDue(closing) || !seesOneHistory()) {
+        return;
+      }
+      signed = record(opening, inLog);
+    }
+    if (fork().isEmpty() && reposts.isDue()) {
+      post(signed);
+    }
+  }
+
+  /** Makes the opening durable and returns its entry, which is the same bytes after a restart. */
+  private byte[] record(Opening opening, List<Opening> inLog) {
+    Optional<byte[]> saved = counterFiles.loadOpening();
+    if (!Stream.concat(inLog.stream(), saved.map(this::decode).stream())
+        .allMatch(earlier -> sameHead(earlier, opening))) {
+      throw new Halt("this authority has opened another head, so it will not open this one");
+    }
+    byte[] entry =
+        saved
+            .filter(bytes -> same(decode(bytes), opening))
+            .orElseGet(() -> opening.sign(self.manifest(), self.secrets()));
+    counterFiles.saveOpening(entry);
+    return entry;
+  }
+
+  private Opening decode(byte[] entry) {
+    return Opening.decode(self.manifest(), entry);
+  }
+
+  private static Opening checkedOpening(Count count, Count.Closing closing) {
+    try {
+      return count.open(closing.size(), closing.root());
+    } catch (IllegalStateException e) {
+      throw new Halt("this authority's sums do not open its commitments: " + e.getMessage());
+    }
+  }
+
+  private List<Opening> ownOpenings(Count count) {
+    return count.openings().stream()
+        .map(Tally.Logged::opening)
+        .filter(opening -> opening.authority() == self.number())
+        .toList();
+  }
+
+  /** The board's word is not enough: a close entry may rest on other people's clocks. */
+  private boolean isDue(Count.Closing closing) {
+    Close close = Close.decode(self.manifest(), closing.entry());
+    Instant deadline =
+        close instanceof Close.Scheduled scheduled
+            ? scheduled.deadline()
+            : self.definition().closes();
+    return close.byOfficer() || !clock.instant().isBefore(deadline);
+  }
+
+  private boolean seesOneHistory() throws IOException {
+    CompletableFuture<Void> answers = headComparer.ask();
+    heads.compareAll();
+    answers.join();
+    headComparer.settle();
+    return fork().isEmpty();
+  }
+
+  /** Replies are not trusted. Posting ends when the certified log shows the opening. */
+  private void post(byte[] entry) {
+    int replicas = self.definition().replicas().size();
+    int turn = self.number() + posts++;
+    Endpoint worker = Endpoints.worker(self.definition(), 1 + turn % replicas, turn / replicas);
+    Futures.then(
+        network.send(worker, Request.post("/openings", entry), POST_TIMEOUT),
+        (reply, failure) ->
+            LOG.debug("posted the opening to {}: {}", worker, reply != null ? reply : failure));
+  }
+
+  private static boolean sameHead(Opening a, Opening b) {
+    return a.closeSize() == b.closeSize() && Arrays.equals(a.closeRoot(), b.closeRoot());
+  }
+
+  private static boolean same(Opening a, Opening b) {
+    return sameHead(a, b) && a.masks().equals(b.masks()) && a.blinding().equals(b.blinding());
+  }
+}

@@ -1,0 +1,119 @@
+package org.quorate.authority.counting;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Futures;
+import org.quorate.base.Json;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
+/**
+ * Counts ranges for this authority's counter on another machine, and keeps nothing. Its replies are
+ * secret, so it must listen for the authority's own TLS key alone.
+ */
+public final class Shard implements Handler {
+  public static final String PATH = "/count";
+
+  /** A request holds one signed head. */
+  public static final int MAX_REQUEST_BYTES = 128 * 1024;
+
+  /** Ranges that a counter gives one shard at a time: enough for four cores. */
+  static final int WIDTH = 8;
+
+  /** Several times what one core takes for that many; after it the ranges are counted elsewhere. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int VERSION = 1;
+
+  private record Order(int version, byte[] head, long from, long to) {
+    private Order {
+      requireNonNull(head);
+      if (version != VERSION || from < 0 || to <= from || to - from > LocalCounting.RANGE) {
+        throw new IllegalArgumentException("unknown version, or not a range that a counter gives");
+      }
+    }
+  }
+
+  private record Reply(Count.Stored count, int[] members) {
+    private Reply {
+      requireNonNull(count);
+      requireNonNull(members);
+    }
+  }
+
+  private final Authority self;
+  private final HeadTracker heads;
+  private final LocalCounting counting;
+  private final Semaphore room = new Semaphore(2 * WIDTH);
+
+  public Shard(Authority self, HeadTracker heads, LocalCounting counting) {
+    this.self = self;
+    this.heads = heads;
+    this.counting = counting;
+  }
+
+  /** The counter's side: asks a shard to count a range under the counter's own head. */
+  static CompletableFuture<Count.Segment> ask(
+      Authority self, Network network, Endpoint shard, CertifiedLog log, long from, long to) {
+    byte[] order = Json.MAPPER.writeValueAsBytes(new Order(VERSION, log.head().note(), from, to));
+    return network
+        .send(shard, Request.post(PATH, order), TIMEOUT)
+        .thenApplyAsync(response -> decode(self, response, from, to), Thread::startVirtualThread);
+  }
+
+  private static Count.Segment decode(Authority self, Response response, long from, long to) {
+    if (response.status() != 200) {
+      throw new IllegalArgumentException(response.status() + " " + response.text());
+    }
+    Reply reply = Json.read(response.body(), Reply.class);
+    Count count = Count.restore(self, reply.count());
+    if (count.from() != from || count.to() != to || count.ballots() != reply.members().length) {
+      throw new IllegalArgumentException("the reply is for another range");
+    }
+    return new Count.Segment(count, reply.members());
+  }
+
+  @Override
+  public CompletableFuture<Response> handle(Request request) {
+    Order order;
+    try {
+      order = Json.read(request.body(), Order.class);
+    } catch (IllegalArgumentException e) {
+      return Response.text(400, "not an order to count: " + e.getMessage()).now();
+    }
+    if (!room.tryAcquire()) {
+      return Response.busy(Duration.ofSeconds(1)).now();
+    }
+    return CompletableFuture.supplyAsync(() -> logFor(order), Thread::startVirtualThread)
+        .thenCompose(log -> counting.count(log, order.from(), order.to()))
+        .thenApply(done -> Response.json(new Reply(done.count().store(), done.members())))
+        .exceptionally(e -> Response.text(422, "cannot count: " + Futures.cause(e).getMessage()))
+        .whenComplete((_, _) -> room.release());
+  }
+
+  /** A log that is proven to extend the counter's head. */
+  private CertifiedLog logFor(Order order) {
+    try {
+      var head = self.manifest().policy().verify(order.head());
+      heads.offer(head);
+      CertifiedLog log = heads.latest().orElseThrow();
+      if (heads.fork().isPresent() || order.to() > head.size() || log.size() < head.size()) {
+        throw new IllegalStateException("the range is not in one history with this shard's head");
+      }
+      return log;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.quorate.authority.issuing;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the replicas in turn for the close entry and the latest extension, to keep {@link
+ * VotingHours}.
+ */
+public final class CloseWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(CloseWatch.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Authority self;
+  private final Network network;
+  private final VotingHours hours;
+  private final BoardQuery board;
+  private int turn;
+
+  public CloseWatch(Authority self, Network network, VotingHours hours) {
+    this.self = self;
+    this.network = network;
+    this.hours = hours;
+    this.board = new BoardQuery(self.manifest(), network);
+    this.turn = self.number();
+  }
+
+  /** Asks the next replica, without waiting. Call it from one timer. */
+  public void poll() {
+    if (hours.isBoardClosed()) {
+      return;
+    }
+    int replicas = self.definition().replicas().size();
+    var worker = Endpoints.worker(self.definition(), 1 + turn % replicas, turn / replicas);
+    turn++;
+    ask(worker, "/extension", reply -> hours.extendTo(board.readExtension(reply)));
+    ask(
+        worker,
+        "/close",
+        reply -> {
+          board.readClose(reply);
+          hours.boardClosed();
+        });
+  }
+
+  private void ask(Endpoint worker, String path, Consumer<Response> take) {
+    Futures.then(
+        network.send(worker, Request.get(path), TIMEOUT),
+        (reply, _) -> {
+          if (reply != null && reply.status() == 200) {
+            Thread.startVirtualThread(() -> check(reply, take));
+          }
+        });
+  }
+
+  private static void check(Response reply, Consumer<Response> take) {
+    try {
+      take.accept(reply);
+    } catch (IllegalArgumentException e) {
+      LOG.warn("a replica claims an entry that it cannot prove: {}", e.getMessage());
+    }
+  }
+}

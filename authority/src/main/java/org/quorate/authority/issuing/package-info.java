@@ -1,0 +1,2 @@
+/** An authority's servers: they issue masks, seal ballots and relay for voters. */
+package org.quorate.authority.issuing;

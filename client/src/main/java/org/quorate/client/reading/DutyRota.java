@@ -1,0 +1,57 @@
+package org.quorate.client.reading;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Which of the board's workers are on duty. Each worker that has ballots sends a batch at every
+ * beat, and a batch costs all replicas much the same whatever its size. So under load clients post
+ * to the same few workers, and take turns by the wall clock, which evens out the traffic.
+ *
+ * <p>It is only advice: every worker takes any ballot. Not thread-safe.
+ */
+final class DutyRota {
+  /** A turn is several beats long, since a change of turn splits a beat's batch in two. */
+  private static final long TURN_MS = 64;
+
+  /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
+  private static final int RATE_PER_WORKER = 2000;
+
+  /** Below this rate few ballots would share a batch anyway. */
+  private static final int LEAST_RATE = 200;
+
+  private static final long WINDOW_MS = 250;
+
+  private final LongSupplier wallMillis;
+  private long highest;
+  private long windowPosition;
+  private long windowStart;
+  private double rate;
+
+  DutyRota(LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+  }
+
+  /** Learns the whole board's rate from how fast the positions in receipts grow. */
+  void receipt(long position) {
+    highest = Math.max(highest, position);
+    long now = wallMillis.getAsLong();
+    long elapsed = now - windowStart;
+    if (elapsed >= WINDOW_MS || elapsed < 0) {
+      if (windowPosition > 0 && elapsed > 0) {
+        rate += ((highest - windowPosition) * 1000.0 / elapsed - rate) / 2;
+      }
+      windowPosition = highest;
+      windowStart = now;
+    }
+  }
+
+  /** How many workers are on duty at a time, or 0 if the board is too quiet for a rota. */
+  int onDuty() {
+    return rate < LEAST_RATE ? 0 : (int) Math.ceil(rate / RATE_PER_WORKER);
+  }
+
+  /** The place of the first on duty, in an endless list of all workers. */
+  long turn() {
+    return wallMillis.getAsLong() / TURN_MS;
+  }
+}

@@ -1,0 +1,35 @@
+package org.quorate.client.reading;
+
+import java.time.Instant;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.net.Health;
+import org.quorate.net.Metrics;
+import org.quorate.net.PublicCertificate;
+import org.slf4j.LoggerFactory;
+
+/** What can keep a sound process from its job: the board, its folder and its certificate. */
+public final class HealthChecks {
+  private HealthChecks() {}
+
+  /** The health of a public address. It also exports the certificate's expiry. */
+  public static Supplier<Health> of(
+      String address, @Nullable PublicCertificate certificate, BoardWatch board, Metrics metrics) {
+    metrics.gauge(
+        "quorate.certificate.expiry.seconds",
+        "When the public certificate expires, in Unix time; +Inf if there is none",
+        () ->
+            certificate == null
+                ? Double.POSITIVE_INFINITY
+                : (double) certificate.expires().getEpochSecond());
+    if (certificate == null) {
+      return board::health;
+    }
+    Health atStart = certificate.health(address, Instant.now());
+    if (!atStart.ready()) {
+      LoggerFactory.getLogger(HealthChecks.class)
+          .error("{} is not ready: {}", address, atStart.cause());
+    }
+    return () -> board.health().and(certificate.health(address, Instant.now()));
+  }
+}

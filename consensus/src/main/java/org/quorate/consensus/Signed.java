@@ -1,4 +1,0 @@
-package org.quorate.consensus;
-
-/** One replica's signature. */
-public record Signed(int replica, byte[] signature) {}

@@ -1,4 +1,0 @@
-package org.quorate.group;
-
-/** A multiple of a point that has no table. */
-record Term(Digits scalar, Point point) {}

@@ -1,0 +1,132 @@
+package org.quorate.organiser;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
+import org.quorate.protocol.Majority;
+
+/** Keeps people's text inert in a spreadsheet, and shows numbers and times in one way. */
+public final class DisplayText {
+  /** What makes a spreadsheet run a cell, also after blanks and in its full-width form. */
+  private static final Pattern FORMULA =
+      Pattern.compile("'*+([\\t\\r\\n]|[\\s\\p{Z}]*[-=+@\\uFF0D\\uFF1D\\uFF0B\\uFF20])");
+
+  /**
+   * An address that starts like a formula, but has no character that could call or fetch anything.
+   */
+  private static final Pattern INERT_ADDRESS = Pattern.compile("[-+][\\w.+-]*@[A-Za-z0-9.-]+");
+
+  /** Where a motion passes or fails, for yes and for no, in twelfths. */
+  private static final int[] MARKS = {0, 3, 4, 6, 8, 9, 12};
+
+  private static final int MAX_QUOTED_CHARS = 80;
+  private static final int MAX_QUOTED_TEXTS = 30;
+
+  private DisplayText() {}
+
+  /** For a CSV cell: an apostrophe goes before text that a spreadsheet would run. */
+  static String cell(String text) {
+    return FORMULA.matcher(text).lookingAt() && !INERT_ADDRESS.matcher(text).matches()
+        ? "'" + text
+        : text;
+  }
+
+  /** The reverse of {@link #cell}. */
+  public static String fromCell(String cell) {
+    return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
+  }
+
+  /** For a message: in quotes, cut short, and with its invisible characters spelled out. */
+  public static String quoted(String text) {
+    StringBuilder shown = new StringBuilder("\"");
+    text.codePoints()
+        .limit(MAX_QUOTED_CHARS)
+        .forEach(
+            c ->
+                shown.append(
+                    Character.getType(c) == Character.FORMAT
+                        ? "<U+%04X>".formatted(c)
+                        : Character.toString(c)));
+    boolean cut = text.codePointCount(0, text.length()) > MAX_QUOTED_CHARS;
+    return SafeText.spelled(shown + (cut ? "...\"" : "\""));
+  }
+
+  public static String quoted(List<String> texts) {
+    return texts.stream()
+        .limit(MAX_QUOTED_TEXTS)
+        .map(DisplayText::quoted)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** For checks of every row of a list, where a stream costs several times as much. */
+  static boolean has(String text, IntPredicate kind) {
+    for (int i = 0; i < text.length(); i++) {
+      if (kind.test(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static String count(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
+  }
+
+  /**
+   * A share in per cent. It has one decimal place, or as many as put it on its true side of a half,
+   * two thirds, three quarters and the whole, and of what those leave.
+   */
+  static String percent(long part, long whole) {
+    return percent(part, whole, Majority.MORE_THAN_HALF);
+  }
+
+  /** The same, and on its true side of a majority too. */
+  static String percent(long part, long whole, Majority majority) {
+    if (whole == 0) {
+      return "0.0";
+    }
+    for (int places = 1; ; places++) {
+      BigDecimal shown =
+          BigDecimal.valueOf(100 * part)
+              .divide(BigDecimal.valueOf(whole), places, RoundingMode.HALF_UP);
+      if (onItsSide(part, whole, shown, majority.numerator(), majority.denominator())
+          && Arrays.stream(MARKS).allMatch(mark -> onItsSide(part, whole, shown, mark, 12))) {
+        return shown.toPlainString();
+      }
+    }
+  }
+
+  private static boolean onItsSide(
+      long part, long whole, BigDecimal percent, int above, int below) {
+    int side = Long.signum(below * part - above * whole);
+    return side == 0
+        || side
+            == percent
+                .multiply(BigDecimal.valueOf(below))
+                .compareTo(BigDecimal.valueOf(100L * above));
+  }
+
+  static String quorum(long ballots, long quorum) {
+    return "The quorum of %s ballots was %s"
+        .formatted(count(quorum), ballots >= quorum ? "met" : "not met");
+  }
+
+  static String turnout(long ballots, long members) {
+    return "%s of %s members (%s%%)"
+        .formatted(count(ballots), count(members), percent(ballots, members));
+  }
+
+  /** A time in the election's zone and in UTC. */
+  public static String time(Instant time, ZoneId zone) {
+    return Zones.text(time, zone);
+  }
+}

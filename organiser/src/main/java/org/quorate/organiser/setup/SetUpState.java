@@ -1,0 +1,202 @@
+package org.quorate.organiser.setup;
+
+import static java.util.stream.Collectors.joining;
+import static org.quorate.organiser.setup.Invitation.AUTHORITY;
+import static org.quorate.organiser.setup.Invitation.OFFICER;
+import static org.quorate.organiser.setup.Invitation.REGISTRAR;
+import static org.quorate.organiser.setup.Invitation.REPLICA;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.Card;
+import org.quorate.election.Progress;
+import org.quorate.election.SetUp;
+import org.quorate.group.Entropy;
+import org.quorate.organiser.DefinitionSummary;
+import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.StandIns;
+import org.quorate.organiser.setup.InvitedParties.Seat;
+import org.quorate.organiser.setup.SetUpApi.Status;
+import org.quorate.protocol.Definition;
+
+/**
+ * What the coordinator has gathered: cards until all are in, and then the files of the definition
+ * that they and the election file give. All of it is on disk before a party is told. Thread-safe.
+ */
+final class SetUpState {
+  private static final int SALT_BYTES = 32;
+
+  private final Path file;
+  private final String text;
+  private final Path state;
+  private final Consumer<String> say;
+  private final InvitedParties seats;
+  private final StandIns standIns = new StandIns();
+
+  private @Nullable CoordinatorFiles coordinatorFiles;
+
+  /** Reads the election file once, and changes nothing on disk until {@link #start}. */
+  SetUpState(Path file, Path state, List<String> reset, Consumer<String> say) throws IOException {
+    this.file = file;
+    this.state = state;
+    this.say = say;
+    text = ElectionFile.text(file);
+    Definition sketch = ElectionFile.read(file, text, standIns, new byte[SALT_BYTES]);
+    if (sketch.registrars() == 2) {
+      throw new IllegalArgumentException(
+          "an election with two registrars is set up by files. Begin with `quorate election define`.");
+    }
+    List<Seat> wanted = new ArrayList<>();
+    for (int j = 1; j <= sketch.authorities().size(); j++) {
+      Definition.Authority a = sketch.authority(j);
+      wanted.add(unlessStandIn(Seat.open(AUTHORITY, j, a.name(), a.counter()), Card.of(a)));
+    }
+    for (int r = 1; r <= sketch.replicas().size(); r++) {
+      Definition.Replica replica = sketch.replica(r);
+      wanted.add(
+          unlessStandIn(
+              Seat.open(REPLICA, r, replica.name(), replica.sequencer()), Card.of(replica)));
+    }
+    if (standIns.stoodInFor(OFFICER, 1)) {
+      wanted.add(Seat.open(OFFICER, 1, "", ""));
+    }
+    wanted.add(Seat.open(REGISTRAR, 1, "", ""));
+    seats = new InvitedParties(state.resolve("seats.json"), wanted, reset);
+    Path earlier = state.resolve(seats.definition());
+    if (!seats.definition().isEmpty() && Files.exists(earlier) && allJoined()) {
+      Definition kept = SetUp.readDefinition(earlier);
+      if (DefinitionSummary.fingerprint(define(seats.all(), kept.salt()))
+          .equals(seats.definition())) {
+        coordinatorFiles = CoordinatorFiles.of(state, kept);
+      }
+    }
+    if (coordinatorFiles == null && sketch.closes().isBefore(Instant.now())) {
+      throw new IllegalArgumentException(file + ": the closing time has passed. Correct closes.");
+    }
+  }
+
+  private Seat unlessStandIn(Seat seat, Card card) {
+    return standIns.made(card) ? seat : seat.withCard(card);
+  }
+
+  private Definition define(List<Seat> given, byte[] salt) throws IOException {
+    ElectionFile.Cards cards =
+        (role, number) ->
+            given.stream()
+                .filter(seat -> seat.role().equals(role) && seat.number() == number)
+                .flatMap(seat -> seat.joinedWith().stream())
+                .findFirst()
+                .orElseGet(() -> standIns.of(role, number));
+    return ElectionFile.read(file, text, cards, salt);
+  }
+
+  synchronized void start() throws IOException {
+    seats.setDefinition(coordinatorFiles == null ? "" : coordinatorFiles.hash());
+    defineOnceAllHaveJoined();
+  }
+
+  private void defineOnceAllHaveJoined() throws IOException {
+    if (coordinatorFiles == null && allJoined()) {
+      CoordinatorFiles fresh =
+          CoordinatorFiles.of(state, define(seats.all(), Entropy.bytes(SALT_BYTES)));
+      SetUp.define(fresh.dir(), fresh.definition(), Progress.NONE);
+      seats.setDefinition(fresh.hash());
+      coordinatorFiles = fresh;
+    }
+  }
+
+  private boolean allJoined() {
+    return seats.find(SetUpState::lacksCard).isEmpty();
+  }
+
+  private static boolean lacksCard(Seat seat) {
+    return seat.card().isEmpty() && !seat.role().equals(REGISTRAR);
+  }
+
+  synchronized List<Seat> seats() {
+    return seats.all();
+  }
+
+  synchronized Optional<Seat> seat(String token) {
+    return seats.withToken(token);
+  }
+
+  synchronized Optional<CoordinatorFiles> coordinatorFiles() {
+    return Optional.ofNullable(coordinatorFiles);
+  }
+
+  /** A seat keeps its first card, so that whoever uses another's invitation is noticed. */
+  synchronized void join(Seat seat, Card card) throws IOException {
+    Optional<Card> known = seat.joinedWith();
+    if (known.isPresent() && !known.get().equals(card)) {
+      throw new IllegalArgumentException(
+          "%s has joined with other keys, %s. Use their file. If it is lost, or they are not yours, ask the organiser to --reset your seat."
+              .formatted(seat.who(), known.get().fingerprint()));
+    }
+    if (known.isEmpty()) {
+      if (!card.role().equals(seat.role())) {
+        throw new IllegalArgumentException(
+            "the invitation is for " + seat.who() + ", and the keys are not.");
+      }
+      Seat joined = seat.withCard(card);
+      // Refuses keys that are not valid, or that another party has.
+      var _ =
+          define(
+              seats.all().stream().map(s -> s.equals(seat) ? joined : s).toList(),
+              new byte[SALT_BYTES]);
+      seats.update(joined);
+      say.accept(seat.who() + " joined, with keys " + card.fingerprint());
+    }
+    defineOnceAllHaveJoined();
+  }
+
+  synchronized void done(Seat seat, String hash) throws IOException {
+    seats.update(seat.withDone(hash));
+  }
+
+  /** The files that this party alone may write. */
+  static List<String> filesOf(Seat seat) {
+    List<String> files = new ArrayList<>();
+    if (seat.role().equals(REGISTRAR)) {
+      files.add(SetUpApi.ROLL);
+    } else if (seat.role().equals(AUTHORITY)) {
+      files.addAll(SetUpApi.table(seat.number()));
+      files.add(SetUpApi.signature(seat.number()));
+    }
+    return files;
+  }
+
+  /** Its {@code waiting} is empty once every party has the finished election. */
+  synchronized Status status() {
+    String hash = coordinatorFiles == null ? "" : coordinatorFiles.hash();
+    List<String> files = coordinatorFiles == null ? List.of() : coordinatorFiles.files();
+    Map<String, Predicate<Seat>> steps = new LinkedHashMap<>();
+    steps.put("to join", SetUpState::lacksCard);
+    steps.put(
+        "to confirm and send the roll",
+        s -> s.role().equals(REGISTRAR) && !files.contains(SetUpApi.ROLL));
+    steps.put(
+        "to confirm and send a table",
+        s -> s.role().equals(AUTHORITY) && !files.containsAll(SetUpApi.table(s.number())));
+    steps.put("to sign", s -> !files.containsAll(filesOf(s)));
+    steps.put("to fetch the finished election", s -> !s.done().equals(hash));
+    for (var step : steps.entrySet()) {
+      String late =
+          seats.all().stream().filter(step.getValue()).map(Seat::who).collect(joining(", "));
+      if (!late.isEmpty()) {
+        return new Status(hash, files, "Waiting for these " + step.getKey() + ": " + late);
+      }
+    }
+    return new Status(hash, files, "");
+  }
+}

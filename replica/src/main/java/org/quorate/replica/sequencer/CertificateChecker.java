@@ -1,0 +1,182 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.quorate.consensus.Membership;
+import org.quorate.consensus.Timing;
+
+/**
+ * Checks certificates before they enter the pool. It spreads those of this replica's workers at
+ * once, and spreads again any that stay uncommitted, so that every leader comes to hold them.
+ *
+ * <p>Under load certificates come in bursts, since workers send their batches on one beat. A burst
+ * enters the pool whole, when it has ended. So it costs one batched check and one round.
+ */
+final class CertificateChecker {
+  /** The most bytes from one sender in one batch of checks; the sender resends the rest. */
+  private static final int MAX_UNCHECKED_BYTES = 1 << 20;
+
+  /** The most bytes resent at a time. Leaders drain a backlog from their own pools. */
+  private static final int RESEND_BYTES = 64 << 10;
+
+  /** How long a forger's gossip is ignored, which bounds the checking that it can cause. */
+  private static final long DISTRUST_MS = 10_000;
+
+  /** A burst has ended when nothing has come for this long. */
+  private static final long QUIET_MS = 3;
+
+  /** A certificate that comes this long after the last check is alone, and does not wait. */
+  private static final long LONE_MS = 50;
+
+  private final int self;
+  private final int[] others;
+  private final Membership members;
+  private final Timing timing;
+  private final Predicate<List<Certificate>> checker;
+  private final Ledger ledger;
+  private final Pool pool;
+  private final Map<Certificate, Integer> unchecked = new LinkedHashMap<>();
+  private final List<Certificate> own = new ArrayList<>();
+  private final Set<Certificate> ownChecked = new LinkedHashSet<>();
+  private final List<Certificate> unspread = new ArrayList<>();
+  private final int[] uncheckedBytes;
+  private final long[] distrustedUntil;
+  private long checkedAt = -Timing.NEVER;
+  private long firstArrival = Timing.NEVER;
+  private long lastArrival;
+  private long resendAt = -Timing.NEVER;
+
+  CertificateChecker(SequencerCore.Setup setup, Ledger ledger, Pool pool) {
+    self = setup.consensus().self();
+    members = setup.consensus().members();
+    others = members.others(self);
+    timing = setup.consensus().timing();
+    checker = setup.checker();
+    this.ledger = ledger;
+    this.pool = pool;
+    uncheckedBytes = new int[members.size() + 1];
+    distrustedUntil = new long[members.size() + 1];
+    Arrays.fill(distrustedUntil, -Timing.NEVER);
+  }
+
+  /** Queues a certificate from a peer or, if {@code from} is this replica, from a worker. */
+  void receive(int from, Certificate certificate, long now) {
+    if (now >= distrustedUntil[from]
+        && uncheckedBytes[from] < MAX_UNCHECKED_BYTES
+        && members.contains(certificate.header().origin())
+        && ledger.wants(certificate.header())
+        && pool.wants(certificate)
+        && (from == self
+            ? own.add(certificate)
+            : unchecked.putIfAbsent(certificate, from) == null)) {
+      uncheckedBytes[from] += certificate.encodedBytes();
+      firstArrival = Math.min(firstArrival, now);
+      lastArrival = now;
+    }
+  }
+
+  /** Checks the certificates of this replica's workers, and the others if their burst has ended. */
+  void checkIfDue(long now) {
+    if (!own.isEmpty()) {
+      if (!checker.test(own)) {
+        own.removeIf(certificate -> !checker.test(List.of(certificate)));
+      }
+      unspread.addAll(own);
+      ownChecked.addAll(own);
+      own.clear();
+    }
+    if (now >= checkAt()) {
+      check(List.of(), now);
+    }
+  }
+
+  private long checkAt() {
+    if (firstArrival == Timing.NEVER || firstArrival - checkedAt >= LONE_MS) {
+      return firstArrival;
+    }
+    return Math.min(lastArrival + QUIET_MS, firstArrival + timing.paceMs());
+  }
+
+  /** Tells whether all of a leader's certificates are valid. Checks those not seen before. */
+  boolean checkProposed(List<Certificate> proposed, long now) {
+    if (!proposed.stream().allMatch(one -> members.contains(one.header().origin()))) {
+      return false;
+    }
+    List<Certificate> unknown =
+        proposed.stream().filter(one -> !pool.holds(one) && !ownChecked.contains(one)).toList();
+    if (!check(unknown, now)) {
+      return false;
+    }
+    proposed.forEach(certificate -> keep(certificate, now));
+    return true;
+  }
+
+  /** Checks the queue and the extra certificates in one batch, and tells if the extra are valid. */
+  private boolean check(List<Certificate> extra, long now) {
+    extra.forEach(unchecked::remove);
+    Arrays.fill(uncheckedBytes, 0);
+    checkedAt = now;
+    firstArrival = Timing.NEVER;
+    ownChecked.forEach(certificate -> keep(certificate, now));
+    ownChecked.clear();
+    List<Certificate> all = new ArrayList<>(unchecked.keySet());
+    all.addAll(extra);
+    if (all.isEmpty()) {
+      return true;
+    }
+
+    boolean allValid = checker.test(all);
+    if (!allValid) {
+      dropForgers(now);
+    }
+    unchecked.keySet().forEach(certificate -> keep(certificate, now));
+    unchecked.clear();
+    return allValid || checker.test(extra);
+  }
+
+  /**
+   * An honest peer passes on only what it has checked, so one forgery condemns all that it sent.
+   */
+  private void dropForgers(long now) {
+    for (int peer : others) {
+      List<Certificate> sent =
+          unchecked.entrySet().stream()
+              .filter(entry -> entry.getValue() == peer)
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!sent.isEmpty() && !checker.test(sent)) {
+        sent.forEach(unchecked::remove);
+        distrustedUntil[peer] = now + DISTRUST_MS;
+      }
+    }
+  }
+
+  private void keep(Certificate certificate, long now) {
+    if (ledger.wants(certificate.header())) {
+      pool.add(certificate, now);
+    }
+  }
+
+  /** Sends what is new or stale, and returns when to run again at the latest. */
+  long spread(long now, EnvelopeBuilder mail) {
+    long gap = 2 * timing.beatMs();
+    if (now >= resendAt && !pool.isEmpty()) {
+      resendAt = now + gap;
+      for (Certificate certificate : pool.stale(now - gap, RESEND_BYTES)) {
+        unspread.add(certificate);
+        pool.add(certificate, now);
+      }
+    }
+    for (int peer : others) {
+      unspread.forEach(certificate -> mail.add(peer, certificate));
+    }
+    unspread.clear();
+    return Math.min(checkAt(), pool.isEmpty() ? Timing.NEVER : resendAt);
+  }
+}

@@ -1,0 +1,301 @@
+package org.quorate.replica.sequencer;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.quorate.base.Disk;
+import org.quorate.consensus.Application;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Digest;
+import org.quorate.consensus.Effects;
+import org.quorate.consensus.History;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.Simplex;
+import org.quorate.consensus.Timing;
+import org.quorate.protocol.LogRule;
+import org.quorate.tlog.Hash;
+
+/**
+ * The whole sequencer but its threads and clock. It is deterministic, so the simulator runs this
+ * very code. Once any method has thrown, it must not be used again.
+ */
+final class SequencerCore implements AutoCloseable {
+  /**
+   * Who this replica is, and its cryptography.
+   *
+   * @param checker tells whether certificates are all valid
+   * @param journalBytes how far the journal or the chain grows before it is compacted
+   */
+  record Setup(
+      Simplex.Config consensus,
+      Hash manifestLeaf,
+      LogRule.Limits limits,
+      StartPermit permit,
+      Predicate<List<Certificate>> checker,
+      Heads heads,
+      long journalBytes) {}
+
+  /** What readers may be told between turns: all of it is durable. */
+  record View(
+      long round,
+      long size,
+      long headSize,
+      byte[] head,
+      boolean ready,
+      boolean started,
+      boolean joining) {}
+
+  /** A replica that keeps up is fewer rounds than this past its last committed block. */
+  private static final int ROUNDS_BEHIND = 3;
+
+  private final int self;
+  private final Ledger ledger;
+  private final StartPermit permit;
+  private final Joining joining;
+  private final ChainStore chain;
+  private final Journal journal;
+  private final HighWaterMark mark;
+  private final Pool pool;
+  private final CertificateChecker gossip;
+  private final HeadCertifier heads;
+  private final Simplex simplex;
+  private final long onceCommitted;
+  private boolean poolIsStale;
+  private long now;
+  private volatile long committedSize;
+
+  /** Replays the disk. */
+  SequencerCore(Setup setup, Disk disk) {
+    Simplex.Config config = setup.consensus();
+    self = config.self();
+    String owner = owner(setup.manifestLeaf(), self);
+    ledger = new Ledger(setup.manifestLeaf(), setup.limits());
+    permit = setup.permit();
+    joining = new Joining(disk, permit);
+    mark = new HighWaterMark(disk, owner);
+    chain = new ChainStore(disk, owner, setup.journalBytes(), ledger);
+    List<Message> journalled = new ArrayList<>();
+    try {
+      journal = new Journal(disk, owner, setup.journalBytes(), journalled::add);
+    } catch (RuntimeException e) {
+      chain.close();
+      throw e;
+    }
+    pool = new Pool(config.members().size());
+    gossip = new CertificateChecker(setup, ledger, pool);
+    heads = new HeadCertifier(self, config.members(), setup.heads(), config.timing());
+    heads.committed(ledger.head());
+    // Consensus is not ready while it holds a finalization whose block it has not committed.
+    List<QuorumCertificate> onceReached =
+        Stream.of(mark.mark(), chain.highestStored()).filter(Objects::nonNull).toList();
+    journalled.addAll(onceReached);
+    simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
+    simplex.skipTo(chain.committed(), chain.lastCommit());
+    onceCommitted = onceReached.stream().mapToLong(QuorumCertificate::round).max().orElse(0);
+    joining.update(hasStarted(), false);
+  }
+
+  void submit(Certificate certificate, long time) {
+    gossip.receive(self, certificate, time);
+  }
+
+  void receive(int from, Envelope envelope, long time) {
+    envelope.certificates().forEach(certificate -> gossip.receive(from, certificate, time));
+    envelope.consensus().forEach(message -> simplex.receive(from, message, time));
+    envelope.heads().forEach(vote -> heads.receive(from, vote));
+  }
+
+  /**
+   * Acts on all that has come since the last turn. Nothing that this replica signs leaves before
+   * the syncs, so a crash at any point loses only what nobody can hold against it.
+   *
+   * @return when to turn again at the latest
+   */
+  long turn(long time, Outbox outbox) {
+    now = time;
+    long sizeBefore = ledger.size();
+    if (chain.advance()) {
+      simplex.skipTo(chain.committed(), chain.lastCommit());
+      grewFrom(sizeBefore);
+    }
+    gossip.checkIfDue(now);
+    Effects effects = simplex.step(now);
+    sendProposals(effects, outbox);
+
+    journal.append(effects.journal());
+    if (effects.mustSync()) {
+      journal.sync();
+    }
+    chain.sync();
+    committedSize = ledger.size();
+    joining.update(hasStarted(), simplex.isReady());
+
+    EnvelopeBuilder mail = new EnvelopeBuilder();
+    effects.sends().stream()
+        .filter(send -> !(send.message() instanceof Block))
+        .forEach(send -> mail.add(send.to(), send.message()));
+    dropCommitted();
+    long gossipAt = gossip.spread(now, mail);
+    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
+    mail.sendAll(outbox);
+
+    journal.compactIfLarge(simplex::snapshot);
+    chain.compactIfDue();
+    return Math.min(effects.wakeAt(), Math.min(headsAt, gossipAt));
+  }
+
+  /** A proposal need not wait for the disk: after a crash this replica abstains from its round. */
+  private static void sendProposals(Effects effects, Outbox outbox) {
+    EnvelopeBuilder proposals = new EnvelopeBuilder();
+    effects.sends().stream()
+        .filter(send -> send.message() instanceof Block)
+        .forEach(send -> proposals.add(send.to(), send.message()));
+    proposals.sendAll(outbox);
+  }
+
+  /** Any thread may ask. */
+  long committedSize() {
+    return committedSize;
+  }
+
+  View view() {
+    return new View(
+        simplex.round(),
+        ledger.size(),
+        heads.certifiedSize(),
+        heads.certifiedNote(),
+        simplex.isReady(),
+        simplex.hasCommitted(),
+        joining.isWaiting(simplex.hasCommitted()));
+  }
+
+  /** Reads entries below the size of a {@link #view}. Any thread may call this. */
+  List<Feed.Batch> batches(long from, long to) {
+    return chain.batches(from, to);
+  }
+
+  StretchFile stretches() {
+    return chain.stretches();
+  }
+
+  /** Tells whether peers may hold settled history that this replica lacks. Any thread may ask. */
+  boolean isBehind(View view) {
+    return !view.ready() || view.round() - chain.committed().round() >= ROUNDS_BEHIND;
+  }
+
+  /** Tells whether the disk shows that it has lost history. Any thread may call this. */
+  boolean isDamaged() {
+    return chain.committed().round() < onceCommitted || chain.stretches().hasLost();
+  }
+
+  /** Notes on disk how far the chain has come. Any thread may call this. */
+  void raiseMark() {
+    mark.raise(chain.lastCommit());
+  }
+
+  /** Reads one piece of the files again, from any thread, and tells whether there was one. */
+  boolean scrub(int piece) {
+    if (piece > 0) {
+      return chain.stretches().read(piece - 1) != null
+          || chain.stretches().digest(piece - 1) != null;
+    }
+    chain.scrub();
+    journal.scrub();
+    mark.scrub();
+    return true;
+  }
+
+  @Override
+  public void close() {
+    try (chain) {
+      journal.close();
+    }
+  }
+
+  /** What the title of each file names. */
+  static String owner(Hash manifestLeaf, int replica) {
+    return manifestLeaf.hex() + " " + replica;
+  }
+
+  private boolean hasStarted() {
+    return simplex.hasCommitted() || onceCommitted > 0 || chain.awaitsOwnStretches();
+  }
+
+  private void grewFrom(long size) {
+    if (ledger.size() > size) {
+      heads.committed(ledger.head());
+      poolIsStale = true;
+    }
+  }
+
+  private void dropCommitted() {
+    if (poolIsStale) {
+      pool.retain(ledger::wants);
+      poolIsStale = false;
+    }
+  }
+
+  /** The sequencer as consensus sees it. */
+  private final class Ordering implements Application {
+    @Override
+    public boolean hasWork() {
+      dropCommitted();
+      return !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue());
+    }
+
+    @Override
+    public boolean isJoining() {
+      // A restored folder has no finalization to show how far it came, only its stretches.
+      return joining.isJoining() || chain.awaitsOwnStretches();
+    }
+
+    @Override
+    public byte[] propose(List<Block> uncommitted) {
+      dropCommitted();
+      Set<Digest> ordered = new HashSet<>();
+      for (Block block : uncommitted) {
+        Payload.decode(block.payload()).forEach(certificate -> ordered.add(certificate.digest()));
+      }
+      return Payload.encode(pool.select(ordered));
+    }
+
+    @Override
+    public boolean accepts(Block block) {
+      if (block.parent().equals(BlockId.GENESIS) && !permit.isGranted()) {
+        return false;
+      }
+      List<Certificate> certificates;
+      try {
+        certificates = Payload.decode(block.payload());
+      } catch (IllegalArgumentException e) {
+        return false;
+      }
+      return gossip.checkProposed(certificates, now);
+    }
+
+    @Override
+    public void commit(History history) {
+      long before = ledger.size();
+      chain.append(history);
+      // Catching up, it would only decode blocks that nobody waits for any more.
+      if (simplex.isReady()) {
+        for (Block block : history.blocks()) {
+          Payload.decode(block.payload()).forEach(one -> heads.awaitedBy(one.header().origin()));
+        }
+      }
+      grewFrom(before);
+    }
+
+    @Override
+    public Iterator<History> committedAfter(long round) {
+      return chain.after(round);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package org.quorate.replica.worker;
+
+import java.time.Instant;
+
+/**
+ * When a worker sends its next batch. Under load all workers of the board do so at the same
+ * moments, the multiples of a period on their wall clocks. Their batches then share syncs, vector
+ * lanes and one consensus round, and a ballot waits for company once instead of at every step.
+ *
+ * <p>Each worker finds the period by itself. The periods divide each other, so workers that differ
+ * still share beats. Clocks that differ cost only that sharing.
+ */
+final class BatchPace {
+  /** Below this many entries a second on the whole board, nothing waits. */
+  private static final double QUIET_RATE = 100;
+
+  /** From this many on, the period is {@link #BUSY_MS}, and below it half of that. */
+  private static final double BUSY_RATE = 400;
+
+  private static final int BUSY_MS = 16;
+  private static final int LONGEST_MS = 64;
+
+  /** Each update moves the rate this far, so that it settles in about half a second. */
+  private static final double SMOOTHING = 0.3;
+
+  /** The best wait seen is forgotten at this pace for each update, in case the network changed. */
+  private static final double FORGETTING = 1.002;
+
+  private long lastSize;
+  private long lastNanos;
+  private double rate;
+  private double bestMs = Double.MAX_VALUE / 2;
+  private volatile int periodMs;
+
+  /**
+   * Call it about ten times a second, from one thread.
+   *
+   * @param nanos the time by a clock that never goes back
+   * @param certifyMs the usual wait for a certificate; what it has above its best is queueing
+   */
+  void update(long logSize, long nanos, double certifyMs) {
+    double entriesPerSecond =
+        lastSize == 0 ? 0 : (logSize - lastSize) * 1e9 / Math.max(1, nanos - lastNanos);
+    lastSize = logSize;
+    lastNanos = nanos;
+    rate += SMOOTHING * (entriesPerSecond - rate);
+    bestMs = Math.min(bestMs * FORGETTING, certifyMs);
+    int period = rate < QUIET_RATE ? 0 : rate < BUSY_RATE ? BUSY_MS / 2 : BUSY_MS;
+    while (period > 0 && period < LONGEST_MS && certifyMs - bestMs > period) {
+      period *= 2;
+    }
+    periodMs = period;
+  }
+
+  int periodMs() {
+    return periodMs;
+  }
+
+  long nanosToNext(Instant now) {
+    long period = periodMs * 1_000_000L;
+    long sinceEpoch = now.getEpochSecond() * 1_000_000_000L + now.getNano();
+    return period == 0 ? 0 : period - Math.floorMod(sinceEpoch, period);
+  }
+}

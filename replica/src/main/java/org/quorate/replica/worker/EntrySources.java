@@ -1,0 +1,98 @@
+package org.quorate.replica.worker;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.consensus.Digest;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.tlog.Tile;
+
+/**
+ * Which batch brought each entry of the log. It lies in a scratch file, so the heap does not grow
+ * with the log. One thread appends, and any may read.
+ */
+final class EntrySources implements Closeable {
+  /** A committed batch, and an entry's place in it. */
+  record Source(Digest digest, int origin, int lane, int place) {}
+
+  private static final int BYTES = Digest.BYTES + 3 * Character.BYTES;
+
+  private final FileChannel file;
+
+  /** The positions from {@link #written} on, which go to the file a bundle at a time. */
+  private final ByteBuffer latest = ByteBuffer.allocate(Tile.WIDTH * BYTES);
+
+  private long written;
+
+  EntrySources(Path folder) throws IOException {
+    file =
+        FileChannel.open(
+            Files.createTempFile(folder, "sources", ".scratch"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    latest.position(BYTES); // The manifest came in no batch.
+  }
+
+  synchronized void append(Feed.Batch batch) {
+    byte[] digest = batch.digest().bytes();
+    for (Feed.Entry entry : batch.entries()) {
+      latest.put(digest).putChar((char) batch.origin()).putChar((char) batch.lane());
+      latest.putChar((char) entry.index());
+      if (!latest.hasRemaining()) {
+        flush();
+      }
+    }
+  }
+
+  private void flush() {
+    try {
+      for (latest.flip(); latest.hasRemaining(); ) {
+        file.write(latest, written * BYTES + latest.position());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    latest.clear();
+    written += Tile.WIDTH;
+  }
+
+  /** The sources of logged positions within one bundle. */
+  List<Source> between(long from, long to) {
+    ByteBuffer bytes = ByteBuffer.allocate((int) (to - from) * BYTES);
+    synchronized (this) {
+      if (from >= written) {
+        bytes.put(latest.array(), (int) (from - written) * BYTES, bytes.capacity());
+      }
+    }
+    try {
+      while (bytes.hasRemaining()) {
+        if (file.read(bytes, from * BYTES + bytes.position()) < 0) {
+          throw new EOFException("the scratch file has shrunk");
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<Source> sources = new ArrayList<>();
+    byte[] digest = new byte[Digest.BYTES];
+    for (bytes.flip(); bytes.hasRemaining(); ) {
+      bytes.get(digest);
+      sources.add(new Source(Digest.of(digest), bytes.getChar(), bytes.getChar(), bytes.getChar()));
+    }
+    return sources;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

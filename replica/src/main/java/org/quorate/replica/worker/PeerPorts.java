@@ -1,0 +1,139 @@
+package org.quorate.replica.worker;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.quorate.base.Overloaded;
+import org.quorate.client.reading.AddressBook;
+import org.quorate.client.reading.Directory;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+
+/**
+ * The replicas' private ports: who is who, which worker takes a lane, and who has failed lately.
+ */
+final class PeerPorts {
+  /** What may await one process's answer, so that a paused peer cannot fill this heap. */
+  private static final long MAX_UNANSWERED_BYTES = 16 << 20;
+
+  /** What a request costs beyond its body, for that bound. */
+  private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+
+  /** A process that failed is the last choice for this long. */
+  private static final Duration SHUNNED = Duration.ofSeconds(3);
+
+  private static final class Health {
+    final AtomicLong unanswered = new AtomicLong();
+    volatile long shunnedUntil = System.nanoTime();
+  }
+
+  private final Definition definition;
+  private final int self;
+  private final Network network;
+  private final Map<Pin, Integer> numbers = new HashMap<>();
+  private final Supplier<AddressBook> books;
+  private final Map<Endpoint, Health> health = new ConcurrentHashMap<>();
+
+  PeerPorts(Definition definition, int self, Network network) {
+    this.definition = definition;
+    this.self = self;
+    this.network = network;
+    books = Directory.books(network, definition);
+    for (Definition.Replica replica : definition.replicas()) {
+      numbers.put(Pin.of(replica.pin()), numbers.size() + 1);
+    }
+  }
+
+  int self() {
+    return self;
+  }
+
+  int count() {
+    return definition.replicas().size();
+  }
+
+  Set<Pin> pins() {
+    return numbers.keySet();
+  }
+
+  /** The replica that sent a request to a mutual-TLS port. */
+  int sender(Request request) {
+    Integer number = numbers.get(request.caller().pin());
+    if (number == null) {
+      throw new IllegalArgumentException("the caller is not a replica");
+    }
+    return number;
+  }
+
+  Endpoint sequencer(int replica) {
+    Definition.Replica entry = definition.replica(replica);
+    return new Endpoint(entry.sequencer(), Pin.of(entry.pin()));
+  }
+
+  /** With those that notices have added. */
+  int workerCount(int replica) {
+    return books.get().peerPorts(replica).size();
+  }
+
+  /** Only the definition's workers keep the record's bundles, so that none ever changes hands. */
+  int keeperCount(int replica) {
+    return definition.replica(replica).workers().size();
+  }
+
+  /** The worker whose lane it is, or with {@code skip} above 0 one that stands in for it. */
+  Endpoint worker(int replica, int lane, int skip) {
+    List<Endpoint> all = books.get().peerPorts(replica);
+    return all.get((lane + skip) % all.size());
+  }
+
+  boolean shunned(Endpoint peer) {
+    return health(peer).shunnedUntil - System.nanoTime() > 0;
+  }
+
+  void shun(Endpoint peer) {
+    health(peer).shunnedUntil = System.nanoTime() + SHUNNED.toNanos();
+  }
+
+  private Health health(Endpoint peer) {
+    return health.computeIfAbsent(peer, _ -> new Health());
+  }
+
+  /** Sends a message that may be lost, and that has no answer. */
+  void tell(Endpoint to, Request request) {
+    network.tell(to, request);
+  }
+
+  void after(Duration delay, Runnable task) {
+    network.after(delay, task);
+  }
+
+  /** Sends within the bound on unanswered bytes, and shuns a peer that does not answer. */
+  CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    AtomicLong unanswered = health(to).unanswered;
+    if (unanswered.get() > MAX_UNANSWERED_BYTES) {
+      shun(to);
+      return CompletableFuture.failedFuture(new Overloaded("the link to " + to));
+    }
+    long cost = (long) request.body().length + REQUEST_OVERHEAD_BYTES;
+    unanswered.addAndGet(cost);
+    return network
+        .send(to, request, timeout)
+        .whenComplete(
+            (_, failure) -> {
+              unanswered.addAndGet(-cost);
+              if (failure != null) {
+                shun(to);
+              }
+            });
+  }
+}

@@ -1,0 +1,39 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class BatchPaceTest {
+  private final BatchPace beat = new BatchPace();
+  private long size = 1;
+  private long nanos;
+
+  private int periodAfterTwoSeconds(int entriesPerSecond, double certifyMs) {
+    for (int tick = 0; tick < 20; tick++) {
+      size += entriesPerSecond / 10;
+      nanos += 100_000_000;
+      beat.update(size, nanos, certifyMs);
+    }
+    return beat.periodMs();
+  }
+
+  @Test
+  void thePeriodFollowsTheLoadUpAndDown() {
+    assertEquals(0, periodAfterTwoSeconds(20, 5));
+    assertEquals(8, periodAfterTwoSeconds(200, 5));
+    assertEquals(16, periodAfterTwoSeconds(9000, 5));
+    assertEquals(32, periodAfterTwoSeconds(9000, 30));
+    assertEquals(64, periodAfterTwoSeconds(9000, 900));
+    assertEquals(16, periodAfterTwoSeconds(9000, 6));
+    assertEquals(0, periodAfterTwoSeconds(20, 5));
+    assertEquals(0, beat.nanosToNext(Instant.ofEpochMilli(3)));
+  }
+
+  @Test
+  void distanceIsNotTakenForQueueing() {
+    assertEquals(16, periodAfterTwoSeconds(9000, 65));
+    assertEquals(13_000_000, beat.nanosToNext(Instant.ofEpochMilli(1_600_003)));
+  }
+}

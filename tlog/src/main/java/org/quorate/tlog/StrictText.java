@@ -1,0 +1,69 @@
+package org.quorate.tlog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Base64;
+import java.util.List;
+
+/** The strict text forms that the formats share. Each value has exactly one spelling. */
+final class StrictText {
+  private StrictText() {}
+
+  /** The lines of UTF-8 text that ends in a newline and has no other control character. */
+  static List<String> lines(byte[] bytes, int maxBytes, String what) {
+    if (bytes.length > maxBytes) {
+      throw new IllegalArgumentException(what + " is over the limit of " + maxBytes + " bytes");
+    }
+    if (bytes.length == 0 || bytes[bytes.length - 1] != '\n') {
+      throw new IllegalArgumentException(what + " does not end with a newline");
+    }
+    for (byte b : bytes) {
+      if (b >= 0 && b < ' ' && b != '\n') {
+        throw new IllegalArgumentException(what + " holds a control character");
+      }
+    }
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().lines().toList();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(what + " is not UTF-8", e);
+    }
+  }
+
+  /** What follows {@code name} and a space on line {@code index}. */
+  static String field(List<String> lines, int index, String name) {
+    if (index >= lines.size() || !lines.get(index).startsWith(name + " ")) {
+      throw new IllegalArgumentException("line " + (index + 1) + " should start with " + name);
+    }
+    return lines.get(index).substring(name.length() + 1);
+  }
+
+  static long decimal(String text) {
+    try {
+      long value = Long.parseLong(text);
+      if (value >= 0 && Long.toString(value).equals(text)) {
+        return value;
+      }
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("a number is not plain decimal", e);
+    }
+    throw new IllegalArgumentException("a number is not plain decimal");
+  }
+
+  static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  static byte[] fromBase64(String text) {
+    byte[] bytes = Base64.getDecoder().decode(text);
+    if (!base64(bytes).equals(text)) {
+      throw new IllegalArgumentException("base64 is not in its padded, canonical form");
+    }
+    return bytes;
+  }
+
+  static Hash hash(String base64) {
+    return Hash.wrap(fromBase64(base64));
+  }
+}
