@@ -252,6 +252,24 @@ class RelayTest {
   }
 
   @Test
+  void idleAuthoritiesOnTrialDoNotMakeALoadedOneLookSlow() {
+    var calm = Map.copyOf(network.handlers);
+    List<Integer> away = List.of(2, 4, 6);
+    away.forEach(j -> network.handlers.remove(address(j, 0)));
+    sealersPeers.issued(100 * AuthorityLinks.LOAD);
+    watchUntil(_ -> uptime.get() > Duration.ofSeconds(1).toNanos());
+    network.handlers.putAll(calm);
+    var jobs = List.of(new MaskJob(3, 1, key.wrapKey().group(), key.wrapKey()));
+    away.forEach(j -> assertEquals(1, sealersPeers.ask(j, jobs).join().size()));
+
+    stall(address(3, 0));
+    long began = uptime.get();
+    assertFalse(sealersPeers.ask(3, jobs).isDone());
+    watchUntil(peers -> peers.silent().contains(3));
+    assertTrue(uptime.get() - began >= AuthorityLinks.LONGEST_WAIT + PeerServer.SILENT_AFTER / 2);
+  }
+
+  @Test
   void whenAllComeBackAtOnceNoneIsKeptOnTrial() {
     var handlers = Map.copyOf(network.handlers);
     network.handlers.clear();
