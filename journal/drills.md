@@ -104,3 +104,33 @@ Then it audits the record that the damaged replica serves, and checks every rece
 28 drawn schedules (seeds 1 to 20 and 102 to 109, 7 replicas, 100 voters a second) kept every promise, and none had to be
 rerun. They ran at low priority on an overloaded machine, where a restart took up to 14 s. That made them harsher tests of
 safety, and no measure of recovery time.
+
+### Seeds 401 to 420, on version 2
+
+Each ran with 14 nodes and 200 voters a second on one 8-core machine, which was over 90% busy for most of the load. Seeds 411 to 420 had
+`"voters": "home"` and `"reading_s": 1`. Times are the least, the median and the most over all outages, and include JVM starts and later faults.
+
+| commit | voters | kept every promise | ballots | s to the first receipt | s until the backlog was gone |
+|---|---|---|---|---|---|
+| `97da898` | booths | 9, and 1 with no verdict | 98,431 | 0.1, 3.0, 15 | 5.1, 15, 31 |
+| | home | 7, and 3 with no verdict | 64,431 | 0.03, 4.0, 15 | 2.7, 17, 52 |
+| `c2da9b6` | booths | 10 | 108,547 | 0.1, 2.3, 17 | 0.6, 13, 42 |
+| | home | 10 | 79,516 | 0.5, 6.0, 17 | 0.9, 37, 92 |
+| `919308d` | booths | 10 | 106,588 | 0.1, 3.3, 17 | 0.8, 17, 49 |
+| | home | 10 | 67,475 | 0.4, 8.9, 32 | 7.8, 52, 130 |
+
+The last row leaves out an outage of seed 417, after which no new voter got a receipt before the close, and whose backlog took 117 s.
+The targets of 3 s and 30 s are **missed** on such a machine. A voter who is still waiting at the close is refused, so slow runs have
+fewer ballots: seed 419 had 1,604.
+
+The four runs with no verdict showed two faults in the drill itself:
+
+- Seed 405 could not bind a replica's port. The drill took its ports from 20,000 up, and these machines number outgoing connections
+  from 16,384. `ef8c4aa` reads that range.
+- In 414, 417 and 419 the waiting voters took all 20,000 files of the process that also plays the faults. In 419 three replicas were
+  never restarted, which for three minutes looked like a board that does not recover. `c2da9b6` keeps files back, and says at once
+  that a fault could not be played. Six of the ten generators at home were still short of files at that commit.
+
+The last pass looked like a regression, so nine machines ran seed 416 on both later commits in turn, with 110 s for each. Half of those
+runs had not finished, and have no verdict. The older commit gave from 3,071 to 11,416 receipts and the newer from 2,808 to 11,849, and
+the newer was ahead on five machines. The machines' own speed varied by more than any difference between the commits.

@@ -11,7 +11,7 @@ of which two were open at that commit, and again no wrong tally, lost ballot or 
 A [sixth pass](#the-sixth-pass) at `c72807f` found those two closed. One scenario failed, for a fault in the harness.
 A [seventh pass](#the-seventh-pass) at `c91e3e6` passed every scenario. One finding, about an old page, remains.
 An [eighth pass](#the-eighth-pass), on version 2, has a new harness that is in the repository. It found two faults,
-both fixed, and no wrong tally, lost ballot or fork.
+both fixed, and no wrong tally, lost ballot or fork. A [ninth pass](#the-ninth-pass) at `919308d` passed every scenario.
 
 ## Method
 
@@ -400,6 +400,28 @@ members, and that run showed finding 2. The two damage scenarios were one at tha
 Lying nodes, partitions and power loss. Organisations of several processes, notices, two registrars, and elections of version 1.
 Logs long enough for `chain` to be rewritten or a segment to be deleted. Damaged tables. A quorum put back from old copies. Clocks
 that drift, or that jump near the deadline. Browsers, overload and all of the cryptography, so promise 4 is checked only in what nodes publish.
+
+## The ninth pass
+
+A ninth model that wrote none of Quorate, nor the harness, ran the eleven scenarios unchanged, each on an 8-core machine of its own. This too is
+model-reviewed. **All eleven passed at `919308d`**, with 41,069 ballots and 697,923 recorded requests. All had also passed at `d531371`, with
+36,486 ballots and 603,960 requests. Each ran once at each commit, and what the eighth pass does not cover is not covered here either.
+
+| scenario | ballots at `919308d` | seconds |
+|---|---|---|
+| `crashes` | 7,108 | 169 |
+| `clocks` | 7,393 | 159 |
+| `lost-disks` | 6,531 | 152 |
+| `damaged-disks` | 3,059 | 86 |
+| `damaged-at-start` | 2,539 | 75 |
+| `empty-quorum` | 5,076 | 129 |
+| `amendments` | 2,344 | 66 |
+| `extension` | 2,719 | 119 |
+| `deadline` | 1,787 | 79 |
+| `early-close` | 1,393 | 67 |
+| `few-authorities` | 1,120 | 74 |
+
+The same commit ran [100,000 seeds](simulator.md#on-version-2) and [twenty random schedules](drills.md#seeds-401-to-420-on-version-2).
 
 ## Not covered
 

@@ -68,7 +68,8 @@ from 30 s to 5 s.
 A second model, which also wrote none of the code, read the tests that changed from 94bc7d3 to eff506c, and the simulator's
 `Chaos` and `SimNode` since 0.2.0. One test lost something: `WarmUpTest` now verifies the warm-up's ballots, which it did not, but no
 longer calls `WarmUp.run`, so the lab's loop and `LoopbackExercise` have no test of their own. One test of `AuditTest` went with the
-listener that it tested. The suite's new schedule still selects every test class.
+listener that it tested. The suite's new schedule still selects every test class. Later changes, up to 919308d, drop only the
+checks of two deleted methods of `Scalar`. The renaming in 2b2971a was not read: a comparison by words found no assertion or number removed.
 
 `Chaos` keeps its limits and faults, and adds late senders, silent workers and false ballots. Its ballots now pass the workers' real code,
 and 100,000 seeds still log about as many entries, 13.1M against 13.2M. `SimNode` has two more checks, and looks away in one case: at a turn

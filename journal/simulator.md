@@ -25,6 +25,18 @@ These times include a simulated worker's 1 s between resubmissions, and leave ou
 217 times a replica nullified a round whose finalize vote it had lost with its disk, which is
 [the one exception](restart-recovery.md) to never signing twice.
 
+### On version 2
+
+The simulator now runs the workers' code too. Seeds 0 to 99,999 **all passed** at `97da898`, and again at `919308d` with the same
+totals: 4.5M rounds, 13.1M entries, 214,686 lost disks and 194 forgotten finalize votes. The first took 58 minutes of CPU. Each was split
+over eleven machines, so the percentiles are ranges over the parts.
+
+| runs | count | simulated ms: p50 | p99 | max | limit |
+|---|---|---|---|---|---|
+| no liars, up to `f` left down | 37,043 | 875–896 | 1,661–1,870 | 2,923 | 3,000 |
+| liars who go on lying | 50,448 | 799–816 | 1,439–1,524 | 3,310 | 10,000 |
+| `f` liars, a lost disk, and a grace of 8 s | 12,509 | 807–850 | 7,871–8,062 | 9,064 | 26,000 |
+
 ## Faults found
 
 Seed numbers hold only for the code of their time, since any change to the messages changes the runs.
