@@ -35,13 +35,24 @@ We gave the authorities 21 servers in the same step, so we cannot say how much e
 - **Size the authorities for four, not seven.** With three away, the others seal 7/4 as much, every reader of a lost sealer begins
   again, and every ballot needs standby slots. Servers that are half busy when healthy are then past their limit.
 - **Coming back is worse than going.** At 501cfbf the p99 was about 480 while six nodes were paused, and 6,416 in the 10 s after they resumed.
-- **A fix that is only reasoned can be the next fault.** Four changes for that, each with a passing unit test, took the p99 during the
+- **A fix that is only reasoned can be the next fault.** Several changes for that, each with a passing unit test, took the p99 during the
   pause from 687 to 17,867 on the same machines (e1e37cb). [Silent authorities](silent-authorities.md) has what followed.
+
+## The runs behind the published figures
+
+| runs | commit |
+|---|---|
+| `kestrel-home`; 60 ms links; 72 cores; the first `kestrel-two-minutes` | e1e37cb, before the last changes to how authorities treat silent peers |
+| `kestrel-home-faults`; the second `kestrel-two-minutes`; abstention | 89909d8, but for a rebase |
+| `kestrel-home-burst` | 501cfbf, and then 89909d8 likewise |
+| One machine | 919308d on A; 97da898 and ec2b27c on B |
+
+We did not make the run on 1,000 machines. Overload from home and the CPU are both unsolved at Kestrel's size, so the path will change, and that run is too dear to make twice.
 
 ## Why the CPU did not halve
 
 In booths, run in turn with 0.2.0 on the same 128 cores for two minutes, a ballot cost 3.99 ms against 4.23, and the wait was 68, 118
-against 91, 137. The arithmetic did shrink: 4 replicas verify a ballot where 10 did, a counter skips what its own replica verified, and
+against 91, 137. A second pair, when the hosts were busier, gave 4.65 ms and 88, 196 against 4.84 and 103, 158: a worse tail than 0.2.0's. The arithmetic did shrink: 4 replicas verify a ballot where 10 did, a counter skips what its own replica verified, and
 a seal has a fifth fewer terms. But:
 
 - **Arithmetic was under half of the cost.** A replica handled 23,000 TCP segments a second, and the kernel's time is in these figures.
@@ -56,6 +67,9 @@ gives up a few milliseconds of wait for fuller batches.
 
 ## Wrong guesses
 
+- `kestrel-home` missed its p99 by under a tenth while generators reported long collections, so we gave them ZGC and expected to meet it. The worst second's p99 did
+  fall, from about 290 to about 140, until the rate neared its peak. Then ZGC's own work used up some generators' CPU, their voters piled up and took their files, and the p99 was 21 s.
+  In a burst the same setting cut receipts to under 600 a second, and we stopped that run as it drained, unchecked. The generators need more machines, not another collector.
 - Flight Recorder puts a quarter of all samples in `Objects.checkIndex`, and turning the Vector API's bounds checks off seemed to gain
   10 to 25% in two pairs of runs. The machine's load was falling at the time. Four pairs run side by side showed nothing, as
   [the earlier trial](scalar-against-vector.md) had.
