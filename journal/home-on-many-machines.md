@@ -38,6 +38,17 @@ We gave the authorities 21 servers in the same step, so we cannot say how much e
 - **A fix that is only reasoned can be the next fault.** Several changes for that, each with a passing unit test, took the p99 during the
   pause from 687 to 17,867 on the same machines (e1e37cb). [Silent authorities](silent-authorities.md) has what followed.
 
+## A burst of 27,000 a second is unsolved
+
+| build | wait before the burst | receipts a second while behind | longest wait | busy replies | hedges |
+|---|---|---|---|---|---|
+| 501cfbf | 76, 125 | 16,200, down to 5,400, and back to 14,000 | 71 s | 6,481 | 0.96M |
+| 89909d8, an hour later on the same machines | 145, 355 | 8,700, down to under 100, and back to 13,000 | 100 s | 382,690 | 2.6M |
+
+Nobody was lost in either. The machines were much slower in the second, and generators ran out of CPU and files in both, so we cannot say whether the
+code got worse. It may have: between the two, servers began to refuse `/ready` and to report each other as slow, and each refusal costs a handshake. The first thing to do
+is to run both builds in turn, with twice the generators.
+
 ## The runs behind the published figures
 
 | runs | commit |
@@ -47,7 +58,7 @@ We gave the authorities 21 servers in the same step, so we cannot say how much e
 | `kestrel-home-burst` | 501cfbf, and then 89909d8 likewise |
 | One machine | 919308d on A; 97da898 and ec2b27c on B |
 
-We did not make the run on 1,000 machines. Overload from home and the CPU are both unsolved at Kestrel's size, so the path will change, and that run is too dear to make twice.
+We did not make the run on 1,000 machines. Overload from home and the CPU are both unsolved at Kestrel's size, so the path will change, and we spent the machines' time on those.
 
 ## Why the CPU did not halve
 
