@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -13,6 +14,7 @@ import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.joda.time.DateTimeZone;
 
@@ -21,8 +23,8 @@ import org.joda.time.DateTimeZone;
  * Quorate. A JDK's rules are as old as the JDK, and browsers update theirs every few weeks.
  */
 public final class Zones {
-  private static final DateTimeFormatter TIME =
-      DateTimeFormatter.ofPattern("EEE d MMM uuuu HH:mm:ss", Locale.ENGLISH);
+  private static final DateTimeFormatter DAY =
+      DateTimeFormatter.ofPattern("EEE d MMM uuuu", Locale.ENGLISH);
 
   private static final String JDK_VERSION = ZoneRulesProvider.getVersions("UTC").lastKey();
   private static final String OWN_VERSION = ownVersion();
@@ -44,12 +46,48 @@ public final class Zones {
     return time.atZone(zone).toOffsetDateTime();
   }
 
-  /** A time in this zone and in UTC, in words. */
+  /** A day, and the time on its clocks, from 00:00:00 to 24:00:00. */
+  public record DayAndTime(LocalDate day, int secondOfDay) {
+    /** As in "18:30" or "24:00". */
+    public String clock() {
+      return String.format(Locale.ROOT, "%02d:%02d", secondOfDay / 3600, secondOfDay / 60 % 60);
+    }
+
+    private String text() {
+      return String.format(Locale.ROOT, "%s %s:%02d", DAY.format(day), clock(), secondOfDay % 60);
+    }
+  }
+
+  /**
+   * The moment at which something ends. Midnight is 24:00 of the day that it ends, since a reader
+   * of "Saturday 00:00" thinks that she has Saturday.
+   */
+  public static DayAndTime ending(Instant time, ZoneId zone) {
+    DayAndTime shown = starting(time, zone);
+    LocalDate dayBefore = at(time.minusMillis(1), zone).toLocalDate();
+    return dayBefore.isBefore(shown.day()) ? new DayAndTime(dayBefore, 24 * 3600) : shown;
+  }
+
+  private static DayAndTime starting(Instant time, ZoneId zone) {
+    OffsetDateTime local = at(time, zone);
+    return new DayAndTime(local.toLocalDate(), local.toLocalTime().toSecondOfDay());
+  }
+
+  /** A time in this zone and in UTC, in words. Midnight is 24:00, as a deadline needs. */
   public static String text(Instant time, ZoneId zone) {
-    String utc = TIME.format(time.atZone(ZoneOffset.UTC)) + " UTC";
+    return withUtc(zone, each -> ending(time, each));
+  }
+
+  /** The same for the start of something, where midnight is 00:00. */
+  public static String startText(Instant time, ZoneId zone) {
+    return withUtc(zone, each -> starting(time, each));
+  }
+
+  private static String withUtc(ZoneId zone, Function<ZoneId, DayAndTime> shown) {
+    String utc = shown.apply(ZoneOffset.UTC).text() + " UTC";
     return zone.normalized().equals(ZoneOffset.UTC)
         ? utc
-        : TIME.format(at(time, zone)) + " " + zone.getId() + " = " + utc;
+        : shown.apply(zone).text() + " " + zone.getId() + " = " + utc;
   }
 
   /** None for a time that the clocks skip, and two, the earlier first, for one that they repeat. */

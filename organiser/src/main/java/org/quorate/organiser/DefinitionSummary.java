@@ -75,7 +75,7 @@ public final class DefinitionSummary {
   private void terms(Definition d) {
     byte[] officer = d.officerKey();
     lines.add("Title     " + d.title());
-    lines.add("Opens     " + DisplayText.time(d.opens(), d.zone()));
+    lines.add("Opens     " + Zones.startText(d.opens(), d.zone()));
     lines.add("Closes    " + DisplayText.time(d.closes(), d.zone()));
     lines.add("Grace     " + d.grace().toSeconds() + " s more for members who have started");
     lines.add("Members   " + DisplayText.count(d.members()));

@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
 import org.quorate.organiser.ElectionResult.Authority;
 import org.quorate.protocol.Majority;
 import org.quorate.protocol.QuestionCount;
@@ -28,7 +29,7 @@ final class ResultPage {
     Map<String, String> slots =
         Map.ofEntries(
             Map.entry("title", SafeText.html(result.title())),
-            Map.entry("opens", DisplayText.time(result.opens(), zone)),
+            Map.entry("opens", Zones.startText(result.opens(), zone)),
             Map.entry("notes", SafeText.html(String.join(" ", result.notes()))),
             Map.entry("closes", DisplayText.time(result.closes(), zone)),
             Map.entry("turnout", DisplayText.turnout(result.ballots(), result.members())),

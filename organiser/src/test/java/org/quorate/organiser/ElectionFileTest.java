@@ -146,7 +146,8 @@ class ElectionFileTest {
     "America/Vancouver, 2030-12-01 20:00-07:00, 2030-12-02T03:00:00Z, 1 Dec 2030 20:00",
     "+05:45, 2030-12-01 20:00, 2030-12-01T14:15:00Z, 1 Dec 2030 20:00",
     "europe/london, 2030/5/1 9:00, 2030-05-01T08:00:00Z, 1 May 2030 09:00",
-    "Europe/London, 2030-05-31 24:00, 2030-05-31T23:00:00Z, 1 Jun 2030 00:00"
+    "Europe/London, 2030-05-31 24:00, 2030-05-31T23:00:00Z, 31 May 2030 24:00",
+    "America/Havana, 2031-03-09 01:00, 2031-03-09T05:00:00Z, 8 Mar 2031 24:00"
   })
   void aTimeFollowsCurrentZoneRulesHoweverItIsTyped(
       String zone, String typed, Instant meant, String shown) throws IOException {
