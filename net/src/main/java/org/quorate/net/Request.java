@@ -16,12 +16,13 @@ public record Request(
     byte[] body,
     Map<String, String> headers,
     Caller caller,
-    @Nullable IntConsumer progress) {
+    @Nullable IntConsumer progress,
+    Hold hold) {
   private static final byte[] EMPTY = new byte[0];
 
   public Request(
       String method, String path, byte[] body, Map<String, String> headers, Caller caller) {
-    this(method, path, body, headers, caller, null);
+    this(method, path, body, headers, caller, null, new Hold());
   }
 
   public static Request get(String path) {
@@ -35,11 +36,11 @@ public record Request(
   public Request withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
-    return new Request(method, path, body, more, caller, progress);
+    return new Request(method, path, body, more, caller, progress, hold);
   }
 
   public Request withBody(byte[] other) {
-    return new Request(method, path, other, headers, caller, progress);
+    return new Request(method, path, other, headers, caller, progress, hold);
   }
 
   /**
@@ -55,7 +56,12 @@ public record Request(
    * answer. Cancelling such a request's future stops the transfer.
    */
   public Request untilStalled(IntConsumer listener) {
-    return new Request(method, path, body, headers, caller, listener);
+    return new Request(method, path, body, headers, caller, listener, hold);
+  }
+
+  /** The same request, with a hold that the client keeps. A hold serves one sending. */
+  public Request withHold(Hold own) {
+    return new Request(method, path, body, headers, caller, progress, own);
   }
 
   boolean patient() {

@@ -71,6 +71,11 @@ public record Response(
     return status == 503 && headers.containsKey(QUEUE);
   }
 
+  /** Has a stranger's connection closed after this answer, unless it carries other requests. */
+  public Response thenClose() {
+    return withHeader("connection", "close");
+  }
+
   public Response withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
