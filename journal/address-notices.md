@@ -17,10 +17,17 @@ The definition fixed every address, so an organisation that had guessed its load
 
 Clients and nodes key their measures, links and lanes by address, in a dozen places. So the address that a process was first given stays its
 name, and only `Directory`, a wrapper around the network, knows where it is now. A move then changes no other code. An addition only
-lengthens a list, which four places read afresh. A notice must begin with all of its signer's earlier changes, so that no list ever shrinks.
+lengthens a list, which four places read afresh. A notice must begin with all of its signer's earlier changes, so that all who hold it agree on each process's number.
+An added server can be removed, and its number stays unused. A worker cannot: it may hold its replica's only copy of a batch, and lanes are dealt by the count.
 
 Bundles of the settled record are dealt among a replica's workers by their count. If that count grew, every bundle would change hands at the
 peak, which is when a worker is added. So only the definition's workers keep bundles.
+
+## Asking was not enough
+
+The header made a caller learn from a server, and never a server from a caller. That seemed enough, since every node calls every other. But a replica
+that moved while the others were down was called only at its old address. It called them, saw no header, and did nothing. Now a node posts its notices to
+any server whose answer shows another set, at most every 2 s. Clients do not, or a million members would all post the same bytes.
 
 ## In the page
 

@@ -11,7 +11,9 @@ fork looked like one that was starting, and `status` took any node with the righ
 |---|---|---|
 | No quorum | Watch the round number | An idle board has no rounds. |
 | | Count the peers that consensus has heard | It misses a replica that can hear and not send, and counts another election's replicas, whose heartbeats are unsigned. |
-| | Ask each sequencer's `/health` every second | Chosen. It proves both directions from this very process, and the answer names the election. |
+| | Ask each sequencer's `/health` every second | Chosen, and the answer names the election. We thought that it proved both directions, but an answer comes back on the caller's connection. |
+| Nobody reaches it | Ask peers to call back | It needs a new route that makes a node dial out on request. |
+| | Note who calls each peer port | Chosen. Sequencers are asked every second already, and now greet the workers' ports too. An authority has only its public port, so `status` sees what its peers see. |
 | The wrong election folder | Believe any peer that names another | One liar would make every node unready. It takes f + 1. |
 | A bad certificate | Refuse to start | Only for a key that does not fit. A replica that restarts the day after its certificate expired is still needed for the quorum. |
 | A halted counter | Stop the process | Auditors need its evidence. It refuses POSTs and goes on answering GETs, and servers in other processes ask it every second. |

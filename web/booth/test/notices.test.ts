@@ -63,4 +63,14 @@ test("pages written before a notice use the servers that it adds or moves", asyn
   assert.equal(await reached(signed), at(free, 0));
   const forged = signed.toString("latin1").replace(at(free, 0), at(free, 1));
   assert.equal(await reached(Buffer.from(forged, "latin1")), old);
+
+  await notice("authority-1", "remove-server", at(free, 1));
+  const body = readFileSync(`${cluster.election}/notices`);
+  const manifest = manifestOf(cluster);
+  const network: Network = async () => ({ ...NO_REPLY, status: 200, body, notices: "new" });
+  await followNotices(manifest, network, network)({ address: old, path: "/", timeout: 1 });
+  assert.deepEqual(
+    manifest.authorities.map(({ servers }) => servers.length),
+    [1, 2],
+  );
 });

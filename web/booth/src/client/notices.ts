@@ -1,4 +1,4 @@
-// Follows the notices by which organisations add servers and workers, or change their addresses.
+// Follows the notices by which organisations add or remove processes, or change their addresses.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { at, type Bytes, check, concat, Reader, times } from "../protocol/bytes.ts";
@@ -7,7 +7,7 @@ import type { Manifest } from "../protocol/manifest.ts";
 import type { Call, Network, Reply } from "./network.ts";
 
 const NOTICE = 0x40;
-const [ADD_SERVER, MOVE] = [1, 3];
+const [ADD_SERVER, ADD_WORKER, MOVE, REMOVE_SERVER] = [1, 2, 3, 4];
 const MAX_NOTICE_BYTES = 4096;
 const MAX_PROCESSES = 255;
 const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}$/;
@@ -40,7 +40,9 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     const party = `${isAuthority ? "authority" : "replica"}-${number}`;
     const changes = times(input.u16(), () => {
       const kind = input.u8();
-      return { kind, addresses: times(kind === ADD_SERVER ? 1 : 2, input.text) };
+      const single = kind === ADD_SERVER || kind === REMOVE_SERVER;
+      check(single || kind === ADD_WORKER || kind === MOVE, "a change of an unknown kind");
+      return { kind, addresses: times(single ? 1 : 2, input.text) };
     });
     const known = applied.get(party) ?? 0;
     if (changes.length <= known) return;
@@ -57,17 +59,21 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     );
 
     const [names, others] = "servers" in own ? [own.servers, [own.counter]] : [own.workers, []];
-    const added = changes.slice(known).filter(({ kind }) => kind !== MOVE);
+    const added = changes
+      .slice(known)
+      .filter(({ kind }) => kind === ADD_SERVER || kind === ADD_WORKER);
     check(names.length + added.length <= MAX_PROCESSES, "too many processes");
-    for (const { kind, addresses } of changes.slice(known)) {
+    for (const [i, { kind, addresses }] of changes.slice(known).entries()) {
       const first = at(addresses, 0);
+      // Nothing is found for an address that only other replicas use.
+      const name = [...names, ...others].find((name) => (places.get(name) ?? name) === first);
       if (kind === MOVE) {
-        // Nothing is found for an address that only other replicas use.
-        const name = [...names, ...others].find((name) => (places.get(name) ?? name) === first);
         if (name !== undefined) places.set(name, at(addresses, 1));
+      } else if (kind === REMOVE_SERVER) {
+        if (name?.startsWith(`${party}/`)) names.splice(names.indexOf(name), 1);
       } else {
-        places.set(`${party}/${names.length + 1}`, first);
-        names.push(`${party}/${names.length + 1}`);
+        places.set(`${party}/${known + i}`, first);
+        names.push(`${party}/${known + i}`);
       }
     }
     applied.set(party, changes.length);

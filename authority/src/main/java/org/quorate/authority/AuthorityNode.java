@@ -214,7 +214,6 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   private Set<String> addresses() {
-    List<String> servers = servers();
     return switch (config.part()) {
       case AuthorityPart.All() -> {
         Set<String> all = new LinkedHashSet<>(self.listing().servers());
@@ -222,13 +221,15 @@ public final class AuthorityNode implements AutoCloseable {
         yield all;
       }
       case AuthorityPart.Server(int index) -> {
-        if (index < 0 || index >= servers.size()) {
+        var servers = network.book().numberedServers(self.number());
+        String address = servers.get(index + 1);
+        if (address == null) {
           throw new IllegalArgumentException(
-              "this authority has servers 1 to "
-                  + servers.size()
+              "this authority has servers "
+                  + servers.keySet()
                   + ". Add one with quorate notice add-server.");
         }
-        yield Set.of(servers.get(index));
+        yield Set.of(address);
       }
       case AuthorityPart.Counter() -> Set.of(self.listing().counter());
       case AuthorityPart.Shard(String address) -> Set.of(address);

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "notice",
     description = {
-      "Add a server or a worker, or change an address, while the election runs.",
+      "Add or remove a server, add a worker, or change an address, while the election runs.",
       "Your own key signs it. Nodes, pages and commands pick it up with no restart."
     },
     footer = {
@@ -49,6 +49,21 @@ final class NoticeCommand {
       @Mixin Signer signer)
       throws IOException {
     signer.publish(new Notice.AddServer(address));
+  }
+
+  @Command(
+      name = "remove-server",
+      description = "Take a server that you added off the list.",
+      footer = {
+        "%nExample:",
+        "  quorate notice remove-server a3.north.example:443 --election election --keys my.key"
+      })
+  void removeServer(
+      @Parameters(paramLabel = "HOST:PORT", description = "The address that it has now.")
+          String address,
+      @Mixin Signer signer)
+      throws IOException {
+    signer.publish(new Notice.RemoveServer(address));
   }
 
   @Command(

@@ -1,7 +1,10 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -43,6 +46,7 @@ import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -234,6 +238,61 @@ class NoticeCommandTest {
   }
 
   @Test
+  void aReplicaThatMovesWhileTheOthersAreDownTellsThemWhenTheyReturn() throws Exception {
+    for (String name : List.of("replica-2", "replica-3", "replica-4")) {
+      stop(name);
+    }
+    for (int j = 1; j <= 3; j++) {
+      stop("authority-" + j);
+    }
+    Definition.Replica first = election.folder().definition().replica(1);
+    String moved = ports.nextAddress();
+    notice(0, election.replicaKeyFile(1), "move", first.sequencer(), ports.nextAddress());
+    notice(0, election.replicaKeyFile(1), "move", first.workers().getFirst().address(), moved);
+    stop("replica-1");
+    replica("replica-1", 1, ReplicaPart.WHOLE);
+    replica("replica-2", 2, ReplicaPart.WHOLE);
+    replica("replica-3", 3, ReplicaPart.WHOLE);
+    Endpoint second = Endpoints.worker(election.folder().definition(), 2, 0);
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(30),
+        () -> {
+          while (!ask(second, Request.get(Directory.PATH)).text().contains(moved)) {
+            Thread.sleep(50);
+          }
+        });
+    for (int j = 1; j <= 3; j++) {
+      authority("authority-" + j, j, new AuthorityPart.All());
+    }
+    // The quorum needs the replica that moved.
+    vote(booth);
+  }
+
+  @Test
+  void addedServersThatAreOffStopNothingAndCanBeRemoved() throws Exception {
+    List<String> added = Stream.generate(ports::nextAddress).limit(3).toList();
+    for (int j = 1; j <= 3; j++) {
+      notice(0, election.authorityKeyFile(j), "add-server", added.get(j - 1));
+    }
+    assertTrue(Cli.run(0, "status", "--election", operators).contains(added.getFirst()));
+
+    Path keys = election.authorityKeyFile(1);
+    for (int again = 0; again < 2; again++) {
+      notice(0, keys, "remove-server", added.getFirst());
+    }
+    assertFalse(Cli.run(0, "status", "--election", operators).contains(added.getFirst()));
+    String listed = election.folder().definition().authority(1).counter();
+    assertTrue(notice(1, keys, "remove-server", listed).contains("that a notice added"));
+    assertThrows(
+        IllegalArgumentException.class, () -> authority("gone", 1, new AuthorityPart.Server(1)));
+
+    // Its address is free again, and its number is not.
+    assertTrue(notice(0, keys, "add-server", added.getFirst()).contains("--server 3"));
+    authority("server", 1, new AuthorityPart.Server(2));
+    voteUntilServed(this::atHome, "server respond");
+  }
+
+  @Test
   void onlyAnOrganisationsOwnKeyChangesItsAddresses() {
     Manifest manifest = election.folder().manifest();
     String others = manifest.definition().authority(1).counter();
@@ -259,9 +318,10 @@ class NoticeCommandTest {
 
   private int post(byte[] notice) {
     Endpoint worker = Endpoints.worker(election.folder().definition(), 1, 0);
-    return network
-        .send(worker, Request.post(Directory.PATH, notice), Duration.ofSeconds(30))
-        .join()
-        .status();
+    return ask(worker, Request.post(Directory.PATH, notice)).status();
+  }
+
+  private Response ask(Endpoint node, Request request) {
+    return network.send(node, request, Duration.ofSeconds(30)).join();
   }
 }

@@ -61,7 +61,9 @@ final class Exchanges {
   void handle(Request request, Consumer<Response> reply) {
     CompletableFuture<Response> answer;
     try {
-      answer = request.method().equals("OPTIONS") ? PREFLIGHT.now() : handler.handle(request);
+      boolean preflight =
+          request.method().equals("OPTIONS") && !request.path().equals(Routes.HEALTH);
+      answer = preflight ? PREFLIGHT.now() : handler.handle(request);
     } catch (RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }

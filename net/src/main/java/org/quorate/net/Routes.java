@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 public final class Routes implements Handler {
   public static final String ELECTION_HEADER = "quorate-election";
 
+  /** Load balancers ask it by GET, HEAD or OPTIONS, and each gives the same status. */
+  public static final String HEALTH = "/health";
+
   private final Map<String, Handler> exact = new HashMap<>();
   private final Map<String, Handler> below = new LinkedHashMap<>();
 
@@ -24,7 +27,8 @@ public final class Routes implements Handler {
   /** Adds /metrics, and /health, which names the election in a header. */
   public Routes observed(Metrics metrics, String election, Supplier<Health> health) {
     get("/metrics", _ -> Response.text(200, metrics.scrape()).now());
-    return get("/health", _ -> health.get().response().withHeader(ELECTION_HEADER, election).now());
+    Handler state = _ -> health.get().response().withHeader(ELECTION_HEADER, election).now();
+    return get(HEALTH, state).add("OPTIONS " + HEALTH, state);
   }
 
   private Routes add(String key, Handler handler) {
@@ -34,7 +38,8 @@ public final class Routes implements Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
-    String key = request.method() + " " + request.path();
+    String method = request.method().equals("HEAD") ? "GET" : request.method();
+    String key = method + " " + request.path();
     Handler handler = exact.get(key);
     if (handler != null) {
       return handler.handle(request);

@@ -88,7 +88,11 @@ public final class NoticeDesk {
           case Notice.AddServer add -> add.address();
           case Notice.AddWorker add -> add.address();
           case Notice.Move move -> move.to();
+          case Notice.RemoveServer _ -> null;
         };
+    if (address == null) {
+      return;
+    }
     long users =
         publicPorts(book).filter(node -> book.place(node).address().equals(address)).count();
     if (users > 1) {
@@ -144,7 +148,10 @@ public final class NoticeDesk {
     AddressBook book = directory.book();
     return switch (change) {
       case Notice.AddServer _ ->
-          "Now start it: quorate authority run ... --server " + book.servers(party.number()).size();
+          "Now start it: quorate authority run ... --server "
+              + book.numberedServers(party.number()).lastKey();
+      case Notice.RemoveServer remove ->
+          "Now stop the process at %s, if it runs.".formatted(remove.address());
       case Notice.AddWorker _ ->
           "Now start it: quorate replica run ... --worker " + book.workers(party.number()).size();
       case Notice.Move move ->

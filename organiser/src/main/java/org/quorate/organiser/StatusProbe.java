@@ -263,9 +263,7 @@ public final class StatusProbe {
         problems.add(grave.getValue().formatted(count));
       }
     }
-    // A replica can use any of its workers, but each server of an authority has its own members.
-    long replicasUp =
-        replicas.stream().filter(r -> r.parts().stream().anyMatch(StatusProbe::isUp)).count();
+    long replicasUp = replicas.stream().filter(r -> anyUp(r, "worker")).count();
     if (replicasUp < definition.quorum()) {
       problems.add(
           "The board needs %d replicas and has %d.".formatted(definition.quorum(), replicasUp));
@@ -280,17 +278,17 @@ public final class StatusProbe {
     }
     int threshold = definition.threshold();
     if (phase == Phase.NOT_OPEN || phase == Phase.OPEN) {
-      int needed = authorities.size() - threshold + 1;
-      long serving = authorities.stream().filter(a -> allUp(a, "server")).count();
+      int needed = Math.max(threshold, authorities.size() - threshold + 1);
+      long serving = authorities.stream().filter(a -> anyUp(a, "server")).count();
       if (serving < needed) {
         problems.add(
-            "Casting needs %d authorities with all their servers up, and has %d."
+            "Casting needs %d authorities with a server up, and has %d."
                 .formatted(needed, serving));
       }
     } else {
       long counting =
           authorities.stream()
-              .filter(a -> opened.contains(a.number()) || allUp(a, "counter"))
+              .filter(a -> opened.contains(a.number()) || anyUp(a, "counter"))
               .count();
       if (counting < threshold) {
         problems.add("The count needs %d authorities and has %d.".formatted(threshold, counting));
@@ -299,10 +297,9 @@ public final class StatusProbe {
     return problems;
   }
 
-  private static boolean allUp(Node node, String role) {
-    return node.parts().stream()
-        .filter(part -> part.role().contains(role))
-        .allMatch(StatusProbe::isUp);
+  /** Members and other nodes pass over a server or a worker that is down, and use the others. */
+  private static boolean anyUp(Node node, String role) {
+    return node.parts().stream().anyMatch(part -> part.role().contains(role) && isUp(part));
   }
 
   private static boolean isUp(Part part) {

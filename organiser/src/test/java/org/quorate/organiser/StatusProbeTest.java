@@ -96,7 +96,7 @@ class StatusProbeTest {
     assertEquals(
         List.of(
             "The board needs 3 replicas and has 1.",
-            "Casting needs 2 authorities with all their servers up, and has 1."),
+            "Casting needs 2 authorities with a server up, and has 1."),
         ask().problems());
   }
 

@@ -1,9 +1,12 @@
 package org.quorate.protocol;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
@@ -36,9 +39,13 @@ public final class Notice {
   /** Whatever listens at one address now does so at another. */
   public record Move(String from, String to) implements Change {}
 
+  /** The added server that is at this address now leaves the list. Its number is not used again. */
+  public record RemoveServer(String address) implements Change {}
+
   private static final int ADD_SERVER = 1;
   private static final int ADD_WORKER = 2;
   private static final int MOVE = 3;
+  private static final int REMOVE_SERVER = 4;
 
   private final Party party;
   private final List<Change> changes;
@@ -46,6 +53,12 @@ public final class Notice {
 
   /** Each of the party's addresses as it was first given, to where it is now. */
   private final Map<String, String> places = new HashMap<>();
+
+  /** The first address of each added server that is still listed, by its number from 1. */
+  private final SortedMap<Integer, String> addedServers = new TreeMap<>();
+
+  /** The servers or workers that it has ever had. */
+  private int processes;
 
   private Notice(Definition definition, Party party, List<Change> changes, byte[] bytes) {
     this.party = party;
@@ -55,11 +68,8 @@ public final class Notice {
       throw new IllegalArgumentException(
           "an organisation's changes may take " + MAX_BYTES + " bytes in all");
     }
-    int processes = list(definition);
-    for (Change change : changes) {
-      apply(change);
-      processes += change instanceof Move ? 0 : 1;
-    }
+    processes = list(definition);
+    changes.forEach(this::apply);
     Parameters.within(processes, 1, DefinitionRules.MAX_PROCESSES, "the processes of " + party);
   }
 
@@ -78,24 +88,36 @@ public final class Notice {
   }
 
   private void apply(Change change) {
-    if (!(change instanceof Move) && change instanceof AddServer != party.isAuthority()) {
+    if (!(change instanceof Move) && change instanceof AddWorker == party.isAuthority()) {
       throw new IllegalArgumentException("an authority adds servers, and a replica workers");
     }
     switch (change) {
-      case AddServer(String address) -> put(null, address);
+      case AddServer(String address) -> {
+        put(null, address);
+        addedServers.put(++processes, address);
+      }
       case AddWorker(String address, String peerAddress) -> {
         put(null, address);
         put(null, peerAddress);
+        processes++;
       }
-      case Move(String from, String to) ->
-          put(
-              places.keySet().stream()
-                  .filter(first -> from.equals(places.get(first)))
-                  .findFirst()
-                  .orElseThrow(
-                      () -> new IllegalArgumentException(party + " has nothing at " + from)),
-              to);
+      case Move(String from, String to) -> put(firstAddress(from), to);
+      case RemoveServer(String address) -> {
+        String first = firstAddress(address);
+        if (!addedServers.values().remove(first)) {
+          throw new IllegalArgumentException(
+              address + " is the definition's. Only a server that a notice added can be removed");
+        }
+        places.remove(first);
+      }
     }
+  }
+
+  private String firstAddress(String now) {
+    return places.keySet().stream()
+        .filter(first -> now.equals(places.get(first)))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(party + " has nothing at " + now));
   }
 
   private void put(@Nullable String first, String address) {
@@ -124,6 +146,7 @@ public final class Notice {
         case AddServer(String address) -> out.u8(ADD_SERVER).text(address);
         case AddWorker(String address, String peer) -> out.u8(ADD_WORKER).text(address).text(peer);
         case Move(String from, String to) -> out.u8(MOVE).text(from).text(to);
+        case RemoveServer(String address) -> out.u8(REMOVE_SERVER).text(address);
       }
     }
     byte[] signature = key.sign(Label.NOTICE.text(), manifest.statement(out.bytes()));
@@ -148,6 +171,7 @@ public final class Notice {
             case ADD_SERVER -> new AddServer(in.text());
             case ADD_WORKER -> new AddWorker(in.text(), in.text());
             case MOVE -> new Move(in.text(), in.text());
+            case REMOVE_SERVER -> new RemoveServer(in.text());
             default -> throw in.malformed("it has a change of an unknown kind");
           });
     }
@@ -171,6 +195,11 @@ public final class Notice {
 
   public List<Change> changes() {
     return changes;
+  }
+
+  /** The added servers that have not been removed: each one's number, and its first address. */
+  public SortedMap<Integer, String> addedServers() {
+    return Collections.unmodifiableSortedMap(addedServers);
   }
 
   /** Where the address that was first given as this one is now. */

@@ -22,6 +22,7 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.client.reading.AddressBook;
 import org.quorate.client.reading.Directory;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -138,11 +139,11 @@ public final class AuthorityLinks {
 
   private void addNewServers() {
     servers.forEach(
-        (j, known) ->
-            books.get().servers(j).stream()
-                .skip(known.size())
-                .map(PeerServer::new)
-                .forEach(known::add));
+        (j, known) -> {
+          List<Endpoint> listed = books.get().servers(j);
+          known.removeIf(server -> !listed.contains(server.endpoint));
+          listed.stream().skip(known.size()).map(PeerServer::new).forEach(known::add);
+        });
     int count = servers.values().stream().mapToInt(List::size).sum();
     probeEvery = Math.max(PROBE_EVERY, count * PROBE_SPACING);
   }

@@ -23,8 +23,8 @@ import org.quorate.tlog.Sha256;
 
 /**
  * An election's processes, by its definition and the latest notices. Immutable. A process keeps the
- * address that it was first given as its name, so that lists only grow, and {@link #place} finds
- * it.
+ * address that it was first given as its name, and {@link #place} finds it. Lists of workers only
+ * grow, and a list of servers can also lose one that was added.
  */
 public final class AddressBook {
   private static final int TAG_BYTES = 16;
@@ -55,9 +55,7 @@ public final class AddressBook {
     for (int j = 1; j <= definition.authorities().size(); j++) {
       Definition.Authority own = definition.authority(j);
       Party party = new Party(true, j);
-      List<String> all = new ArrayList<>(own.servers());
-      added(party, Notice.AddServer.class).forEach(add -> all.add(add.address()));
-      servers.add(endpoints(party, own.pin(), all.stream()));
+      servers.add(endpoints(party, own.pin(), numberedServers(j).values().stream()));
       endpoints(party, own.pin(), Stream.of(own.counter()));
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
@@ -106,6 +104,17 @@ public final class AddressBook {
     return servers.get(authority - 1);
   }
 
+  /** The same servers' first addresses, by the numbers from 1 that their operator runs them by. */
+  public SortedMap<Integer, String> numberedServers(int authority) {
+    SortedMap<Integer, String> all = new TreeMap<>();
+    definition.authority(authority).servers().forEach(first -> all.put(all.size() + 1, first));
+    Notice notice = notices.get(new Party(true, authority));
+    if (notice != null) {
+      all.putAll(notice.addedServers());
+    }
+    return all;
+  }
+
   public List<Definition.Worker> workers(int replica) {
     return workers.get(replica - 1);
   }
@@ -140,6 +149,25 @@ public final class AddressBook {
    */
   public AddressBook withAll(Manifest manifest, byte[] other) {
     AddressBook book = this;
+    for (byte[] bytes : split(other)) {
+      if (notices.values().stream().noneMatch(known -> Arrays.equals(known.encode(), bytes))) {
+        book = book.with(Notice.decode(manifest, bytes));
+      }
+    }
+    return book;
+  }
+
+  /** The notices here that another's {@link #encode} lacks. */
+  List<byte[]> missingFrom(byte[] other) {
+    List<byte[]> theirs = split(other);
+    return notices.values().stream()
+        .map(Notice::encode)
+        .filter(own -> theirs.stream().noneMatch(bytes -> Arrays.equals(own, bytes)))
+        .toList();
+  }
+
+  private List<byte[]> split(byte[] other) {
+    List<byte[]> all = new ArrayList<>();
     ByteBuffer in = ByteBuffer.wrap(other);
     for (int left = servers.size() + workers.size(); in.hasRemaining(); left--) {
       if (left == 0 || in.remaining() < 2 || in.getChar(in.position()) > in.remaining() - 2) {
@@ -147,11 +175,9 @@ public final class AddressBook {
       }
       byte[] bytes = new byte[in.getChar()];
       in.get(bytes);
-      if (notices.values().stream().noneMatch(known -> Arrays.equals(known.encode(), bytes))) {
-        book = book.with(Notice.decode(manifest, bytes));
-      }
+      all.add(bytes);
     }
-    return book;
+    return all;
   }
 
   /** The book without any notice. */

@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A network that follows an election's notices. It sends each request to where that process is now,
  * and passes notices on. Once there are any, every answer names its server's set in a header, and
- * whoever has not seen that set asks for it. So nobody polls, and with no notice it costs nothing.
+ * whoever has not seen that set asks for it. A node also hands its notices to any server whose
+ * answer shows that it lacks them. So nobody polls, and with no notice it costs nothing.
  */
 public final class Directory extends ForwardingNetwork {
   public static final String PATH = "/notices";
@@ -60,6 +61,9 @@ public final class Directory extends ForwardingNetwork {
   private final Runnable onChange;
   private final Map<Endpoint, Asked> asked;
 
+  /** When each server was last offered notices. Null in a client, which only learns them. */
+  private final @Nullable Map<Endpoint, Long> offered;
+
   /** When a server was last asked, and the set that it gave. */
   private record Asked(long at, String tag) {}
 
@@ -68,16 +72,18 @@ public final class Directory extends ForwardingNetwork {
       Manifest manifest,
       AtomicReference<AddressBook> book,
       Runnable onChange,
-      Map<Endpoint, Asked> asked) {
+      Map<Endpoint, Asked> asked,
+      @Nullable Map<Endpoint, Long> offered) {
     super(inner);
     this.manifest = manifest;
     this.book = book;
     this.onChange = onChange;
     this.asked = asked;
+    this.offered = offered;
   }
 
   private Directory(Network inner, Manifest manifest, AddressBook first, Runnable onChange) {
-    this(inner, manifest, new AtomicReference<>(first), onChange, new ConcurrentHashMap<>());
+    this(inner, manifest, new AtomicReference<>(first), onChange, new ConcurrentHashMap<>(), null);
   }
 
   /** A client that starts from this book. Closing it closes the inner network. */
@@ -113,7 +119,9 @@ public final class Directory extends ForwardingNetwork {
     AtomicReference<AddressBook> book =
         new AtomicReference<>(read(manifest, listed, data.resolve(FILE)));
     Runnable keep = () -> Thread.ofVirtual().name("notices").start(() -> keep(data, book));
-    Directory directory = new Directory(inner, manifest, book, keep, new ConcurrentHashMap<>());
+    Directory directory =
+        new Directory(
+            inner, manifest, book, keep, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     if (!Files.exists(data.resolve(FILE))) {
       directory.askBoard();
       keep(data, book);
@@ -161,7 +169,7 @@ public final class Directory extends ForwardingNetwork {
 
   /** The same knowledge, through other connections. */
   public Directory over(Network other) {
-    return new Directory(other, manifest, book, onChange, asked);
+    return new Directory(other, manifest, book, onChange, asked, offered);
   }
 
   public AddressBook book() {
@@ -210,9 +218,19 @@ public final class Directory extends ForwardingNetwork {
               }
               adopt(known -> known.withAll(manifest, response.body()));
               asked.put(server, new Asked(System.nanoTime(), AddressBook.tagOf(response.body())));
+              if (offered != null) {
+                offer(server, response.body());
+              }
               return true;
             })
         .exceptionally(_ -> false);
+  }
+
+  /** A node that has moved can call the others, while they still call its old address. */
+  private void offer(Endpoint server, byte[] theirs) {
+    for (byte[] notice : book().missingFrom(theirs)) {
+      var _ = super.send(book().place(server), Request.post(PATH, notice), TIMEOUT);
+    }
   }
 
   public void adopt(UnaryOperator<AddressBook> change) {
@@ -238,6 +256,9 @@ public final class Directory extends ForwardingNetwork {
               } else if (shouldAsk(to, response.headers().get(HEADER))) {
                 Futures.then(ask(to), (_, _) -> result.complete(response));
               } else {
+                if (shouldOffer(to, response.headers().get(HEADER))) {
+                  var _ = ask(to);
+                }
                 result.complete(response);
               }
             });
@@ -256,6 +277,18 @@ public final class Directory extends ForwardingNetwork {
         : !last.tag().equals(tag)
             && now.at() - last.at() > ASK_EVERY.toNanos()
             && asked.replace(server, last, now);
+  }
+
+  private boolean shouldOffer(Endpoint server, @Nullable String tag) {
+    AddressBook known = book();
+    if (offered == null || !known.hasNotices() || known.tag().equals(tag)) {
+      return false;
+    }
+    Long last = offered.get(server);
+    long now = System.nanoTime();
+    return last == null
+        ? offered.putIfAbsent(server, now) == null
+        : now - last > ASK_EVERY.toNanos() && offered.replace(server, last, now);
   }
 
   @Override

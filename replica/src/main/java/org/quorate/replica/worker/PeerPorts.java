@@ -17,6 +17,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.Definition;
 
 /**
@@ -111,6 +112,11 @@ final class PeerPorts {
   /** Sends a message that may be lost, and that has no answer. */
   void tell(Endpoint to, Request request) {
     network.tell(to, request);
+  }
+
+  /** Asks its health, and draws no conclusion from a failure. */
+  CompletableFuture<Response> greet(Endpoint to, Duration timeout) {
+    return network.send(to, Request.get(Routes.HEALTH), timeout);
   }
 
   void after(Duration delay, Runnable task) {

@@ -109,6 +109,7 @@ public final class ReplicaNode implements AutoCloseable {
     ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
     Supplier<Health> storage = files::health;
     BoardWatch board = own(BoardWatch.ofSequencers(replica.manifest(), network));
+    PeerContact contact = own(new PeerContact(replica.peers(), manifest.definition().quorum()));
     if (workers.isEmpty()) {
       Group.warmUpInBackground();
     } else {
@@ -128,9 +129,12 @@ public final class ReplicaNode implements AutoCloseable {
                       .observed(
                           replica.metrics(),
                           election,
-                          () -> board.health().and(sequencer.health()))));
+                          () -> board.health().and(contact.health()).and(sequencer.health()))));
       storage = () -> files.health().and(sequencer.isDamaged() ? sequencer.health() : Health.READY);
       ordering = sequencer;
+      contact.greetWorkers();
+    } else {
+      contact.followSequencer();
     }
     for (int index : workers) {
       Definition.Worker addresses = all.get(index);
@@ -146,8 +150,10 @@ public final class ReplicaNode implements AutoCloseable {
               worker.publicRoutes(
                   both(
                       storage,
-                      HealthChecks.of(
-                          published, config.certificate(), board, replica.metrics())))));
+                      both(
+                          HealthChecks.of(
+                              published, config.certificate(), board, replica.metrics()),
+                          contact::health)))));
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
@@ -163,7 +169,7 @@ public final class ReplicaNode implements AutoCloseable {
                         config.keys().tls(),
                         Sequencer.MAX_MESSAGE_BYTES,
                         replica.peers().pins()),
-                    routes)));
+                    contact.watching(network.place(address, config.keys().tls()), routes))));
   }
 
   /** When authorities fail, every voter needs their tables at once, so these are read ahead. */

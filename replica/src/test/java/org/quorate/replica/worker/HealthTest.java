@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,10 +17,35 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
 
 @Timeout(120)
 class HealthTest {
   @TempDir Path folder;
+
+  @Test
+  void aReplicaThatReachesItsPeersWhileNoneReachesItIsNotReady() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      Definition definition = board.manifest.definition();
+      List<String> ports =
+          List.of(
+              definition.replica(1).sequencer(),
+              definition.replica(2).workers().getFirst().peerAddress());
+      board.walledOff.addAll(ports);
+      for (int r = 1; r <= 2; r++) {
+        int replica = r;
+        TestBoard.eventually(
+            "replica " + r + " names its port",
+            () -> {
+              Health health = Health.of(board.send(replica, 1, Request.get("/health")).join());
+              return health.state() == Health.State.CUT_OFF
+                  && health.cause().contains(ports.get(replica - 1));
+            });
+      }
+      board.walledOff.clear();
+      board.awaitReady();
+    }
+  }
 
   @Test
   void aReplicaWithoutAQuorumIsNotReadyUntilItHasOneAgain() throws Exception {

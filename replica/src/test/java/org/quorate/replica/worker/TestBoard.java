@@ -61,6 +61,9 @@ final class TestBoard implements AutoCloseable {
   /** Replicas that no other replica can reach, and that can reach none. */
   final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
 
+  /** Ports that no other replica can reach. */
+  final Set<String> walledOff = ConcurrentHashMap.newKeySet();
+
   final AtomicLong entriesSpread = new AtomicLong();
 
   private final PortBlock ports = PortBlock.reserve();
@@ -153,6 +156,9 @@ final class TestBoard implements AutoCloseable {
   }
 
   private boolean isCut(int from, Endpoint to) {
+    if (walledOff.contains(to.address())) {
+      return !to.pin().equals(Pin.of(manifest.definition().replica(from).pin()));
+    }
     return cutOff.stream()
         .anyMatch(
             r -> (r == from) != to.pin().equals(Pin.of(manifest.definition().replica(r).pin())));

@@ -1,0 +1,103 @@
+package org.quorate.replica.worker;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.quorate.base.Futures;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.Health;
+
+/**
+ * Whether the other replicas reach this process. Its own calls cannot show that: they get through a
+ * firewall that lets nothing in, and they need no right address for it. So each sequencer greets
+ * every peer port, and each port notes who has called.
+ */
+final class PeerContact implements AutoCloseable {
+  private static final Duration EVERY = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** A replica counts for this long after its call, and after the port has opened. */
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  private final PeerPorts peers;
+  private final int quorum;
+
+  /** For each port, when each replica last called. */
+  private final Map<String, AtomicLongArray> calls = new ConcurrentHashMap<>();
+
+  /** What this replica's sequencer says of its contact, if it is in another process. */
+  private volatile Health sequencer = Health.READY;
+
+  private volatile boolean closed;
+
+  PeerContact(PeerPorts peers, int quorum) {
+    this.peers = peers;
+    this.quorum = quorum;
+  }
+
+  /** Notes who calls the peer port that is published at this address. */
+  Handler watching(String address, Handler routes) {
+    AtomicLongArray last = new AtomicLongArray(peers.count());
+    for (int i = 0; i < last.length(); i++) {
+      last.set(i, System.nanoTime());
+    }
+    calls.put(address, last);
+    return request -> {
+      last.lazySet(peers.sender(request) - 1, System.nanoTime());
+      return routes.handle(request);
+    };
+  }
+
+  /** For a sequencer. Every process asks the sequencers' health, so it need not greet those. */
+  void greetWorkers() {
+    if (closed) {
+      return;
+    }
+    for (int r = 1; r <= peers.count(); r++) {
+      for (int lane = 0; r != peers.self() && lane < peers.workerCount(r); lane++) {
+        Endpoint worker = peers.worker(r, lane, 0);
+        if (!worker.equals(peers.sequencer(r))) {
+          var _ = peers.greet(worker, TIMEOUT);
+        }
+      }
+    }
+    peers.after(EVERY, this::greetWorkers);
+  }
+
+  /** For a process without the sequencer, whose own port the public cannot ask. */
+  void followSequencer() {
+    if (closed) {
+      return;
+    }
+    Futures.then(
+        peers.greet(peers.sequencer(peers.self()), TIMEOUT),
+        (response, _) -> {
+          Health said = response == null ? Health.READY : Health.of(response);
+          sequencer = said.state() == Health.State.CUT_OFF ? said : Health.READY;
+          peers.after(EVERY, this::followSequencer);
+        });
+  }
+
+  Health health() {
+    long now = System.nanoTime();
+    for (var port : calls.entrySet()) {
+      int others = 0;
+      for (int r = 1; r <= peers.count(); r++) {
+        others += r != peers.self() && now - port.getValue().get(r - 1) < SILENCE.toNanos() ? 1 : 0;
+      }
+      if (others < quorum - 1) {
+        return Health.cutOff(
+            "%d other replicas reach the peer port %s, and a quorum needs %d"
+                .formatted(others, port.getKey(), quorum - 1));
+      }
+    }
+    return sequencer;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}
