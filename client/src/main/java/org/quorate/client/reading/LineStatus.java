@@ -1,0 +1,33 @@
+package org.quorate.client.reading;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What an authority's server says of its line of members at {@code /line}. Nothing signs it, so it
+ * is for display only.
+ *
+ * @param waiting members that it holds in its line
+ * @param away members that it has told to come back, and that are not due yet
+ * @param longestWaitMs how long the member who has been held longest has been there
+ * @param quotedWaitMs the wait that a member who joins now is quoted, or -1 if the line stands
+ *     still
+ * @param shortOf empty with no line. Otherwise "cpu", "authorities" if masks are not coming,
+ *     "board" if receipts are not coming, or "hours" if voting is not open
+ * @param silent the authorities that it finds silent
+ */
+public record LineStatus(
+    int waiting,
+    int away,
+    long longestWaitMs,
+    long quotedWaitMs,
+    String shortOf,
+    boolean shortOfSockets,
+    List<Integer> silent) {
+  public static final String PATH = "/line";
+
+  public LineStatus {
+    Objects.requireNonNull(shortOf);
+    silent = List.copyOf(silent);
+  }
+}
