@@ -1,0 +1,132 @@
+# What each version's `make` and `finish` share. They set `here` to their own folder and `quorate` to a
+# command, and work in the election's folder.
+export JAVA_OPTS="-Xmx512m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
+declare -A pids
+trap 'kill "${pids[@]}" 2>/dev/null || true; wait' EXIT
+
+# start PROCESS...   A process is a party, as replica-1, or one part of it, as replica-1/worker=2.
+start() {
+  local process party part
+  for process in "$@"; do
+    IFS=/ read -r party part <<<"$process"
+    "$quorate" "${party%-*}" run --election "$party/election" --keys "$party/secret.key" ${part:+"--$part"} \
+      --data "$party/data${part:+-${part/=/-}}" --threads 2 >>"$party/node.log" 2>&1 &
+    pids[$process]=$!
+  done
+}
+
+# stop SIGNAL PROCESS...
+stop() {
+  local process
+  for process in "${@:2}"; do
+    kill "-$1" "${pids[$process]}"
+    wait "${pids[$process]}" 2>/dev/null || true
+    unset "pids[$process]"
+  done
+}
+
+# Tries a command for three minutes.
+await() {
+  local deadline=$((SECONDS + 180))
+  until "$@"; do
+    ((SECONDS < deadline)) || { echo "gave up on: $*" >&2 && tail -n 20 ./*/node.log >&2 && exit 1; }
+    sleep 1
+  done
+}
+
+# vote MEMBER ANSWERS [STATE_FOLDER]
+vote() {
+  timeout 180 "$quorate" vote --election election --id "$(<id)" --code-file "members/$1/code" \
+    --data "members/$1/${3:-state}" --answers "$2" --receipt "members/$1/${3:-receipt}.tlog-proof"
+}
+
+# Prints the first code in its input.
+first_code() { grep -oE '([0-9A-Z]{5}-){7}[0-9A-Z]{5}' | sed -n 1p; }
+
+# begin COMMIT [QUORATE]   Enters an empty folder. Without a launcher of that commit, it builds one.
+begin() {
+  work=$(mktemp -d)
+  quorate=${2:-$work/source/quorate}
+  if (($# == 1)); then
+    mkdir "$work/source"
+    git -C "$here/../.." archive "$1" | tar -x -C "$work/source"
+  fi
+  mkdir -p "$work"/fixture/{registrar,members} && cd "$work/fixture"
+}
+
+# make_keys PARTY...
+make_keys() {
+  for party in "$@"; do
+    mkdir "$party"
+    "$quorate" keys new "${party%-*}" --keys "$party/secret.key" --card "$party/public.card"
+  done
+}
+
+# Takes election.toml to a signed election of twelve members, and gives each her code.
+set_up() {
+  {
+    echo "Member ID,E-mail"
+    for m in {1..12}; do echo "$m,member$m@example.org"; done
+  } >registrar/members.csv
+  "$quorate" election define election.toml --election election
+  "$quorate" roll publish registrar/members.csv --election election --secret registrar/roll.secret
+  for keys in authority-*/secret.key; do "$quorate" election table --election election --keys "$keys"; done
+  for keys in authority-*/secret.key; do "$quorate" election sign --election election --keys "$keys" --yes; done
+  "$quorate" election assemble --election election | sed -n 's/^Election id //p' >id
+  cp -p registrar/roll.secret registrar/unissued.secret
+  "$quorate" roll issue registrar/members.csv --election election --secret registrar/roll.secret \
+    --site https://vote.example.org/ --out registrar/codes.csv
+  for m in {1..12}; do
+    mkdir members/$m
+    grep "member$m@" registrar/codes.csv | first_code >members/$m/code
+  done
+  for party in authority-* replica-*; do cp -R election "$party/"; done
+}
+
+pack() {
+  rm ./*/node.log
+  tar --sort=name --owner=0 --group=0 --numeric-owner --sparse -czf "$here/election.tar.gz" .
+  rm -rf "$work"
+}
+
+# unpack FOLDER   Enters the election, with this checkout's code.
+unpack() {
+  quorate=$here/../../quorate
+  "$quorate" --version
+  export QUORATE_NO_BUILD=1
+  # The manifest fixes the ports, so runs on one machine take turns.
+  exec 9>"/tmp/quorate-${here##*/}.lock"
+  flock 9
+  mkdir -p "$1" && cd "$1" && tar -xzf "$here/election.tar.gz"
+
+  # The registrar's secret still gives the codes that were sent.
+  "$quorate" roll issue registrar/members.csv --election election --secret registrar/unissued.secret \
+    --site https://vote.example.org/ --out registrar/again.csv
+  grep -qF "$(<members/12/code)" registrar/again.csv
+}
+
+# exits_with STATUS COMMAND...
+exits_with() {
+  local status=0
+  "${@:2}" || status=$?
+  ((status == $1))
+}
+
+# close_and_check YES_COUNTS MEMBER...   The members are those who have voted.
+close_and_check() {
+  local id authorities=(authority-*) checks=()
+  id=$(<id)
+  "$quorate" close --election election --keys officer/secret.key --yes
+  opened() { "$quorate" status --election election | grep "$1 of $1 authorities have opened"; }
+  await opened ${#authorities[@]}
+  "$quorate" mirror election --replicas --election "$id" --out record
+  for m in "${@:2}"; do
+    "$quorate" receipt check "members/$m/receipt.tlog-proof" --election election --id "$id" >"members/$m/check" &
+    checks+=($!)
+  done
+  for check in "${checks[@]}"; do wait "$check"; done
+  for m in "${@:2}"; do grep "In the count: yes" "members/$m/check"; done
+  "$quorate" result record --election "$id" --out result
+  "$quorate" audit record --election "$id" --json | tee audit.json
+  tr -d ' \n' <audit.json | grep -qF "\"yes\":[$1]"
+}
