@@ -17,6 +17,7 @@ import org.quorate.lab.drill.fleet.LoadHost;
 import org.quorate.lab.drill.fleet.NodeHost;
 import org.quorate.lab.drill.fleet.Plan;
 import org.quorate.lab.drill.fleet.PlanFolder;
+import org.quorate.lab.drill.load.Generators;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.RandomFaults;
@@ -52,6 +53,8 @@ final class DrillCommand implements Callable<Integer> {
   private static final String DATA = "A folder for this machine's files.";
   private static final String OUT = "A folder for the record, the history and the report.";
 
+  private static final int MAX_GENERATORS = 256;
+
   @Spec private CommandSpec spec;
 
   @Parameters(arity = "0..1", paramLabel = "FILE", description = "The workload.")
@@ -66,13 +69,25 @@ final class DrillCommand implements Callable<Integer> {
   @Option(names = "--cold", description = "Do not warm the JVMs up before a fast workload.")
   private boolean cold;
 
+  @Option(
+      names = "--generators",
+      paramLabel = "N",
+      description = "How many processes play the voters. Default: as their open files need.")
+  private @Nullable Integer generators;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file == null || out == null) {
       throw new ParameterException(spec.commandLine(), "Give a workload FILE and --out DIR");
     }
     Workload workload = read(file, connectionPerVoter);
-    return show(LocalDrill.run(workload, workload.questionTexts(), out, cold, System.err), out);
+    if (generators != null && (generators < 1 || generators > MAX_GENERATORS)) {
+      throw new ParameterException(
+          spec.commandLine(), "--generators must be from 1 to " + MAX_GENERATORS);
+    }
+    int count = generators == null ? Generators.neededFor(workload) : generators;
+    return show(
+        LocalDrill.run(workload, workload.questionTexts(), out, cold, count, System.err), out);
   }
 
   @Command(

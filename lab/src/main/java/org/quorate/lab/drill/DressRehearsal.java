@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.load.Generators;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.Workload.Phase;
 import org.quorate.lab.drill.workload.WorkloadFile;
@@ -24,6 +24,9 @@ final class DressRehearsal {
   private static final double PER_S_PER_CORE = 50;
 
   private static final double SECONDS = 20;
+
+  /** What is left to compile would take the few cores that confined servers have. */
+  private static final double CONFINED_SECONDS = 45;
 
   private static final double LONGEST_READING_S = 0.5;
 
@@ -43,29 +46,31 @@ final class DressRehearsal {
 
   private DressRehearsal() {}
 
-  /** The throwaway election's workload, if this one is fast enough to need it. */
+  /** The throwaway election's workload, if this one is fast enough or its servers are confined. */
   static Optional<Workload> before(Workload real) {
-    double peak =
-        real.phases().stream().mapToDouble(p -> Math.max(p.fromPerS(), p.toPerS())).max().orElse(0);
-    if (peak < WORTHWHILE_PER_S) {
+    boolean confined = real.serverCores() > 0;
+    if (real.peakPerS() < WORTHWHILE_PER_S && !confined) {
       return Optional.empty();
     }
-    double rate = Math.min(peak, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
+    double wanted = confined ? WORTHWHILE_PER_S : real.peakPerS();
+    double rate = Math.min(wanted, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
+    double seconds = confined ? CONFINED_SECONDS : SECONDS;
     Map<String, Object> fields = new HashMap<>(SHARES);
-    fields.put("members", (int) (rate * SECONDS));
-    fields.put("phases", List.of(new Phase(SECONDS, rate / 10, rate)));
+    fields.put("members", (int) (rate * seconds));
+    fields.put("phases", List.of(new Phase(seconds, rate / 10, rate)));
     fields.put("replicas", real.replicas());
     fields.put("yes_share", real.yesShare());
     fields.put("question_kinds", real.questionKinds());
     fields.put("voters", real.voters());
+    fields.put("server_cores", real.serverCores());
     fields.put("direct", real.direct());
     fields.put("reading_s", Math.min(real.readingS(), LONGEST_READING_S));
     return Optional.of(WorkloadFile.of(fields));
   }
 
-  static void play(Workload workload, LocalRig rig) throws IOException, InterruptedException {
-    try (LoadGenerator generator = rig.readyGenerator(workload)) {
-      generator.run(new LoadClock(Instant.now()), _ -> {});
-    }
+  static void play(Workload workload, LocalRig rig, Generators generators)
+      throws IOException, InterruptedException {
+    rig.awaitReady(generators, workload);
+    var _ = generators.play(Instant.now(), _ -> {});
   }
 }

@@ -5,6 +5,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ import org.quorate.lab.drill.judge.Extender;
 import org.quorate.lab.drill.judge.Judge;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.judge.Stage;
-import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.load.Generators;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Usage;
@@ -41,6 +42,18 @@ public final class LocalDrill {
   public static Report run(
       Workload workload, List<String> questions, Path out, boolean cold, PrintStream progress)
       throws IOException, InterruptedException {
+    return run(workload, questions, out, cold, Generators.neededFor(workload), progress);
+  }
+
+  /** The same, with this many load generators. */
+  public static Report run(
+      Workload workload,
+      List<String> questions,
+      Path out,
+      boolean cold,
+      int generatorCount,
+      PrintStream progress)
+      throws IOException, InterruptedException {
     Path work = out.resolve("cluster");
     Optional<Workload> warmUp = cold ? Optional.empty() : DressRehearsal.before(workload);
     try (OutputFolder _ = OutputFolder.claim(out)) {
@@ -49,20 +62,24 @@ public final class LocalDrill {
           workload.members(), Workload.AUTHORITIES, workload.replicas());
       Report report;
       try (LocalRig rig =
-          LocalRig.start(
-              warmUp.orElse(workload),
-              questions,
-              warmUp.isPresent() ? work.resolve("warm-up") : work,
-              out.resolve("logs"),
-              Progress.NONE)) {
-        List<String> notes = List.of();
+              LocalRig.start(
+                  warmUp.orElse(workload),
+                  questions,
+                  warmUp.isPresent() ? work.resolve("warm-up") : work,
+                  out.resolve("logs"),
+                  Progress.NONE);
+          Generators generators = rig.startGenerators(generatorCount)) {
+        List<String> notes = new ArrayList<>();
         if (warmUp.isPresent()) {
           progress.println("Warming up the JVMs on a throwaway election");
-          DressRehearsal.play(warmUp.get(), rig);
+          DressRehearsal.play(warmUp.get(), rig, generators);
           rig.moveOn(workload, questions, work, Progress.to(progress));
-          notes = List.of("The JVMs had first played a throwaway election.");
+          notes.add("The JVMs had first played a throwaway election.");
         }
-        report = play(workload, rig, out, notes, progress::println);
+        if (workload.serverCores() > 0) {
+          notes.add("The servers shared " + workload.serverCores() + " cores.");
+        }
+        report = play(workload, rig, generators, out, notes, progress::println);
       }
       if (report.ok()) {
         Folders.delete(work);
@@ -75,36 +92,52 @@ public final class LocalDrill {
   static Report play(
       Workload workload, LocalRig rig, Path out, List<String> notes, Consumer<String> lines)
       throws IOException, InterruptedException {
-    try (LoadGenerator generator = rig.readyGenerator(workload)) {
-      UsageMeter meter = new UsageMeter();
-      meter.add(rig.cluster().samples());
-      meter.loadBegins();
-      Instant start = Instant.now().plusMillis(LEAD_MS);
-      LoadClock clock = new LoadClock(start);
-      Narrator say = new Narrator(clock, lines);
-      lines.accept("Voting starts at " + start);
-      PlannedDeadline deadline = workload.deadline();
-      if (deadline != null) {
-        Instant due = start.plusMillis(Math.round(deadline.atS() * 1000));
-        rig.cluster().setClocks(Duration.between(due, rig.manifest().definition().closes()));
-      }
-      try (FaultPlayer faults =
-              new FaultPlayer(workload.faults(), rig.cluster(), clock, rig.probe()::leader, say);
-          Background<Boolean> _ =
-              new Background<>(
-                  "extension", () -> Extender.play(workload, rig.election(), clock, say));
-          Background<LoadSummary.WithHistory> load =
-              new Background<>("load", () -> generator.run(clock, say))) {
-        var officerKey = rig.election().officerKeys().signing();
-        return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
-            .run(new ThisMachine(rig.cluster(), load, faults, meter), out, notes);
-      }
+    try (Generators generators = rig.startGenerators(Generators.neededFor(workload))) {
+      return play(workload, rig, generators, out, notes, lines);
+    }
+  }
+
+  private static Report play(
+      Workload workload,
+      LocalRig rig,
+      Generators generators,
+      Path out,
+      List<String> notes,
+      Consumer<String> lines)
+      throws IOException, InterruptedException {
+    rig.awaitReady(generators, workload);
+    rig.cluster().confine();
+    UsageMeter meter = new UsageMeter();
+    meter.add(rig.cluster().samples());
+    meter.loadBegins();
+    Instant start = Instant.now().plusMillis(LEAD_MS);
+    LoadClock clock = new LoadClock(start);
+    Narrator say = new Narrator(clock, lines);
+    lines.accept("Voting starts at " + start);
+    PlannedDeadline deadline = workload.deadline();
+    if (deadline != null) {
+      Instant due = start.plusMillis(Math.round(deadline.atS() * 1000));
+      rig.cluster().setClocks(Duration.between(due, rig.manifest().definition().closes()));
+    }
+    try (FaultPlayer faults =
+            new FaultPlayer(workload.faults(), rig.cluster(), clock, rig.probe()::leader, say);
+        Background<Boolean> _ =
+            new Background<>(
+                "extension", () -> Extender.play(workload, rig.election(), clock, say));
+        Background<Boolean> _ =
+            new Background<>(
+                "warmed", () -> meter.markWarmed(clock, workload, rig.cluster()::samples));
+        Background<List<LoadSummary.WithHistory>> load =
+            new Background<>("load", () -> generators.play(start, say))) {
+      var officerKey = rig.election().officerKeys().signing();
+      return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
+          .run(new ThisMachine(rig.cluster(), load, faults, meter), out, notes);
     }
   }
 
   private record ThisMachine(
       Cluster cluster,
-      Background<LoadSummary.WithHistory> load,
+      Background<List<LoadSummary.WithHistory>> load,
       FaultPlayer faults,
       UsageMeter meter)
       implements Stage {
@@ -116,7 +149,7 @@ public final class LocalDrill {
 
     @Override
     public List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException {
-      return List.of(load.join());
+      return load.join();
     }
 
     @Override

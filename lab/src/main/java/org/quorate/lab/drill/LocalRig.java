@@ -7,9 +7,10 @@ import java.time.Instant;
 import java.util.List;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.cluster.Cluster;
+import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.judge.Probe;
-import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.load.Generators;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
@@ -30,27 +31,35 @@ public final class LocalRig implements AutoCloseable {
   private final Layout layout;
   private final Cluster cluster;
   private final Network network = HttpNetwork.client(1);
+  private final Cores voterCores;
+  private final Path logs;
   private LocalElection election;
+  private Path setUp;
 
-  private LocalRig(PortBlock ports, Layout layout, Cluster cluster, LocalElection election) {
+  private LocalRig(
+      PortBlock ports, Layout layout, Cluster cluster, Cores voterCores, Path logs, Path setUp) {
     this.ports = ports;
     this.layout = layout;
     this.cluster = cluster;
-    this.election = election;
+    this.voterCores = voterCores;
+    this.logs = logs;
+    this.setUp = setUp;
+    this.election = LocalElection.open(setUp);
   }
 
   /** Makes the election in {@code work} and starts its nodes, without waiting for them. */
   public static LocalRig start(
       Workload workload, List<String> questions, Path work, Path logs, Progress progress)
       throws IOException {
+    Cores.Split cores = Cores.split(workload.serverCores());
     PortBlock ports = PortBlock.reserve();
     try {
       Layout layout = Layout.simple(workload.replicas(), ports::nextAddress);
-      LocalElection election =
-          layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+      layout.createElection(workload, questions, work.resolve(SET_UP), progress);
       Cluster cluster =
-          Cluster.start(layout.nodes(), work.resolve(SET_UP), work.resolve(DATA), logs);
-      return new LocalRig(ports, layout, cluster, election);
+          Cluster.start(
+              layout.nodes(), work.resolve(SET_UP), work.resolve(DATA), logs, cores.servers());
+      return new LocalRig(ports, layout, cluster, cores.voters(), logs, work.resolve(SET_UP));
     } catch (IOException | RuntimeException e) {
       ports.close();
       throw e;
@@ -60,8 +69,9 @@ public final class LocalRig implements AutoCloseable {
   /** Makes another election in {@code work}, and has the same JVMs serve that one instead. */
   void moveOn(Workload workload, List<String> questions, Path work, Progress progress)
       throws IOException {
-    election = layout.createElection(workload, questions, work.resolve(SET_UP), progress);
-    cluster.moveTo(work.resolve(SET_UP), work.resolve(DATA));
+    setUp = work.resolve(SET_UP);
+    election = layout.createElection(workload, questions, setUp, progress);
+    cluster.moveTo(setUp, work.resolve(DATA));
   }
 
   public LocalElection election() {
@@ -98,19 +108,17 @@ public final class LocalRig implements AutoCloseable {
     }
   }
 
-  /** A generator of the whole workload, once it and the nodes are ready. The caller closes it. */
-  LoadGenerator readyGenerator(Workload workload) throws IOException, InterruptedException {
-    LoadGenerator generator =
-        new LoadGenerator(workload, manifest(), election.credentials()::credential, 1, 1);
-    try {
-      generator.warmUp();
-      awaitReady();
-      generator.connect();
-      return generator;
-    } catch (IOException | InterruptedException e) {
-      generator.close();
-      throw e;
-    }
+  /** Starts this many load generators, which the caller closes. */
+  Generators startGenerators(int count) throws IOException {
+    return Generators.start(count, voterCores, logs);
+  }
+
+  /** Returns once the nodes, and the generators of this workload, are ready. */
+  void awaitReady(Generators generators, Workload workload)
+      throws IOException, InterruptedException {
+    generators.prepare(workload, setUp);
+    awaitReady();
+    generators.connect();
   }
 
   @Override

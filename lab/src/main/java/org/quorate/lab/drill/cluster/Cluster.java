@@ -11,8 +11,10 @@ import org.quorate.lab.drill.workload.Target;
 /** The nodes that run on this machine. None outlives this process, however it ends. */
 public final class Cluster implements AutoCloseable {
   private final List<NodeProcess> nodes;
+  private final Cores cores;
 
-  private Cluster(List<NodeProcess> nodes) {
+  private Cluster(List<NodeProcess> nodes, Cores cores) {
+    this.cores = cores;
     this.nodes = nodes;
   }
 
@@ -22,12 +24,13 @@ public final class Cluster implements AutoCloseable {
    * @param election a folder made by {@link Layout#createElection}
    * @param data holds a data folder for each node
    * @param logs holds a log for each node
+   * @param cores those that the nodes are sized for, and share after {@link #confine}
    */
-  public static Cluster start(List<NodeSpec> specs, Path election, Path data, Path logs)
-      throws IOException {
+  public static Cluster start(
+      List<NodeSpec> specs, Path election, Path data, Path logs, Cores cores) throws IOException {
     Files.createDirectories(data);
     Files.createDirectories(logs);
-    Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()));
+    Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()), cores);
     Cluster cluster =
         new Cluster(
             specs.stream()
@@ -39,7 +42,8 @@ public final class Cluster implements AutoCloseable {
                             election,
                             data.resolve(spec.name()),
                             logs.resolve(spec.name() + ".log")))
-                .toList());
+                .toList(),
+            cores);
     try {
       for (NodeProcess node : cluster.nodes) {
         node.settle();
@@ -56,6 +60,13 @@ public final class Cluster implements AutoCloseable {
     Files.createDirectories(data);
     for (NodeProcess node : nodes) {
       node.moveTo(election, data.resolve(node.spec().name()));
+    }
+  }
+
+  /** From now on the nodes have only their cores. Until then they start and warm up on all. */
+  public void confine() throws IOException {
+    for (NodeProcess node : nodes) {
+      node.confine(cores);
     }
   }
 

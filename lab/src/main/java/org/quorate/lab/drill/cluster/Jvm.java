@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** A node's JVM options: those that the launcher gives an operator's node on this machine. */
+/** The JVM options of a drill's process: those that the launcher would give it on this machine. */
 public record Jvm(List<String> options) {
   /** The launcher's options for its class archive, which nodes take from the drill's own JVM. */
   private static final Pattern INHERITED =
@@ -15,16 +15,39 @@ public record Jvm(List<String> options) {
 
   private static final String ASK =
       """
-      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options node &&
+      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options "$1" &&
         printf '%s\\n' "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${jvm_options[@]}"
       """;
 
   /** For each of this many nodes. QUORATE_NODE_OPTS adds options, such as a profiler. */
-  public static Jvm sharedBy(int processes) throws IOException {
+  public static Jvm sharedBy(int processes, Cores cores) throws IOException {
+    return ask("node", processes, cores, System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
+  }
+
+  /**
+   * For each of this many load generators, which may use twice an even part of their cores, and
+   * together half of the memory. JAVA_OPTS adds options.
+   */
+  public static Jvm forGenerators(int processes, Cores cores) throws IOException {
+    int all =
+        cores.numbers().isEmpty()
+            ? Runtime.getRuntime().availableProcessors()
+            : cores.numbers().size();
+    String own =
+        "-XX:ActiveProcessorCount=%s -XX:MaxRAMPercentage=%s -XX:+UseCompressedOops %s"
+            .formatted(
+                Math.clamp(2L * all / processes, 1, all),
+                Math.max(1, 50 / processes),
+                System.getenv().getOrDefault("JAVA_OPTS", ""));
+    return ask("bulk", processes, cores, own);
+  }
+
+  private static Jvm ask(String kind, int processes, Cores cores, String more) throws IOException {
+    String home = System.getProperty("quorate.home", ".");
     ProcessBuilder shell =
-        new ProcessBuilder("bash", "-c", ASK, System.getProperty("quorate.home", "."));
+        new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, kind)));
     shell.environment().put("QUORATE_NODES", Integer.toString(processes));
-    shell.environment().put("JAVA_OPTS", System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
+    shell.environment().put("JAVA_OPTS", more);
     Process asked = shell.redirectErrorStream(true).start();
     List<String> lines = asked.inputReader().lines().toList();
     if (asked.onExit().join().exitValue() != 0) {
@@ -34,7 +57,7 @@ public record Jvm(List<String> options) {
   }
 
   /** The command that runs a main class. */
-  List<String> command(Class<?> main, List<String> arguments) {
+  public List<String> command(Class<?> main, List<String> arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(

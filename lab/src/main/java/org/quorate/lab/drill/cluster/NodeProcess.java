@@ -32,6 +32,7 @@ public final class NodeProcess {
   private Path data;
   private @Nullable Process process;
   private @Nullable Pause pause;
+  private Cores cores = Cores.ANY;
   private boolean retired;
   private long clockAheadMs;
 
@@ -59,6 +60,13 @@ public final class NodeProcess {
     election = otherElection;
     data = otherData;
     settle();
+  }
+
+  synchronized void confine(Cores to) throws IOException {
+    cores = to;
+    if (process != null) {
+      cores.confine(process);
+    }
   }
 
   synchronized void setClock(Duration ahead) throws IOException {
@@ -104,7 +112,7 @@ public final class NodeProcess {
     }
     if (process == null) {
       process =
-          new ProcessBuilder(command)
+          new ProcessBuilder(cores.confine(command))
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
               .start();

@@ -16,12 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.lab.drill.Background;
-import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.cluster.NodeProcess.Crash;
-import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.judge.Judge;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.judge.Stage;
@@ -140,7 +138,8 @@ public final class FleetCheck implements Stage {
         tellAtMs = now + PROGRESS_EVERY_MS;
         long receipts =
             notices.stream().flatMap(Optional::stream).mapToLong(n -> n.receipts()).sum();
-        say.accept(receipts + " receipts");
+        long waiting = notices.stream().flatMap(Optional::stream).mapToLong(n -> n.waiting()).sum();
+        say.accept(receipts + " receipts, " + waiting + " waiting");
       }
       Thread.sleep(FileSharing.POLL);
     }
@@ -152,9 +151,7 @@ public final class FleetCheck implements Stage {
     for (Host host : plan.loadHosts()) {
       Path summary = exchange.fetch(host.loadAddress(), scratch, LoadHost.summaryFile(plan, host));
       Path history = exchange.fetch(host.loadAddress(), scratch, LoadHost.historyFile(plan, host));
-      histories.add(
-          new LoadSummary.WithHistory(
-              DrillJson.read(summary, LoadSummary.class), HistoryFile.read(history)));
+      histories.add(LoadSummary.WithHistory.read(summary, history));
     }
     return histories;
   }

@@ -15,6 +15,12 @@ sealed interface HostStatus {
       implements HostStatus {}
 
   /** From {@code drill load}. The start is in milliseconds since 1970, once it is known. */
-  record Load(String run, boolean warm, @Nullable Long startMs, long receipts, boolean finished)
+  record Load(
+      String run,
+      boolean warm,
+      @Nullable Long startMs,
+      long receipts,
+      long waiting,
+      boolean finished)
       implements HostStatus {}
 }

@@ -9,10 +9,8 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
-import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
-import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.load.LoadGenerator;
 import org.quorate.lab.drill.load.LoadSummary;
@@ -84,8 +82,7 @@ public final class LoadHost {
         List.of(historyFile(plan, host), summaryFile(plan, host)));
     LoadSummary.WithHistory result = play(startAt);
     Files.createDirectories(run);
-    HistoryFile.write(data.resolve(historyFile(plan, host)), result.history());
-    Files.writeString(data.resolve(summaryFile(plan, host)), DrillJson.pretty(result.summary()));
+    result.write(data.resolve(summaryFile(plan, host)), data.resolve(historyFile(plan, host)));
     finished = true;
     out.println("Finished; the history is in " + run + ". Stop this after `quorate drill check`.");
     Thread.sleep(Duration.ofDays(365));
@@ -142,6 +139,11 @@ public final class LoadHost {
   private HostStatus notice() {
     LoadGenerator generator = playing;
     return new HostStatus.Load(
-        plan.run(), warm, startMs, generator == null ? 0 : generator.receipts(), finished);
+        plan.run(),
+        warm,
+        startMs,
+        generator == null ? 0 : generator.receipts(),
+        generator == null ? 0 : generator.waiting(),
+        finished);
   }
 }

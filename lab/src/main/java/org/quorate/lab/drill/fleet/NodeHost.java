@@ -14,6 +14,7 @@ import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.cluster.Cluster;
+import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.FaultPlayer;
 import org.quorate.lab.drill.cluster.NodeSpec;
 import org.quorate.lab.drill.cluster.UsageMeter;
@@ -64,7 +65,8 @@ public final class NodeHost {
     out.println("Election " + LocalElection.open(election).folder().manifest().idHex());
     Path run = data.resolve(plan.run());
     try (Cluster cluster =
-        Cluster.start(host.nodes(), election, run.resolve("data"), run.resolve("logs"))) {
+        Cluster.start(
+            host.nodes(), election, run.resolve("data"), run.resolve("logs"), Cores.ANY)) {
       running = cluster;
       out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
       play(cluster, new LoadClock(exchange.awaitStart()));
@@ -80,6 +82,7 @@ public final class NodeHost {
         clock.sleepUntil(0);
         meter.add(cluster.samples());
         meter.loadBegins();
+        meter.markWarmed(clock, plan.workload(), cluster::samples);
       }
       Thread.sleep(Duration.ofDays(365));
     }

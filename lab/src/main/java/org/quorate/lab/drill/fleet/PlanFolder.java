@@ -36,6 +36,9 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
     if (workload.deadline() != null) {
       throw new IllegalArgumentException("a workload with a deadline runs on one machine only");
     }
+    if (workload.serverCores() > 0) {
+      throw new IllegalArgumentException("a workload with server_cores runs on one machine only");
+    }
     Files.createDirectories(folder.resolve("start"));
     if (!Files.exists(folder.resolve(KEY))) {
       var ownerOnly = PosixFilePermissions.fromString("rw-------");

@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,12 @@ public record AttemptRecord(
 
   public boolean hasReceipt() {
     return outcome == Outcome.RECEIPT;
+  }
+
+  /** Whether she got neither a receipt nor a proven refusal. */
+  @JsonIgnore
+  public boolean isLost() {
+    return outcome == Outcome.NONE;
   }
 
   /** From her pressing Cast to the end, with every retry. */

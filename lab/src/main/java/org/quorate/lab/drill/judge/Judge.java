@@ -29,6 +29,7 @@ import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.report.Counters;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Reports;
 import org.quorate.lab.drill.report.Usage;
@@ -104,7 +105,7 @@ public record Judge(
             usage,
             officer.closeToTallyS(),
             counters(loads),
-            notes(loads, notes));
+            notes(loads, history, notes));
     Reports.write(report, out);
     return report;
   }
@@ -196,13 +197,14 @@ public record Judge(
   private static Map<String, Long> counters(List<LoadSummary> loads) {
     Map<String, Long> counters = new TreeMap<>();
     for (LoadSummary load : loads) {
-      load.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
-      counters.merge("generator_max_lag_ms", (long) load.maxLagMs(), Math::max);
+      load.counters().forEach((name, count) -> Counters.join(counters, name, count));
+      Counters.join(counters, Counters.MAX_LAG_MS, load.maxLagMs());
     }
     return counters;
   }
 
-  private List<String> notes(List<LoadSummary> loads, List<String> given) {
+  private List<String> notes(
+      List<LoadSummary> loads, List<AttemptRecord> history, List<String> given) {
     List<String> notes = new ArrayList<>();
     notes.add(
         switch (workload.voters()) {
@@ -210,6 +212,16 @@ public record Judge(
           case HOME -> "Each voter was at home, with her own TLS connections and nothing shared.";
         });
     notes.addAll(given);
+    var lost =
+        history.stream()
+            .filter(AttemptRecord::isLost)
+            .mapToInt(AttemptRecord::endedMs)
+            .summaryStatistics();
+    if (lost.getCount() > 0) {
+      notes.add(
+          "The drill gave up on %d attempts that had no answer, the last at %d s. They are lost."
+              .formatted(lost.getCount(), lost.getMax() / 1000));
+    }
     loads.forEach(load -> notes.addAll(load.shortages()));
     return notes;
   }

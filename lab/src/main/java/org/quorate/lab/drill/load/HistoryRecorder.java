@@ -128,6 +128,14 @@ final class HistoryRecorder {
     return receiptCount.get();
   }
 
+  /** The earliest Cast of an attempt that has not ended. */
+  long earliestCastMs() {
+    return pending.stream()
+        .mapToLong(attempt -> attempt.arrival.castMicros() / 1000)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   int lastEndedMs() {
     return lastEndedMs;
   }

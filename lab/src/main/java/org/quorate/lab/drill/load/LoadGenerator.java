@@ -7,12 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.quorate.base.Futures;
+import org.jspecify.annotations.Nullable;
 import org.quorate.client.casting.Route;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.reading.BoardQuery;
@@ -21,13 +19,13 @@ import org.quorate.group.Group;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.cluster.Sample;
+import org.quorate.lab.drill.cluster.UsageMeter;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
 import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Workload;
-import org.quorate.net.ClientScope;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -38,9 +36,6 @@ import org.quorate.protocol.Manifest;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
 public final class LoadGenerator implements AutoCloseable {
-  /** Voters count as lost once the schedule is over and nobody has got an answer for this long. */
-  private static final int PATIENCE_MS = 60_000;
-
   private static final int PROGRESS_EVERY_MS = 5000;
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
@@ -53,9 +48,9 @@ public final class LoadGenerator implements AutoCloseable {
   private final HttpNetwork network;
   private final VotingClient client;
   private final List<Network> booths;
-  private final LongAdder connections = new LongAdder();
+  private final UsageMeter meter = new UsageMeter();
   private Duration roundTrip = Duration.ZERO;
-  private volatile LongSupplier receipts = () -> 0;
+  private volatile @Nullable HistoryRecorder recording;
 
   /** Prepares to play one of several equal shares, counted from 1. */
   public LoadGenerator(
@@ -115,7 +110,9 @@ public final class LoadGenerator implements AutoCloseable {
       throws InterruptedException {
     clock.sleepUntil(-1);
     Shortages shortages = new Shortages("load-" + share);
-    try (Background<Boolean> _ = new Background<>("shortages", shortages::watch)) {
+    try (Background<Boolean> _ = new Background<>("shortages", shortages::watch);
+        Background<Boolean> _ =
+            new Background<>("warmed", () -> meter.markWarmed(clock, workload, this::sample))) {
       return play(clock, say, shortages);
     }
   }
@@ -128,63 +125,54 @@ public final class LoadGenerator implements AutoCloseable {
                 a -> a.behaviour() == Behaviour.RACE || a.behaviour() == Behaviour.AMEND ? 2 : 1)
             .sum();
     HistoryRecorder recorder = new HistoryRecorder(manifest.policy(), clock, scheduled);
-    receipts = recorder::receiptCount;
+    recording = recorder;
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
     Visitors visitors =
         new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
     List<VotingClient> boothClients = booths.stream().map(client::over).toList();
+    Homes homes =
+        new Homes(network, client, workload.direct() ? Route.DIRECT : Route.RELAY, roundTrip);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
-    Sample before = sample();
+    meter.add(sample());
+    meter.loadBegins();
     int maxLagMs = 0;
     for (Arrival arrival : arrivals) {
       clock.sleepUntil(arrival.atMicros() / 1e6);
       maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
       if (atHome()) {
-        visitFromHome(visitors, arrival);
+        homes.visit(device -> visitors.visit(arrival, device));
       } else {
-        var _ = visitors.visit(arrival, boothClients.get(arrival.booth()));
+        var _ = visitors.visit(arrival, () -> boothClients.get(arrival.booth()));
       }
       ticker.tick();
     }
     long lastCastMs = arrivals.stream().mapToLong(Arrival::castMicros).max().orElse(0) / 1000;
-    long overMs =
-        Math.max(Math.max(clock.millis(), lastCastMs), (long) (workload.lastEventS() * 1000));
-    while (recorder.waiting() > 0
-        && clock.millis() < Math.max(overMs, recorder.lastEndedMs()) + PATIENCE_MS) {
+    Patience patience = Patience.of(workload, Math.max(clock.millis(), lastCastMs));
+    while (recorder.waiting() > 0) {
+      if (patience.hasRunOut(clock.millis(), recorder.lastEndedMs(), recorder::earliestCastMs)) {
+        say.accept("giving up on " + recorder.waiting() + " attempts with no answer");
+        break;
+      }
       Thread.sleep(POLL);
       ticker.tick();
     }
     List<AttemptRecord> history = recorder.finish();
-    Sample after = sample();
-    Usage usage =
-        new Usage(
-            after.role(),
-            after.process(),
-            after.cpuSeconds() - before.cpuSeconds(),
-            after.peakBytes());
+    meter.add(sample());
+    Map<String, Long> counters = new HashMap<>(client.counters());
+    counters.putAll(homes.finish());
+    counters.put("reloads", visitors.reloads());
+    counters.put("connections_short_of_files_or_ports", network.shortages());
     return new LoadSummary.WithHistory(
         new LoadSummary(
             scheduled + visitors.newCodes(),
             recorder.heads(),
             recorder.receipts(),
-            counters(),
-            usage,
+            counters,
+            meter.usage().getFirst(),
             maxLagMs,
             shortages.found()),
         history);
-  }
-
-  private void visitFromHome(Visitors visitors, Arrival arrival) {
-    ClientScope own = network.withOwnConnections();
-    VotingClient hers =
-        client.atHome(own, workload.direct() ? Route.DIRECT : Route.RELAY, roundTrip);
-    Futures.then(
-        visitors.visit(arrival, hers).thenCompose(_ -> hers.quiet()),
-        (_, _) -> {
-          connections.add(own.connectionsMade());
-          own.close();
-        });
   }
 
   /** The median time of a request to the authorities, which a page learns while it loads. */
@@ -207,24 +195,24 @@ public final class LoadGenerator implements AutoCloseable {
     return over.send(node, Request.get("/health"), CONNECT_TIMEOUT).handle((_, _) -> true);
   }
 
-  private Map<String, Long> counters() {
-    Map<String, Long> counters = new HashMap<>(client.counters());
-    counters.put("home_connections", connections.sum());
-    counters.put("connections_short_of_files_or_ports", network.shortages());
-    return counters;
-  }
-
   /** How many receipts its voters hold so far. */
   public long receipts() {
-    return receipts.getAsLong();
+    HistoryRecorder recorder = recording;
+    return recorder == null ? 0 : recorder.receiptCount();
+  }
+
+  /** How many of its voters have arrived and have no answer yet. */
+  public long waiting() {
+    HistoryRecorder recorder = recording;
+    return recorder == null ? 0 : recorder.waiting();
   }
 
   private boolean atHome() {
     return workload.voters() == Workload.Voters.HOME;
   }
 
-  private Sample sample() {
-    return Sample.of("voters", "load-" + share, ProcessHandle.current());
+  private List<Sample> sample() {
+    return List.of(Sample.of(Usage.VOTERS, "load-" + share, ProcessHandle.current()));
   }
 
   @Override

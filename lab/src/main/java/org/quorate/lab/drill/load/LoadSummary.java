@@ -1,9 +1,14 @@
 package org.quorate.lab.drill.load;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.report.Usage;
 
@@ -27,5 +32,15 @@ public record LoadSummary(
     List<String> shortages) {
 
   /** All that one load generator saw. */
-  public record WithHistory(LoadSummary summary, List<AttemptRecord> history) {}
+  public record WithHistory(LoadSummary summary, List<AttemptRecord> history) {
+    public static WithHistory read(Path summaryFile, Path historyFile) throws IOException {
+      return new WithHistory(
+          DrillJson.read(summaryFile, LoadSummary.class), HistoryFile.read(historyFile));
+    }
+
+    public void write(Path summaryFile, Path historyFile) throws IOException {
+      HistoryFile.write(historyFile, history);
+      Files.writeString(summaryFile, DrillJson.pretty(summary));
+    }
+  }
 }

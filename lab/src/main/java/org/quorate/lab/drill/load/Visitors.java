@@ -43,6 +43,7 @@ final class Visitors {
   private final IntFunction<Credential> credentials;
   private final AmendingRegistrar registrar;
   private final LongAdder newCodes = new LongAdder();
+  private final LongAdder reloads = new LongAdder();
   private final HistoryRecorder recorder;
   private final LoadClock clock;
 
@@ -71,10 +72,15 @@ final class Visitors {
   }
 
   /** Starts a visit without blocking. The future completes when its attempts are recorded. */
-  CompletableFuture<Void> visit(Arrival arrival, VotingClient client) {
-    Visit visit = new Visit(arrival, client);
+  CompletableFuture<Void> visit(Arrival arrival, Device device) {
+    Visit visit = new Visit(arrival, device.client());
     return switch (arrival.behaviour()) {
-      case VOTE -> firstVisit(arrival, visit.vote());
+      case VOTE ->
+          firstVisit(
+              arrival,
+              Schedule.reloads(workload, arrival.member())
+                  ? visit.voteReloading(device)
+                  : visit.vote());
       case LOSE_REPLY -> firstVisit(arrival, visit.loseReply());
       case RACE -> firstVisit(arrival, visit.race());
       case AMEND -> firstVisit(arrival, visit.amend());
@@ -89,6 +95,10 @@ final class Visitors {
    */
   long newCodes() {
     return newCodes.sum();
+  }
+
+  long reloads() {
+    return reloads.sum();
   }
 
   private CompletableFuture<Void> firstVisit(Arrival arrival, CompletableFuture<Void> visit) {
@@ -137,6 +147,20 @@ final class Visitors {
         return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
       }
       return begin(Kind.FIRST, answers).endWith(readAndCast().thenCompose(b -> post(b, replica)));
+    }
+
+    CompletableFuture<Void> voteReloading(Device device) {
+      Reloader reloader =
+          new Reloader(
+              clock,
+              () -> {
+                reloads.increment();
+                device.reload();
+              },
+              () -> device.client().arrive(credential, Observer.NONE).seal(bits(answers)),
+              ballot -> device.client().post(member, ballot, replica));
+      return begin(Kind.FIRST, answers)
+          .endWith(readAndCast(made -> reloader.cast(arrival.castMicros(), made)));
     }
 
     CompletableFuture<Void> loseReply() {
@@ -236,13 +260,20 @@ final class Visitors {
 
     /** Begins her session as she arrives, and has her ballot once she has pressed Cast. */
     private CompletableFuture<Prepared> readAndCast() {
+      return readAndCast(made -> made);
+    }
+
+    private <T> CompletableFuture<T> readAndCast(
+        Function<CompletableFuture<Prepared>, CompletableFuture<T>> atCast) {
       var visit = client.arrive(credential, Observer.NONE);
       long reading = arrival.castMicros() - arrival.atMicros();
       if (reading > 0) {
         long review = arrival.castMicros() - Math.min(REVIEW_MICROS, reading / 4);
         var _ = clock.at(review).thenRun(() -> visit.review(bits(answers)));
       }
-      return clock.at(arrival.castMicros()).thenCompose(_ -> visit.seal(bits(answers)));
+      return clock
+          .at(arrival.castMicros())
+          .thenCompose(_ -> atCast.apply(visit.seal(bits(answers))));
     }
 
     private Pending begin(Kind kind, String chosen) {

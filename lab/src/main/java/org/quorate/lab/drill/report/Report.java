@@ -21,7 +21,12 @@ public record Report(
     double peakReceiptsPerS,
     Map<String, Waits> waits,
     List<FaultEffect> faults,
+    List<FaultWindow> windows,
     List<Outage> outages,
+    Backlog backlog,
+    AfterClose afterClose,
+    @Nullable Connections connections,
+    RoleUsage servers,
     Map<String, RoleUsage> roles,
     List<Usage> processes,
     @Nullable Double closeAtS,
@@ -54,9 +59,16 @@ public record Report(
       @Nullable Double firstReceiptS,
       @Nullable Double drainS) {}
 
+  /** The TLS connections of one visit from home, with its reloads. */
+  public record Connections(double mean, long most) {}
+
   /** All processes of one role together; the peak is that of the largest. */
   public record RoleUsage(
-      int processes, double cpuSeconds, long cpuUsPerBallot, long peakMemoryMib) {}
+      int processes,
+      double cpuSeconds,
+      long cpuUsPerBallot,
+      long warmedCpuUsPerBallot,
+      long peakMemoryMib) {}
 
   /**
    * One second of the load: how many pressed Cast and how long they waited, and how many got a

@@ -63,6 +63,12 @@ public final class Reports {
             .mapToInt(AttemptRecord::endedMs)
             .max()
             .orElse(0);
+    double closeS = seen.closeOrderedMs() / 1000.0;
+    long warmed =
+        voters.stream()
+            .filter(a -> a.hasReceipt() && a.endedMs() >= workload.warmedS() * 1000)
+            .count();
+    List<Usage> servers = usage.stream().filter(u -> !u.role().equals(Usage.VOTERS)).toList();
     return new Report(
         Report.VERSION,
         workload.name(),
@@ -77,10 +83,15 @@ public final class Reports {
         round(peakRate(seconds)),
         waits(voters, timeline),
         seen.faults().stream().map(fault -> effect(fault, voters)).toList(),
+        FaultWindow.of(seen.faults(), voters, closeS),
         timeline.outages().stream().map(span -> outage(span, voters)).toList(),
-        roles(usage, receipts),
+        Backlog.of(voters, seconds, peakRate(seconds), timeline.outages(), closeS),
+        AfterClose.of(seen.history(), seen.closeOrderedMs(), record.memberAt()),
+        connections(clientCounters),
+        together(servers, receipts, warmed),
+        roles(usage, receipts, warmed),
         usage,
-        seen.closeOrderedMs() / 1000.0,
+        closeS,
         closeToTallyS == null ? null : round(closeToTallyS),
         seen.accused().stream().sorted().toList(),
         clientCounters,
@@ -133,7 +144,11 @@ public final class Reports {
   }
 
   private static Waits waitsIn(Span span, List<AttemptRecord> voters) {
-    return Waits.of(voters.stream().filter(a -> span.contains(a.castMs() / 1000.0)));
+    return Waits.of(castIn(span, voters));
+  }
+
+  static Stream<AttemptRecord> castIn(Span span, List<AttemptRecord> voters) {
+    return voters.stream().filter(a -> span.contains(a.castMs() / 1000.0));
   }
 
   private static Outage outage(Span span, List<AttemptRecord> voters) {
@@ -158,18 +173,35 @@ public final class Reports {
     return atMs.isPresent() ? round((atMs.getAsInt() - fromMs) / 1000) : null;
   }
 
-  private static Map<String, RoleUsage> roles(List<Usage> usage, long ballots) {
+  private static Report.@Nullable Connections connections(Map<String, Long> counters) {
+    long visits = counters.getOrDefault(Counters.VISITS, 0L);
+    return visits == 0
+        ? null
+        : new Report.Connections(
+            round((double) counters.getOrDefault(Counters.CONNECTIONS, 0L) / visits),
+            counters.getOrDefault(Counters.MAX_CONNECTIONS, 0L));
+  }
+
+  private static Map<String, RoleUsage> roles(List<Usage> usage, long ballots, long warmed) {
     Map<String, RoleUsage> roles = new TreeMap<>();
     usage.stream()
         .collect(groupingBy(Usage::role))
-        .forEach(
-            (role, processes) -> {
-              double cpu = processes.stream().mapToDouble(Usage::cpuSeconds).sum();
-              long peak = processes.stream().mapToLong(Usage::peakMemoryBytes).max().orElse(0);
-              long perBallot = ballots == 0 ? 0 : Math.round(cpu * 1e6 / ballots);
-              roles.put(role, new RoleUsage(processes.size(), round(cpu), perBallot, peak >> 20));
-            });
+        .forEach((role, processes) -> roles.put(role, together(processes, ballots, warmed)));
     return roles;
+  }
+
+  private static RoleUsage together(List<Usage> processes, long ballots, long warmed) {
+    double cpu = processes.stream().mapToDouble(Usage::cpuSeconds).sum();
+    return new RoleUsage(
+        processes.size(),
+        round(cpu),
+        microsEach(cpu, ballots),
+        microsEach(processes.stream().mapToDouble(Usage::warmedCpuSeconds).sum(), warmed),
+        processes.stream().mapToLong(Usage::peakMemoryBytes).max().orElse(0) >> 20);
+  }
+
+  private static long microsEach(double seconds, long ballots) {
+    return ballots == 0 ? 0 : Math.round(seconds * 1e6 / ballots);
   }
 
   private static List<Second> seconds(List<AttemptRecord> voters) {
@@ -198,7 +230,7 @@ public final class Reports {
     return peak;
   }
 
-  private static double round(double value) {
+  static double round(double value) {
     return Math.round(value * 1000) / 1000.0;
   }
 }

@@ -5,16 +5,19 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.check.PromiseVerdict;
-import org.quorate.lab.drill.report.Report.FaultEffect;
 import org.quorate.lab.drill.report.Report.Outage;
-import org.quorate.lab.drill.workload.Fault;
 
 /** A report's figures as rows of text, which the terminal and the page both show. */
 record Table(List<String> headings, List<List<String>> rows) {
   /** The tables that have something to show. */
   static List<Table> of(Report report) {
     return List.of(
-            promises(report), attempts(report), waits(report), outages(report), roles(report))
+            promises(report),
+            attempts(report),
+            waits(report),
+            outages(report),
+            crowd(report),
+            roles(report))
         .stream()
         .filter(table -> !table.rows().isEmpty())
         .toList();
@@ -54,17 +57,19 @@ record Table(List<String> headings, List<List<String>> rows) {
   private static Table waits(Report report) {
     List<List<String>> rows = new ArrayList<>();
     report.waits().forEach((period, waits) -> addWaits(rows, period.replace('_', ' '), waits));
-    for (FaultEffect effect : report.faults()) {
-      Fault fault = effect.fault();
-      addWaits(rows, seconds(fault.atS()) + ": " + fault.label(), effect.afterStart());
-      addWaits(rows, "  while it lasted", effect.during());
-      addWaits(rows, seconds(fault.endS()) + ": end of " + fault.label(), effect.afterEnd());
+    for (FaultWindow window : report.windows()) {
+      addWaits(
+          rows, seconds(window.fromS()) + ": " + window.change() + ", first 5 s", window.first());
+      addWaits(rows, "  then until " + seconds(window.toS()), window.rest());
+      if (window.lost() > 0) {
+        rows.add(List.of("  and " + window.lost() + " lost", "", "", "", "", ""));
+      }
     }
     return new Table(List.of("wait in ms", "receipts", "p50", "p99", "p99.9", "max"), rows);
   }
 
-  private static void addWaits(List<List<String>> rows, String label, @Nullable Waits w) {
-    if (w != null && w.count() > 0) {
+  private static void addWaits(List<List<String>> rows, String label, Waits w) {
+    if (w.count() > 0) {
       rows.add(
           List.of(
               label,
@@ -89,20 +94,57 @@ record Table(List<String> headings, List<List<String>> rows) {
     return new Table(List.of("no quorum", "backlog", "first receipt after", "drained after"), rows);
   }
 
+  private static Table crowd(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    Backlog backlog = report.backlog();
+    rows.add(row("most waiting at once", "%d", backlog.largest()));
+    if (backlog.lowestAtS() != null) {
+      rows.add(row("receipts/s in a backlog, mean", "%.0f", backlog.meanReceiptsPerS()));
+      rows.add(
+          row(
+              "  in its worst 5 s, from " + backlog.lowestAtS() + " s",
+              "%.0f",
+              backlog.lowestReceiptsPerS()));
+    }
+    rows.add(row("p99 to any answer", "%d ms", backlog.p99Ms()));
+    rows.add(row("  in strict order at the peak rate", "%d ms", backlog.strictP99Ms()));
+    rows.add(
+        row("answered within twice strict order plus 5 s", "%.2f%%", 100 * backlog.shareInOrder()));
+    AfterClose close = report.afterClose();
+    rows.add(row("waiting at the close", "%d", close.waiting()));
+    rows.add(List.of("  last answered after", seconds(close.lastAnswerS())));
+    rows.add(List.of("longest wait of a later Cast", seconds(close.longestLaterWaitS())));
+    rows.add(row("attempts with no answer", "%d", close.lost()));
+    rows.add(row("counted ballots with no receipt", "%d", close.ballotsWithoutReceipt()));
+    Report.Connections connections = report.connections();
+    if (connections != null) {
+      rows.add(row("connections for a visit, mean", "%.2f", connections.mean()));
+      rows.add(row("  most", "%d", connections.most()));
+    }
+    rows.add(row("standby slots", "%d", report.clientCounters().get(Counters.STANDBY_SLOTS)));
+    return new Table(List.of("the crowd", "figure"), rows);
+  }
+
+  private static List<String> row(String label, String format, @Nullable Number value) {
+    return List.of(label, value == null ? "-" : String.format(Locale.ROOT, format, value));
+  }
+
   private static Table roles(Report report) {
     List<List<String>> rows = new ArrayList<>();
-    report
-        .roles()
-        .forEach(
-            (role, used) ->
-                rows.add(
-                    List.of(
-                        role,
-                        "" + used.processes(),
-                        seconds(used.cpuSeconds()),
-                        "" + used.cpuUsPerBallot(),
-                        "" + used.peakMemoryMib())));
-    return new Table(List.of("role", "processes", "CPU", "CPU us/ballot", "peak MiB each"), rows);
+    report.roles().forEach((role, used) -> rows.add(usage(role, used)));
+    rows.add(usage("all servers", report.servers()));
+    return new Table(
+        List.of("role", "processes", "CPU", "CPU us/ballot", "once warmed", "peak MiB each"), rows);
+  }
+
+  private static List<String> usage(String role, Report.RoleUsage used) {
+    return List.of(
+        role,
+        "" + used.processes(),
+        seconds(used.cpuSeconds()),
+        "" + used.cpuUsPerBallot(),
+        "" + used.warmedCpuUsPerBallot(),
+        "" + used.peakMemoryMib());
   }
 
   private static String seconds(@Nullable Double value) {

@@ -25,7 +25,7 @@ public final class Timeline {
 
   /** From {@code fromS} up to, but not including, {@code toS}, which may be infinite. */
   public record Span(double fromS, double toS) {
-    boolean contains(double seconds) {
+    public boolean contains(double seconds) {
       return fromS <= seconds && seconds < toS;
     }
   }

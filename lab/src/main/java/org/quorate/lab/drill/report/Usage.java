@@ -9,9 +9,14 @@ import java.util.stream.Stream;
  * What one process used.
  *
  * @param cpuSeconds CPU time from the start of the load, so without the first start and warm-up
+ * @param warmedCpuSeconds the part of it since {@link Workload#warmedS}
  * @param peakMemoryBytes its largest resident size, or 0 where the system does not tell
  */
-public record Usage(String role, String process, double cpuSeconds, long peakMemoryBytes) {
+public record Usage(
+    String role, String process, double cpuSeconds, double warmedCpuSeconds, long peakMemoryBytes) {
+  /** The role of the load generators. Every other role is a server's. */
+  public static final String VOTERS = "voters";
+
   /** Joins the runs of each process, from before and after its restarts. */
   public static List<Usage> byProcess(Stream<Usage> runs) {
     Map<String, Usage> processes = new TreeMap<>();
@@ -24,6 +29,7 @@ public record Usage(String role, String process, double cpuSeconds, long peakMem
         role,
         process,
         cpuSeconds + other.cpuSeconds,
+        warmedCpuSeconds + other.warmedCpuSeconds,
         Math.max(peakMemoryBytes, other.peakMemoryBytes));
   }
 }

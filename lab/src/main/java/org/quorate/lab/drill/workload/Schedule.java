@@ -106,6 +106,11 @@ public final class Schedule {
     return digits(workload, second);
   }
 
+  /** Whether she is one of those who reload the page while they wait. */
+  public static boolean reloads(Workload workload, int member) {
+    return drawsOf(workload, member, 4).nextDouble() < workload.reloadShare();
+  }
+
   /** Mixed, because servers are chosen by member index and a share should use all of them. */
   private static int shareOf(int member, int shares) {
     return (int) (((member * 0x9E3779B97F4A7C15L) >>> 33) % shares) + 1;

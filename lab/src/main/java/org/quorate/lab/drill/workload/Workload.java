@@ -31,6 +31,8 @@ public record Workload(
     double abandonShare,
     double lostReplyShare,
     double amendShare,
+    double reloadShare,
+    int serverCores,
     @Nullable Double closeAtS,
     @Nullable PlannedDeadline deadline,
     List<Fault> faults) {
@@ -99,6 +101,16 @@ public record Workload(
   /** When the close is planned, by order or by the clock; 0 if it follows the last voter. */
   public double closesS() {
     return deadline != null ? deadline.lastS() : closeAtS == null ? 0 : closeAtS;
+  }
+
+  /** Where the warmed part of a run begins: halfway through the arrivals that precede the close. */
+  public double warmedS() {
+    return (closesS() > 0 ? Math.min(closesS(), seconds()) : seconds()) / 2;
+  }
+
+  /** The most voters a second that any phase brings. */
+  public double peakPerS() {
+    return phases.stream().mapToDouble(p -> Math.max(p.fromPerS(), p.toPerS())).max().orElse(0);
   }
 
   public double expectedVoters() {

@@ -46,6 +46,8 @@ public final class WorkloadFile {
 
   private static final int MAX_PROCESSES = 255;
 
+  private static final int MAX_CORES = 4096;
+
   private WorkloadFile() {}
 
   public static Workload read(Path file) throws IOException {
@@ -140,6 +142,8 @@ public final class WorkloadFile {
         f.numberOrZero("abandon_share", 1),
         f.numberOrZero("lost_reply_share", 1),
         f.numberOrZero("amend_share", 1),
+        f.numberOrZero("reload_share", 1),
+        f.has("server_cores") ? (int) f.integer("server_cores", 0, MAX_CORES) : 0,
         f.optionalNumber("close_at_s", MAX_SECONDS),
         f.has("deadline") ? f.object("deadline", WorkloadFile::deadline) : null,
         faults(f, replicas));

@@ -57,7 +57,7 @@ class ReportsTest {
     assertEquals(new Waits(13, 700, 4500, 4500, 4500), report.faults().getFirst().during());
     assertEquals(new Waits(4, 4500, 4500, 4500, 4500), report.waits().get("no_quorum"));
     assertEquals(List.of(new Report.Outage(20, 24.0, 4, 0.5, 3.5)), report.outages());
-    assertEquals(new Report.RoleUsage(2, 3, 50_000, 2), report.roles().get("replica"));
+    assertEquals(new Report.RoleUsage(2, 3, 50_000, 25_000, 2), report.roles().get("replica"));
   }
 
   @Test
@@ -107,7 +107,9 @@ class ReportsTest {
             Set.of(),
             List.of());
     var usage =
-        List.of(new Usage("replica", "a", 1, 1 << 20), new Usage("replica", "b", 2, 2 << 20));
+        List.of(
+            new Usage("replica", "a", 1, 0.25, 1 << 20),
+            new Usage("replica", "b", 2, 0.5, 2 << 20));
     return Reports.make(
         WORKLOAD, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), List.of());
   }
