@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,8 +36,10 @@ class HomeDrillTest {
   @Test
   void nobodyIsLostAndNobodyCastsBeforeSheHasRead(@TempDir Path out) throws Exception {
     var quiet = new PrintStream(OutputStream.nullOutputStream());
-    Report report = LocalDrill.run(WORKLOAD, WORKLOAD.questionTexts(), out, true, quiet);
+    Report report = LocalDrill.run(WORKLOAD, WORKLOAD.questionTexts(), out, true, 2, quiet);
     assertTrue(report.ok(), TerminalReport.render(report));
+    assertEquals(2, report.roles().get("voters").processes());
+    assertTrue(Objects.requireNonNull(report.connections()).mean() >= 1);
     List<AttemptRecord> voters =
         HistoryFile.read(out.resolve("history.jsonl")).stream()
             .filter(AttemptRecord::hasReceipt)

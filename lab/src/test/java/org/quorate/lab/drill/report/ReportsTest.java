@@ -61,6 +61,46 @@ class ReportsTest {
   }
 
   @Test
+  void eachChangeHasAWindowUntilTheNext() {
+    List<FaultWindow> windows = report().windows();
+    assertEquals(
+        List.of(10.0, 20.0, 24.0, 25.0), windows.stream().map(FaultWindow::fromS).toList());
+    Waits five = new Waits(5, 700, 700, 700, 700);
+    assertEquals(new FaultWindow(10, 20, "kill replica:1", five, five, 0), windows.getFirst());
+    assertEquals(new Waits(4, 4500, 4500, 4500, 4500), windows.get(1).first());
+    assertEquals(0, windows.get(1).rest().count());
+    assertEquals(30, windows.getLast().rest().count());
+  }
+
+  /** 200 cast at once. Ten a second are served, but none from 5 s to 8 s, and one sleeps. */
+  @Test
+  void aBacklogIsMeasuredByItsWorstSecondsAndAgainstStrictOrder() {
+    List<AttemptRecord> history =
+        IntStream.range(0, 200)
+            .mapToObj(i -> receipt(i, 0, i == 0 ? 30_000 : i * 100 + (i < 50 ? 50 : 3050)))
+            .toList();
+    Backlog backlog = report(WORKLOAD.withFaults(List.of(), null), history).backlog();
+    assertEquals(200, backlog.largest());
+    assertEquals(4.0, backlog.lowestReceiptsPerS());
+    assertEquals(3, backlog.lowestAtS());
+    assertEquals(22_850, backlog.p99Ms());
+    assertEquals(19_800, backlog.strictP99Ms());
+    assertEquals(0.995, backlog.shareInOrder());
+  }
+
+  @Test
+  void theCloseIsTimedToTheLastAnswerAndNeverWithoutIt() {
+    var late = new AttemptRecord(2, Kind.FIRST, "10", 0, 12_000, 12_500, Outcome.CLOSED, null);
+    var lost = new AttemptRecord(3, Kind.FIRST, "10", 0, 9000, 130_000, Outcome.NONE, null);
+    int[] board = {RecordFacts.NO_BALLOT, 0, 1, 3};
+    List<AttemptRecord> answered = List.of(receipt(0, 0, 100), receipt(1, 9000, 13_000), late);
+    assertEquals(new AfterClose(1, 3.0, 0.5, 0, 1), AfterClose.of(answered, 10_000, board));
+    assertEquals(
+        new AfterClose(2, null, 0.5, 1, 1),
+        AfterClose.of(Stream.concat(answered.stream(), Stream.of(lost)).toList(), 10_000, board));
+  }
+
+  @Test
   void aWaitRunsFromCastAndLeavesTheReadingOut() {
     var reader = new AttemptRecord(1, Kind.FIRST, "10", 1000, 61_000, 61_080, Outcome.RECEIPT, 2L);
     assertEquals(new Waits(1, 80, 80, 80, 80), Waits.of(Stream.of(reader)));
@@ -95,12 +135,16 @@ class ReportsTest {
   }
 
   private static Report report() {
+    return report(WORKLOAD, HISTORY);
+  }
+
+  private static Report report(Workload workload, List<AttemptRecord> history) {
     var seen =
         new Observations(
-            HISTORY,
-            60,
+            history,
+            history.size(),
             Set.of(),
-            WORKLOAD.faults(),
+            workload.faults(),
             61_000,
             Set.of(),
             Map.of(),
@@ -111,7 +155,7 @@ class ReportsTest {
             new Usage("replica", "a", 1, 0.25, 1 << 20),
             new Usage("replica", "b", 2, 0.5, 2 << 20));
     return Reports.make(
-        WORKLOAD, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), List.of());
+        workload, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), List.of());
   }
 
   private static AttemptRecord receipt(int member, int arrivedMs, int endedMs) {
