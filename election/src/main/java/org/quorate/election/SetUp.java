@@ -91,6 +91,17 @@ public final class SetUp {
     publishRoll((from, to) -> Roll.keys(definition, seed.credentials(from, to)));
   }
 
+  /** Entries that the same party has computed on its other machines, where it has several. */
+  public interface Computed {
+    /** Those of the members from {@code from} up to {@code to}. Column 0 is the roll. */
+    byte[] entries(int column, int from, int to);
+  }
+
+  /** Writes a roll that has been computed elsewhere. */
+  public void publishRoll(Computed computed) throws IOException {
+    publishRoll((from, to) -> computed.entries(0, from, to));
+  }
+
   void publishRoll(ColumnFile.Source keys) throws IOException {
     write(0, "Making the roll", keys);
   }
@@ -115,13 +126,18 @@ public final class SetUp {
 
   /** Checks the roll, and writes and signs this authority's table. Returns the files to send. */
   public List<Path> publishTable(AuthorityKeyring keys) throws IOException {
-    int j = keys.numberIn(definition);
+    var _ = keys.numberIn(definition);
     ColumnFile roll = roll().file();
-    write(
-        j,
-        "Making table " + j,
-        (from, to) ->
+    return publishTable(
+        keys,
+        (j, from, to) ->
             StandbyTable.entries(definition, j, keys.secrets(), from, roll.entries(from, to)));
+  }
+
+  /** The same for a table that this authority has computed elsewhere, and so does not check. */
+  public List<Path> publishTable(AuthorityKeyring keys, Computed computed) throws IOException {
+    int j = keys.numberIn(definition);
+    write(j, "Making table " + j, (from, to) -> computed.entries(j, from, to));
     byte[] signature =
         StandbyTable.sign(definition, j, keys.secrets(), roll().root(), column(j).root());
     writeSignature(TABLE_SIGNATURE, tableSignature(j), signature);

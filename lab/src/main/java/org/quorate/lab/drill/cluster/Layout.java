@@ -38,6 +38,12 @@ public record Layout(List<NodeSpec> nodes) {
   public LocalElection createElection(
       Workload workload, List<String> questions, Path folder, Progress progress)
       throws IOException {
+    return beginElection(workload, questions, folder).finish(null, progress);
+  }
+
+  /** As {@link #createElection}, but only up to the roll. */
+  public LocalElection beginElection(Workload workload, List<String> questions, Path folder)
+      throws IOException {
     return LocalElection.builder(
             IntStream.rangeClosed(1, Workload.AUTHORITIES).mapToObj(this::authority).toList(),
             IntStream.rangeClosed(1, workload.replicas()).mapToObj(this::replica).toList())
@@ -49,8 +55,7 @@ public record Layout(List<NodeSpec> nodes) {
         .ownReplicas()
         .spares(Amending.spares(workload))
         .officer(true)
-        .progress(progress)
-        .create(folder);
+        .begin(folder);
   }
 
   /** The addresses of the shards that this process may use: none, unless it runs a counter. */

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.cluster.NodeSpec;
 import org.quorate.lab.drill.cluster.NodeSpec.Part;
@@ -23,6 +25,8 @@ public final class HostList {
       Pattern.compile("([A-Za-z0-9][A-Za-z0-9.-]*)(?::(\\d{1,5}))?");
   private static final Pattern ROLE =
       Pattern.compile("(replica|sequencer|authority|counter|shard)(?::([1-9]\\d{0,3}))?");
+  private static final Pattern RANGE =
+      Pattern.compile("([^\\s{]*)\\{(0|[1-9]\\d{0,3})\\.\\.(0|[1-9]\\d{0,3})}(.*)");
   private static final String LOAD = "load";
 
   /** With no roles given: the part of the hosts that makes the load. */
@@ -46,7 +50,7 @@ public final class HostList {
     List<Line> lines = new ArrayList<>();
     for (String line : text.lines().map(l -> l.replaceFirst("#.*", "").strip()).toList()) {
       if (!line.isEmpty()) {
-        lines.add(line(line));
+        expand(line).map(HostList::line).forEach(lines::add);
       }
     }
     if (lines.isEmpty()) {
@@ -60,6 +64,20 @@ public final class HostList {
     list.checkComplete();
     Layout layout = new Layout(hosts.stream().flatMap(host -> host.nodes().stream()).toList());
     return hosts.stream().map(host -> withShards(host, layout)).toList();
+  }
+
+  /** A line whose host has a range of numbers in braces stands for a line with each of them. */
+  private static Stream<String> expand(String text) {
+    Matcher range = RANGE.matcher(text);
+    if (!range.matches()) {
+      return Stream.of(text);
+    }
+    int first = Integer.parseInt(range.group(2));
+    int last = Integer.parseInt(range.group(3));
+    if (first > last) {
+      throw new IllegalArgumentException("\"" + text + "\" has a range that runs backwards");
+    }
+    return IntStream.rangeClosed(first, last).mapToObj(n -> range.group(1) + n + range.group(4));
   }
 
   private static Line line(String text) {

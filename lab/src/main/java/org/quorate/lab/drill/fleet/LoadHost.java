@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
+import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.judge.Probe;
@@ -75,12 +77,15 @@ public final class LoadHost {
     if (Files.exists(data.resolve(historyFile(plan, host)))) {
       throw new IOException("this share has been played; run `quorate drill plan` for a new run");
     }
-    exchange.show(
-        host.loadAddress(),
-        this::notice,
-        data,
-        List.of(historyFile(plan, host), summaryFile(plan, host)));
-    LoadSummary.WithHistory result = play(startAt);
+    SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
+    List<Path> shown = new ArrayList<>(setUp.files());
+    shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
+    exchange.show(host.loadAddress(), this::notice, data, shown);
+    Manifest manifest;
+    try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
+      manifest = exchange.fetchManifest(data);
+    }
+    LoadSummary.WithHistory result = play(manifest, startAt);
     Files.createDirectories(run);
     result.write(data.resolve(summaryFile(plan, host)), data.resolve(historyFile(plan, host)));
     finished = true;
@@ -88,9 +93,8 @@ public final class LoadHost {
     Thread.sleep(Duration.ofDays(365));
   }
 
-  private LoadSummary.WithHistory play(@Nullable Instant startAt)
+  private LoadSummary.WithHistory play(Manifest manifest, @Nullable Instant startAt)
       throws IOException, InterruptedException {
-    Manifest manifest = exchange.fetchManifest(data);
     Path seed = exchange.fetchFromSetUp(data, exchange.election().credentialSeedFile());
     CredentialSeed credentials = CredentialSeed.read(seed, manifest.definition());
     try (LoadGenerator generator =

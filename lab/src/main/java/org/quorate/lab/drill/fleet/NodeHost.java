@@ -9,8 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.Progress;
-import org.quorate.lab.drill.Folders;
+import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.cluster.Cluster;
@@ -58,9 +57,11 @@ public final class NodeHost {
     plan.layout().nodes().stream().map(this::keyFile).distinct().forEach(shown::add);
     shown.add(exchange.election().credentialSeedFile());
     shown.add(exchange.election().officerKeyFile());
+    SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
+    shown.addAll(setUp.files());
     exchange.show(host.nodesAddress(), this::notice, data, shown);
     Path election = data.resolve(plan.election());
-    obtainElection(election);
+    obtainElection(election, setUp);
     // Once here, or every node would index the roll and the tables at the same time.
     out.println("Election " + LocalElection.open(election).folder().manifest().idHex());
     Path run = data.resolve(plan.run());
@@ -88,25 +89,23 @@ public final class NodeHost {
     }
   }
 
-  /** The first host makes the election. The others pass its public files down a binary tree. */
-  private void obtainElection(Path election) throws IOException, InterruptedException {
+  /** The first host leads the set-up. The others pass its public files down a binary tree. */
+  private void obtainElection(Path election, SharedSetUp setUp)
+      throws IOException, InterruptedException {
     int index = plan.nodeHosts().indexOf(host);
     if (index > 0) {
       String parent = plan.nodeHosts().get((index - 1) / 2).nodesAddress();
       out.println("Fetching the election from " + parent);
-      for (Path file : publicFiles()) {
-        exchange.fetch(parent, data, file);
+      try (Background<Boolean> _ = setUp.help(host, out)) {
+        for (Path file : publicFiles()) {
+          exchange.fetch(parent, data, file);
+        }
       }
       for (NodeSpec node : host.nodes()) {
         exchange.fetchFromSetUp(data, keyFile(node));
       }
     } else if (!Files.exists(election)) {
-      Path unfinished = data.resolve(plan.election() + ".part");
-      Folders.delete(unfinished);
-      Workload workload = plan.workload();
-      plan.layout()
-          .createElection(workload, workload.questionTexts(), unfinished, Progress.to(out));
-      Files.move(unfinished, election);
+      setUp.lead(election, out);
     }
   }
 

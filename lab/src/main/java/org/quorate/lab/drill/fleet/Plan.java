@@ -13,7 +13,7 @@ import org.quorate.lab.drill.workload.Workload;
  */
 public record Plan(int version, String run, String election, Workload workload, List<Host> hosts) {
 
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   public Plan {
     if (version != VERSION) {
@@ -28,7 +28,7 @@ public record Plan(int version, String run, String election, Workload workload, 
         .orElseThrow(() -> new IllegalArgumentException("the plan has no host named " + name));
   }
 
-  /** The hosts that run nodes. The first makes the election. */
+  /** The hosts that run nodes. The first leads the set-up. */
   public List<Host> nodeHosts() {
     return hosts.stream().filter(host -> !host.nodes().isEmpty()).toList();
   }

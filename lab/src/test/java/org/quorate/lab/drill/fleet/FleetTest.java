@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.fleet;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,12 +14,16 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.ElectionFolder;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.Workloads;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.Workload;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.protocol.Roll;
+import org.quorate.protocol.StandbyTable;
 
 /** The commands for separate machines, with each host a range of loopback ports and a folder. */
 @Timeout(600)
@@ -61,6 +66,9 @@ class FleetTest {
 
       assertTrue(report.ok(), TerminalReport.render(report));
       assertNotNull(report.yes());
+      assertTablesAreRight(
+          LocalElection.open(
+              dataOf(plan.plan().nodeHosts().getFirst(), folder).resolve(plan.plan().election())));
       assertEquals(report.attempts().get("first").get("receipt"), report.ballots());
       assertEquals(2, report.roles().get("voters").processes());
       assertEquals(
@@ -68,6 +76,22 @@ class FleetTest {
           report.roles().keySet());
     } finally {
       running.forEach(Background::close);
+    }
+  }
+
+  /** A wrong entry would show only for a member who needs that authority's standby slot. */
+  private static void assertTablesAreRight(LocalElection election) {
+    ElectionFolder files = election.folder();
+    for (int member = 0; member < files.definition().rollSize(); member++) {
+      byte[] key =
+          Roll.keys(files.definition(), List.of(election.credentials().credential(member)));
+      assertArrayEquals(key, files.rollKey(member));
+      for (int j = 1; j <= Workload.AUTHORITIES; j++) {
+        assertArrayEquals(
+            StandbyTable.entries(
+                files.definition(), j, election.authorityKeys(j).secrets(), member, key),
+            files.standbyEntry(j, member));
+      }
     }
   }
 

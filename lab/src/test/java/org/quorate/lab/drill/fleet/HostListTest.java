@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -11,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.workload.WorkloadFile;
 
 class HostListTest {
   private static final String COMPLETE =
@@ -25,6 +29,22 @@ class HostListTest {
         last.nodes().stream().map(NodeSpec::name).toList());
     assertEquals(List.of("a:9006"), last.nodes().get(1).shards());
     assertEquals(List.of(0, 0, 1, 2), hosts.stream().map(Host::loadShare).toList());
+  }
+
+  @Test
+  void aRangeStandsForALineWithEachNumber() {
+    List<Host> hosts = HostList.parse(COMPLETE + "v{9..10}.example:8000 load", 4);
+    assertEquals(
+        List.of("a", "b", "c", "v9.example:8000", "v10.example:8000"),
+        hosts.stream().map(Host::name).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kestrel-evening, 82", "kestrel-evening-third, 28", "thousand-machines, 1000"})
+  void eachExampleFitsItsWorkload(String name, int hosts) throws IOException {
+    int replicas = WorkloadFile.read(Path.of("../workloads", name + ".json")).replicas();
+    String list = Files.readString(Path.of("../workloads", name + ".hosts"));
+    assertEquals(hosts, HostList.parse(list, replicas).size());
   }
 
   @Test
@@ -46,6 +66,7 @@ class HostListTest {
           d;reboot load             | must start with HOST
           a load                    | needs port 7100
           d replica:5               | no replica:5
+          d{3..1} load              | runs backwards
           d worker                  | the role "worker"
           d counter:1 counter:1     | has a counter already
           """)

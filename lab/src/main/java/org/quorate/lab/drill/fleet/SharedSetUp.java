@@ -1,0 +1,199 @@
+package org.quorate.lab.drill.fleet;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.base.PendingFile;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.Parallel;
+import org.quorate.election.Progress;
+import org.quorate.election.SetUp;
+import org.quorate.group.Group;
+import org.quorate.group.Point;
+import org.quorate.lab.drill.Background;
+import org.quorate.lab.drill.Folders;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Roll;
+import org.quorate.protocol.StandbyTable;
+
+/**
+ * Makes a plan's election on many hosts at once. The first host with a node makes the keys. Each
+ * host computes a slice: the roll's and the tables' entries for a range of members. The first host
+ * joins the slices, and checks and signs as any set-up does.
+ *
+ * <p>A slice's file holds its part of each column in turn, and then the definition's hash.
+ */
+final class SharedSetUp {
+  /** The first host pays for each slice that it fetches, and more would save only seconds. */
+  private static final int MAX_SLICES = 128;
+
+  private static final int COLUMNS = Workload.AUTHORITIES + 1;
+  private static final int CHUNK_MEMBERS = 512;
+
+  private final Plan plan;
+  private final Path data;
+  private final FileSharing exchange;
+  private final List<Host> makers;
+
+  /** The election while it is unfinished, relative to any host's data folder. */
+  private final Path draft;
+
+  SharedSetUp(Plan plan, Path data, FileSharing exchange) {
+    this.plan = plan;
+    this.data = data;
+    this.exchange = exchange;
+    draft = Path.of(plan.run(), "set-up");
+    makers =
+        Stream.concat(plan.nodeHosts().stream(), plan.loadHosts().stream())
+            .distinct()
+            .limit(Math.min(MAX_SLICES, plan.workload().members()))
+            .toList();
+  }
+
+  /** The files that hosts show each other for this. */
+  List<Path> files() {
+    return Stream.concat(inputs().stream(), makers.stream().map(this::sliceFile)).toList();
+  }
+
+  /** For the first host: makes the election in this folder, which appears whole or not at all. */
+  void lead(Path election, PrintStream out) throws IOException, InterruptedException {
+    Path unfinished = data.resolve(draft);
+    Folders.delete(unfinished);
+    Workload workload = plan.workload();
+    LocalElection begun =
+        plan.layout().beginElection(workload, workload.questionTexts(), unfinished);
+    Definition definition = SetUp.readDefinition(begun.electionDir());
+    out.println("Making the roll and the tables on " + makers.size() + " hosts");
+    makeSlice(makers.getFirst());
+    MemorySegment[] slices = new MemorySegment[makers.size()];
+    try (Arena arena = Arena.ofShared()) {
+      for (int i = 0; i < slices.length; i++) {
+        slices[i] = fetchSlice(makers.get(i), definition, arena);
+      }
+      begun.finish((j, from, to) -> join(slices, definition, j, from, to), Progress.to(out));
+    }
+    Folders.delete(unfinished.resolve("slices"));
+    Files.move(unfinished, election);
+  }
+
+  /**
+   * For any other host: computes its slice once the first host shows its keys. Close it when the
+   * manifest has come, since the first host shows none if it has the election from an earlier run.
+   */
+  Background<Boolean> help(Host host, PrintStream out) {
+    return new Background<>(
+        "slice",
+        () -> {
+          if (!makers.contains(host)) {
+            return false;
+          }
+          try {
+            for (Path file : inputs()) {
+              exchange.fetchFromSetUp(data, file);
+            }
+            makeSlice(host);
+            return true;
+          } catch (IOException | RuntimeException e) {
+            out.println("Could not compute this host's part of the tables: " + e);
+            throw e;
+          }
+        });
+  }
+
+  /** In the order of fetching. The seed is written last, so the rest are whole once it is there. */
+  private List<Path> inputs() {
+    LocalElection names = LocalElection.open(draft);
+    List<Path> files = new ArrayList<>();
+    files.add(names.credentialSeedFile());
+    files.add(names.electionDir().resolve("definition"));
+    IntStream.rangeClosed(1, Workload.AUTHORITIES)
+        .forEach(j -> files.add(names.authorityKeyFile(j)));
+    return files;
+  }
+
+  private Path sliceFile(Host host) {
+    return draft.resolve("slices/" + makers.indexOf(host));
+  }
+
+  private int firstMember(int slice, Definition definition) {
+    return (int) ((long) definition.rollSize() * slice / makers.size());
+  }
+
+  private static long offset(int column, int members, int index) {
+    return ((long) column * members + index) * Point.BYTES;
+  }
+
+  private void makeSlice(Host host) throws IOException {
+    LocalElection begun = LocalElection.open(data.resolve(draft));
+    Definition definition = SetUp.readDefinition(begun.electionDir());
+    List<AuthorityKeyring> keys =
+        IntStream.range(1, COLUMNS).mapToObj(begun::authorityKeys).toList();
+    int first = firstMember(makers.indexOf(host), definition);
+    int members = firstMember(makers.indexOf(host) + 1, definition) - first;
+    Group.warmUp();
+    try (PendingFile file = PendingFile.open(data.resolve(sliceFile(host)))) {
+      Parallel.forEachChunk(
+          members,
+          CHUNK_MEMBERS,
+          (from, to) -> {
+            int[] range = IntStream.range(first + from, first + to).toArray();
+            byte[] roll = Roll.keys(definition, begun.credentials().credentials(range));
+            file.write(offset(0, members, from), roll);
+            for (int j = 1; j < COLUMNS; j++) {
+              file.write(
+                  offset(j, members, from),
+                  StandbyTable.entries(
+                      definition, j, keys.get(j - 1).secrets(), first + from, roll));
+            }
+          });
+      file.write(offset(COLUMNS, members, 0), definition.hash());
+      file.commit();
+    }
+  }
+
+  private MemorySegment fetchSlice(Host host, Definition definition, Arena arena)
+      throws IOException, InterruptedException {
+    String address = host.nodes().isEmpty() ? host.loadAddress() : host.nodesAddress();
+    try (FileChannel file = FileChannel.open(exchange.fetch(address, data, sliceFile(host)))) {
+      MemorySegment slice = file.map(MapMode.READ_ONLY, 0, file.size(), arena);
+      byte[] hash = definition.hash();
+      if (slice.asSlice(file.size() - hash.length).mismatch(MemorySegment.ofArray(hash)) >= 0) {
+        throw new IOException(
+            host.name() + " computed tables for keys from before a restart; make a new plan");
+      }
+      return slice;
+    }
+  }
+
+  private byte[] join(MemorySegment[] slices, Definition definition, int column, int from, int to) {
+    byte[] entries = new byte[(to - from) * Point.BYTES];
+    for (int i = 0; i < slices.length; i++) {
+      int first = firstMember(i, definition);
+      int next = firstMember(i + 1, definition);
+      int start = Math.max(from, first);
+      int end = Math.min(to, next);
+      if (start < end) {
+        MemorySegment.copy(
+            slices[i],
+            ValueLayout.JAVA_BYTE,
+            offset(column, next - first, start - first),
+            entries,
+            (start - from) * Point.BYTES,
+            (end - start) * Point.BYTES);
+      }
+    }
+    return entries;
+  }
+}
