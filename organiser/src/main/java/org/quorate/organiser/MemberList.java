@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.quorate.election.Progress;
+import org.quorate.organiser.xlsx.Workbook;
 import org.quorate.tlog.Sha256;
 
 /**
@@ -118,27 +119,12 @@ public record MemberList(
       throw new IllegalArgumentException(file + " is not a file. Save the list as CSV or .xlsx.");
     }
     try {
-      return SheetRows.isWorkbook(file)
-          ? sheetHeader()
+      return Workbook.isOne(file)
+          ? SheetRows.header(file, sheet, idHeading, emailHeading)
           : Header.find(CsvRows.readings(file, encoding), idHeading, emailHeading);
     } catch (IllegalArgumentException e) {
       throw naming(e);
     }
-  }
-
-  private Header sheetHeader() throws IOException {
-    List<SheetRows> all = SheetRows.sheets(file);
-    List<SheetRows> chosen =
-        all.stream()
-            .filter(
-                s -> sheet.isEmpty() ? Header.isIn(s, idHeading) : s.name().equalsIgnoreCase(sheet))
-            .toList();
-    if (chosen.size() > 1 || (chosen.isEmpty() && !sheet.isEmpty())) {
-      throw new IllegalArgumentException(
-          "the workbook has the sheets %s. Put all the members on one, and name it with --sheet."
-              .formatted(DisplayText.quoted(all.stream().map(SheetRows::name).toList())));
-    }
-    return Header.find(chosen.isEmpty() ? all : chosen, idHeading, emailHeading);
   }
 
   private IllegalArgumentException naming(IllegalArgumentException e) {

@@ -1,6 +1,7 @@
 package org.quorate.organiser;
 
 import java.util.BitSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.RowSource.Cells;
@@ -9,6 +10,9 @@ import org.quorate.organiser.RowSource.Cells;
 final class RowChecks {
   /** Longer than any membership number, UUID or e-mail address. */
   private static final int MAX_ID_CHARS = 256;
+
+  /** The rows of a sheet in the .xls and .xlsx formats. A spreadsheet drops any more. */
+  private static final Set<Long> SHEET_ROWS = Set.of(65_536L, 1_048_576L);
 
   private static final Pattern TOTAL =
       Pattern.compile("(?i)(grand |sub)?totals?(:.*| .*)?|sum:?|count:?|summe:?|gesamt:?|totaal:?");
@@ -192,6 +196,14 @@ final class RowChecks {
     oddIds.finish();
     if (last != null && isCount(last)) {
       findings.doubt(last.line(), last.about("looks like the number of members above it"));
+    }
+    if (last != null
+        && (SHEET_ROWS.contains(last.line()) || SHEET_ROWS.contains(header.row.line() + count))) {
+      findings.doubt(
+          last.line(),
+          last.about(
+              "is on the last row that a spreadsheet can hold, so the list may have been cut there."
+                  + " Export it straight to CSV"));
     }
     if (count == 0 && findings.problems.isEmpty()) {
       findings.problems.add("there is no member below the header");

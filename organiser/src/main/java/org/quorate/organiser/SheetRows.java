@@ -1,177 +1,125 @@
 package org.quorate.organiser;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
-import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.function.IOSupplier;
-import org.dhatim.fastexcel.reader.Cell;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
-import org.dhatim.fastexcel.reader.ReadingOptions;
-import org.dhatim.fastexcel.reader.Row;
-import org.dhatim.fastexcel.reader.Sheet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.quorate.election.Progress;
+import org.quorate.organiser.xlsx.Workbook;
+import org.quorate.organiser.xlsx.Workbook.Sheet;
 
-/** One sheet of an .xlsx workbook. A cell reads as the spreadsheet shows it. */
-record SheetRows(Path file, String name, List<Cells> top, List<String> otherSheets)
+/**
+ * One sheet of an .xlsx workbook.
+ *
+ * @param all the workbook's sheets that are not empty
+ */
+record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sheet> all)
     implements RowSource {
   private static final int TOP_ROWS = 1000;
-  private static final int MAX_SHEETS = 100;
 
-  /** A full sheet of a million members with a dozen columns unpacks to about 600 MiB. */
-  private static final long MAX_UNPACKED_BYTES = 1L << 30;
-
-  /** A spreadsheet shows 15 digits, and stores a few more that are noise. */
-  private static final MathContext SHOWN_DIGITS = new MathContext(15);
-
-  /** A format that pads a number with zeros, after any fixed text: 0000, or "M-"0000. */
-  private static final Pattern PADDED = Pattern.compile("(?:\"([^\"]*)\")?(0{1,40})");
-
-  private static final Pattern DATE = Pattern.compile("(?i)yy|d[-/. \\\\]+m|m[-/. \\\\]+d");
-
-  static boolean isWorkbook(Path file) throws IOException {
-    byte[] start;
-    try (InputStream in = Files.newInputStream(file)) {
-      start = in.readNBytes(8);
-    }
-    if (start.length == 8 && ReadableWorkbook.isOLE2Header(start)) {
+  /**
+   * The header on the sheet of this name. With no name it is on a visible sheet, and no other sheet
+   * may look as if it held more members.
+   */
+  static Header header(Path file, String name, String idHeading, String emailHeading)
+      throws IOException {
+    List<SheetRows> all = sheets(file);
+    List<SheetRows> allowed =
+        all.stream()
+            .filter(s -> name.isEmpty() ? !s.sheet.hidden() : s.sheet.name().equalsIgnoreCase(name))
+            .toList();
+    if (allowed.isEmpty() && !all.isEmpty()) {
       throw new IllegalArgumentException(
-          "this is an old .xls workbook, or one with a password. Save it as .xlsx without one.");
+          "the workbook has the sheets %s. Name the one with the members with --sheet."
+              .formatted(names(all.getFirst().all)));
     }
-    return start.length == 8 && ReadableWorkbook.isOOXMLZipHeader(start);
-  }
-
-  /** Every sheet that is not empty. */
-  static List<SheetRows> sheets(Path file) throws IOException {
-    requireModestSize(file);
-    List<SheetRows> sheets = new ArrayList<>();
-    try (ReadableWorkbook book = parsing(() -> open(file))) {
-      for (Sheet sheet : book.getSheets().limit(MAX_SHEETS + 1).toList()) {
-        if (sheet.getIndex() == MAX_SHEETS) {
-          throw new IllegalArgumentException("the workbook has over " + MAX_SHEETS + " sheets.");
-        }
-        List<Cells> top = new ArrayList<>();
-        read(sheet, row -> top.add(row) && top.size() < TOP_ROWS);
-        if (!top.isEmpty()) {
-          sheets.add(new SheetRows(file, String.valueOf(sheet.getName()), top, List.of()));
-        }
+    Header header = Header.find(allowed, idHeading, emailHeading);
+    Predicate<Cells> isMember = likeAMember(header);
+    for (SheetRows other : all) {
+      // A hidden sheet under other headings is a working table, and not the rest of the list.
+      List<Cells> rows = other.sheet.hidden() ? other.top.subList(0, 1) : other.top;
+      if (name.isEmpty()
+          && !other.equals(header.source)
+          && (Header.isIn(other, idHeading) || rows.stream().anyMatch(isMember))) {
+        throw new IllegalArgumentException(
+            "more than one of the sheets %s seems to hold members. Put all the members on one, and name it with --sheet."
+                .formatted(names(other.all)));
       }
     }
-    List<String> names = sheets.stream().map(SheetRows::name).toList();
-    return sheets.stream()
-        .map(
-            s ->
-                new SheetRows(
-                    file, s.name, s.top, names.stream().filter(n -> !n.equals(s.name)).toList()))
-        .toList();
+    return header;
+  }
+
+  /** A row with an address, or with something like an id where a member's row would have one. */
+  private static Predicate<Cells> likeAMember(Header header) {
+    Set<String> shapes =
+        header.source.top().stream()
+            .filter(row -> row.line() > header.row.line() && !row.get(header.id).isEmpty())
+            .map(row -> shape(row.get(header.id)))
+            .collect(Collectors.toSet());
+    int filled = header.row.filledFrom(0);
+    return row ->
+        shapes.contains(shape(row.get(header.id)))
+            || row.texts().stream()
+                .anyMatch(
+                    cell ->
+                        MailAddress.in(cell).isPresent()
+                            || (row.filledFrom(0) >= filled && shapes.contains(shape(cell))));
+  }
+
+  /** An id with a digit is like any other single word with one, whatever its format. */
+  private static String shape(String id) {
+    return id.replaceAll("\\S+", "a") + DisplayText.has(id, Character::isDigit);
+  }
+
+  private static List<SheetRows> sheets(Path file) throws IOException {
+    Workbook book = Workbook.open(file);
+    List<SheetRows> sheets = new ArrayList<>();
+    List<Sheet> filled = new ArrayList<>();
+    for (Sheet sheet : book.sheets()) {
+      List<Cells> top = new ArrayList<>();
+      read(book, sheet, row -> top.add(row) && top.size() < TOP_ROWS);
+      if (!top.isEmpty()) {
+        filled.add(sheet);
+        sheets.add(new SheetRows(file, book, sheet, top, filled));
+      }
+    }
+    return sheets;
+  }
+
+  private static void read(Workbook book, Sheet sheet, Visitor visitor) throws IOException {
+    book.read(
+        sheet,
+        (line, texts, hidden) -> {
+          Cells row = new Cells(line, texts, hidden);
+          return row.filledFrom(0) == 0 || visitor.visit(row);
+        });
   }
 
   @Override
   public void readBelow(long line, Progress.Task task, Visitor visitor) throws IOException {
-    try (ReadableWorkbook book = parsing(() -> open(file))) {
-      read(
-          parsing(() -> book.findSheet(name).orElseThrow()),
-          row -> row.line() <= line || visitor.visit(row));
-    }
+    read(book, sheet, row -> row.line() <= line || visitor.visit(row));
     task.advance(Files.size(file));
   }
 
   @Override
   public void warn(Consumer<String> warnings) {
-    if (!otherSheets.isEmpty()) {
+    if (all.size() > 1) {
       warnings.accept(
           "only the sheet %s was read, and not %s"
-              .formatted(DisplayText.quoted(name), DisplayText.quoted(otherSheets)));
+              .formatted(
+                  names(List.of(sheet)),
+                  names(all.stream().filter(s -> !s.equals(sheet)).toList())));
     }
   }
 
-  private static ReadableWorkbook open(Path file) throws IOException {
-    return new ReadableWorkbook(file.toFile(), new ReadingOptions(true, false));
-  }
-
-  private static void read(Sheet sheet, Visitor visitor) throws IOException {
-    try (Stream<Row> stream = parsing(sheet::openStream)) {
-      Iterator<Row> rows = stream.iterator();
-      while (parsing(rows::hasNext)) {
-        Cells row = parsing(() -> cells(rows.next()));
-        if (row.filledFrom(0) > 0 && !visitor.visit(row)) {
-          return;
-        }
-      }
-    }
-  }
-
-  private static Cells cells(Row row) {
-    return new Cells(row.getRowNum(), row.stream().map(SheetRows::text).toList(), row.isHidden());
-  }
-
-  private static String text(@Nullable Cell cell) {
-    if (cell == null) {
-      return "";
-    }
-    if (!(cell.getValue() instanceof BigDecimal stored)) {
-      return cell.getText();
-    }
-    BigDecimal number = stored.round(SHOWN_DIGITS).stripTrailingZeros();
-    if (Math.abs(number.scale()) > 30 || number.precision() - number.scale() > 15) {
-      // Longer numbers have lost digits, and the exponent gets them a warning.
-      return String.format(Locale.ROOT, "%.14E", number.doubleValue());
-    }
-    String format = Objects.requireNonNullElse(cell.getDataFormatString(), "");
-    var padded = PADDED.matcher(format);
-    if (padded.matches() && number.scale() <= 0 && number.signum() >= 0) {
-      String digits = number.toPlainString();
-      return Objects.requireNonNullElse(padded.group(1), "")
-          + "0".repeat(Math.max(0, padded.group(2).length() - digits.length()))
-          + digits;
-    }
-    boolean date = cell.getFormula() == null && DATE.matcher(format).find();
-    return date ? cell.asDate().toLocalDate().toString() : number.toPlainString();
-  }
-
-  /** Unpacks every part once, since the sizes that an archive declares may be false. */
-  private static void requireModestSize(Path file) throws IOException {
-    long left = MAX_UNPACKED_BYTES;
-    try (ZipFile zip = parsing(() -> new ZipFile(file.toFile()))) {
-      for (ZipEntry entry : Collections.list(zip.entries())) {
-        long room = left;
-        left -=
-            parsing(
-                () -> {
-                  try (InputStream part = zip.getInputStream(entry)) {
-                    return IOUtils.skip(part, room + 1);
-                  }
-                });
-        if (left < 0) {
-          throw new IllegalArgumentException(
-              "the workbook unpacks to over 1 GiB. Save the list as CSV UTF-8.");
-        }
-      }
-    }
-  }
-
-  /** The library reports a damaged file with exceptions of many kinds. */
-  private static <T> T parsing(IOSupplier<T> step) {
-    try {
-      return step.get();
-    } catch (IOException | RuntimeException e) {
-      throw new IllegalArgumentException(
-          "this is not a whole .xlsx workbook. Save the list again as .xlsx or as CSV UTF-8.", e);
-    }
+  private static String names(List<Sheet> sheets) {
+    return sheets.stream()
+        .map(s -> DisplayText.quoted(s.name()) + (s.hidden() ? " (hidden)" : ""))
+        .collect(Collectors.joining(", "));
   }
 }
