@@ -31,7 +31,7 @@ public final class ClientScope implements Network {
     lanes = loops.stream().map(loop -> new Lane(loop, new ConcurrentHashMap<>())).toList();
   }
 
-  /** How many TLS connections it has made. */
+  /** How many connections it has begun, those that failed included. */
   public int connectionsMade() {
     return made.get();
   }
@@ -84,17 +84,18 @@ public final class ClientScope implements Network {
     return network.listen(options, handler);
   }
 
-  void dial(
+  Cancel dial(
       EventLoop loop, Endpoint to, Consumer<Channel> connected, Consumer<Unreachable> failed) {
-    dialer.dial(
-        loop,
-        to,
-        oneOfMany,
-        channel -> {
-          made.incrementAndGet();
-          connected.accept(channel);
-        },
-        failed);
+    made.incrementAndGet();
+    return dialer.dial(loop, to, oneOfMany, connected, failed);
+  }
+
+  boolean hasKey() {
+    return dialer.hasKey();
+  }
+
+  boolean isOneOfMany() {
+    return oneOfMany;
   }
 
   boolean isClosed() {

@@ -60,6 +60,10 @@ final class ConnectionLimit {
     return most;
   }
 
+  boolean isShort() {
+    return open.get() * 10L >= most * 9;
+  }
+
   double fill() {
     return (double) open.get() / most;
   }

@@ -63,18 +63,18 @@ final class Dialer {
   }
 
   /**
-   * Gives a channel whose handshake is done, or why the last address failed, on the loop.
+   * Gives a channel whose handshake is done, or why the last address failed. That is on the loop,
+   * after this has returned, and never once the attempt has been cancelled there.
    *
-   * @param spread whether the caller is one of a crowd. Its source address then varies on loopback,
-   *     where one has too few ports, and it leaves the process some files
+   * @param inCrowd whether the caller is one of many members in this process
    */
-  void dial(
+  Cancel dial(
       EventLoop loop,
       Endpoint to,
-      boolean spread,
+      boolean inCrowd,
       Consumer<Channel> made,
       Consumer<Unreachable> failed) {
-    Attempt attempt = new Attempt(loop, to, spread, made, failed);
+    Attempt attempt = new Attempt(loop, to, inCrowd, made, failed);
     try {
       var address = Addresses.parse(to.address());
       InetAddress literal = address.literal();
@@ -86,26 +86,37 @@ final class Dialer {
     } catch (RuntimeException e) {
       attempt.fail(e);
     }
+    return attempt;
   }
 
-  private final class Attempt {
+  private final class Attempt implements Cancel {
     private final EventLoop loop;
     private final Endpoint to;
-    private final boolean spread;
+    private final boolean inCrowd;
     private final Consumer<Channel> made;
     private final Consumer<Unreachable> failed;
+    private @Nullable Channel socket;
+    private boolean cancelled;
 
     Attempt(
         EventLoop loop,
         Endpoint to,
-        boolean spread,
+        boolean inCrowd,
         Consumer<Channel> made,
         Consumer<Unreachable> failed) {
       this.loop = loop;
       this.to = to;
-      this.spread = spread;
+      this.inCrowd = inCrowd;
       this.made = made;
       this.failed = failed;
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      if (socket != null) {
+        EventLoops.cut(socket);
+      }
     }
 
     void resolve(Addresses.HostAndPort address) {
@@ -122,6 +133,9 @@ final class Dialer {
     }
 
     void connect(List<InetAddress> addresses, int port) {
+      if (cancelled) {
+        return;
+      }
       InetAddress address = addresses.getFirst();
       Consumer<Throwable> next =
           failure -> {
@@ -131,7 +145,8 @@ final class Dialer {
               fail(failure);
             }
           };
-      if (spread && !crowd.tryOpen()) {
+      // A crowd leaves the process some files.
+      if (inCrowd && !crowd.tryOpen()) {
         fail(new IOException("Too many open files"));
         return;
       }
@@ -139,7 +154,7 @@ final class Dialer {
       try {
         channel = EventLoops.newSocket();
       } catch (ChannelException e) {
-        if (spread) {
+        if (inCrowd) {
           crowd.closed();
         }
         fail(e);
@@ -147,7 +162,8 @@ final class Dialer {
       }
       channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
       var _ = loop.register(channel);
-      if (spread) {
+      socket = channel;
+      if (inCrowd) {
         var _ = channel.closeFuture().addListener(_ -> crowd.closed());
       }
       channel
@@ -163,8 +179,9 @@ final class Dialer {
               });
     }
 
+    /** One loopback address has too few ports for a crowd, so its members take turns at many. */
     private @Nullable InetSocketAddress source(Channel channel, InetAddress address) {
-      if (!spread
+      if (!inCrowd
           || !EventLoops.EPOLL
           || !(address instanceof Inet4Address)
           || !address.isLoopbackAddress()) {
@@ -202,7 +219,13 @@ final class Dialer {
       if (failure.local() && shortages.getAndIncrement() == 0) {
         LOG.warn("this process has run out of files or ports: {}", failure.getMessage());
       }
-      failed.accept(failure);
+      EventLoops.run(
+          loop,
+          () -> {
+            if (!cancelled) {
+              failed.accept(failure);
+            }
+          });
     }
   }
 

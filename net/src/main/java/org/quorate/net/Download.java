@@ -94,7 +94,7 @@ final class Download {
   }
 
   private void start(Response head) {
-    exchange.writeHead(head, end - at);
+    exchange.beginAnswer(head, end - at);
     connection.streaming(1);
     connection.account.hold(held);
     next();

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request at a server: it is read within its limits, handed to the handler and answered. The
- * two versions of HTTP supply the writing. All but {@link #reply} is confined to the connection's
- * loop.
+ * two versions of HTTP supply the writing. All but {@link #reply} and {@link #beat} is confined to
+ * the connection's loop.
  */
 abstract class Exchange {
   /** A body must arrive whole this soon after its headers. */
@@ -19,6 +19,15 @@ abstract class Exchange {
 
   /** Time for a loop that has stood still to read what waits in its sockets. */
   private static final Duration CATCH_UP = Duration.ofMillis(20);
+
+  /** The length of a body that begins with a beat. */
+  static final long UNKNOWN_LENGTH = -1;
+
+  /** A client with this many beats still to take is not reading, and further ones are dropped. */
+  private static final int MAX_UNSENT_BEATS = 16;
+
+  /** What each of those counts for. */
+  private static final int BEAT_BYTES = 512;
 
   final ServerConnection connection;
   private final Exchanges port;
@@ -31,6 +40,12 @@ abstract class Exchange {
   private long heldForRequest;
   private boolean arriving;
   private boolean closed;
+
+  /** Set from when the handler has the request until its answer is written. */
+  private @Nullable Hold awaited;
+
+  private boolean beaten;
+  private int unsentBeats;
 
   Exchange(ServerConnection connection, String method, String target, @Nullable String range) {
     this.connection = connection;
@@ -129,8 +144,45 @@ abstract class Exchange {
     Body read = requestOver();
     if (read != null && !account.closed()) {
       Map<String, String> headers = range == null ? Map.of() : Map.of("range", range);
+      Hold hold = new Hold(this::beat);
+      awaited = hold;
       port.handle(
-          new Request(method, path, read.bytes(), headers, connection.caller()), this::reply);
+          new Request(method, path, read.bytes(), headers, connection.caller(), null, hold),
+          this::reply);
+    }
+  }
+
+  private void beat(byte[] message) {
+    byte[] framed = HeldAnswer.beat(message);
+    onLoop(() -> writeBeat(framed));
+  }
+
+  private void writeBeat(byte[] framed) {
+    if (awaited == null || isClosed() || unsentBeats == MAX_UNSENT_BEATS || method.equals("HEAD")) {
+      return;
+    }
+    if (!beaten) {
+      beaten = true;
+      writeHead(HeldAnswer.OPENING, UNKNOWN_LENGTH);
+    }
+    unsentBeats++;
+    account.hold(BEAT_BYTES);
+    writeBody(Unpooled.wrappedBuffer(framed), false)
+        .addListener(
+            _ -> {
+              unsentBeats--;
+              account.release(BEAT_BYTES);
+              connection.touch();
+            });
+    connection.flushSoon();
+  }
+
+  private void onLoop(Runnable task) {
+    EventLoop loop = connection.channel.eventLoop();
+    if (loop.inEventLoop()) {
+      task.run();
+    } else {
+      EventLoops.run(loop, task);
     }
   }
 
@@ -141,6 +193,11 @@ abstract class Exchange {
       requestOver();
       connection.open--;
       connection.touch();
+      Hold hold = awaited;
+      // Later, since what the handler does then may write to streams that are closing too.
+      if (hold != null && !EventLoops.run(connection.channel.eventLoop(), hold::leave)) {
+        hold.leave();
+      }
     }
   }
 
@@ -162,15 +219,14 @@ abstract class Exchange {
       port.leaving.addAndGet(large);
       account.hold(large);
     }
-    EventLoop loop = connection.channel.eventLoop();
-    if (loop.inEventLoop()) {
-      write(response, large);
-    } else {
-      EventLoops.run(loop, () -> write(response, large));
-    }
+    onLoop(() -> write(response, large));
   }
 
   private void write(Response response, int large) {
+    awaited = null;
+    if (response.closes()) {
+      connection.dismissAfter(this);
+    }
     if (isClosed() || method.equals("HEAD")) {
       releaseLarge(large);
       writeWhole(new Response(response.status(), response.type(), new byte[0], response.headers()));
@@ -188,10 +244,19 @@ abstract class Exchange {
     account.release(bytes);
   }
 
+  /** Writes the status and the headers: into the body, if beats have gone ahead. */
+  void beginAnswer(Response response, long length) {
+    if (beaten) {
+      var _ = writeBody(Unpooled.wrappedBuffer(HeldAnswer.head(response)), false);
+    } else {
+      writeHead(response, length);
+    }
+  }
+
   void writeWhole(Response response) {
     if (!isClosed()) {
       int held = Exchanges.STREAM_BYTES + response.body().length;
-      writeHead(response, response.body().length);
+      beginAnswer(response, response.body().length);
       account.hold(held);
       writeBody(Unpooled.wrappedBuffer(response.body()), true)
           .addListener(_ -> account.release(held));

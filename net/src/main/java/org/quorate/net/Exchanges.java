@@ -33,12 +33,11 @@ final class Exchanges {
 
   static final Duration RETRY = Duration.ofMillis(200);
 
-  private static final String ALLOW_ORIGIN = "access-control-allow-origin";
   private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
   private static final Response PREFLIGHT =
       Response.bytes(204, new byte[0])
           .withHeader("access-control-allow-methods", "GET, POST")
-          .withHeader("access-control-allow-headers", "content-type, range")
+          .withHeader("access-control-allow-headers", "content-type, range, shared")
           .withHeader("access-control-max-age", "7200");
 
   final ListenOptions options;
@@ -87,20 +86,9 @@ final class Exchanges {
 
   /** Gives each header of a response but its length. */
   void headers(Response response, BiConsumer<String, String> header) {
-    header.accept("content-type", response.type());
-    response
-        .headers()
-        .forEach(
-            (name, value) -> {
-              // A response that was itself received has these among its headers.
-              if (!name.equals("content-type")
-                  && !name.equals("content-length")
-                  && !ALLOW_ORIGIN.equals(name)) {
-                header.accept(name, value);
-              }
-            });
+    response.forEachHeader(header);
     if (options.peers() == null) {
-      header.accept(ALLOW_ORIGIN, "*");
+      header.accept(Response.ALLOW_ORIGIN, "*");
       if (response.status() != 200 || !response.headers().isEmpty()) {
         header.accept("access-control-expose-headers", "*");
       }

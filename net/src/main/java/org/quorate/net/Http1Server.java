@@ -70,6 +70,7 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
       return;
     }
     closing = !HttpUtil.isKeepAlive(request);
+    connection.noteShared(request.headers().get(Request.SHARED));
     current = new Stream(request);
     current.expectBody();
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -96,7 +97,16 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
     var _ = channel.close();
   }
 
+  @Override
+  public void goAwayAfterAnswer() {
+    closing = true;
+    if (current == null) {
+      goAway();
+    }
+  }
+
   private final class Stream extends Exchange {
+    private final boolean takesChunks;
     boolean arrived;
     private boolean answered;
 
@@ -106,6 +116,7 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
           request.method().name(),
           request.uri(),
           request.headers().get("range"));
+      takesChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     }
 
     @Override
@@ -114,7 +125,14 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
           new DefaultHttpResponse(
               HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
       connection.exchanges().headers(response, head.headers()::add);
-      HttpUtil.setContentLength(head, length);
+      if (length != UNKNOWN_LENGTH) {
+        HttpUtil.setContentLength(head, length);
+      } else if (takesChunks) {
+        HttpUtil.setTransferEncodingChunked(head, true);
+      } else {
+        closing = true;
+      }
+      closing |= response.closes() && connection.isOneMembers();
       HttpUtil.setKeepAlive(head, !closing);
       var _ = channel.write(head);
     }

@@ -21,15 +21,19 @@ final class Http2Client extends Http2EventAdapter {
 
   final Channel channel;
   private final Link link;
-  private final Http2Codec codec = Http2Codec.create(false, this);
+  private final Http2Codec codec = Http2Codec.ofClient(this);
   private final Http2Connection.PropertyKey key = codec.connection().newKey();
   private final ChannelHandlerContext context;
   private boolean flushing;
   private boolean retired;
 
+  /** Whether it is a node's or a booth's, and so is kept after a request is given up. */
+  private boolean standing;
+
   Http2Client(Link link, Channel channel) {
     this.link = link;
     this.channel = channel;
+    standing = link.hasKey();
     codec.connection().addListener(this);
     context = channel.pipeline().addLast("h2", codec).context(codec);
   }
@@ -38,8 +42,14 @@ final class Http2Client extends Http2EventAdapter {
     return codec.heardAt;
   }
 
+  /** If not, the next request's time-out closes it, and no ping need find out that it is dead. */
+  boolean outlivesTimeOuts() {
+    return standing || codec.connection().numActiveStreams() > 0;
+  }
+
   void send(Call call) {
     Request request = call.request;
+    standing |= request.headers().containsKey(Request.SHARED);
     Http2Headers headers = new DefaultHttp2Headers(false, 2);
     headers
         .method(request.method())
@@ -87,8 +97,14 @@ final class Http2Client extends Http2EventAdapter {
     flushSoon();
   }
 
-  /** Later, since the stream may be in the middle of its own frame, or be closing. */
+  /**
+   * Resets the stream later, since it may be in the middle of its own frame, or be closing. The
+   * server would close a member's connection after its only stream, so no request is put on it.
+   */
   void cancel(int id) {
+    if (!standing && codec.connection().numActiveStreams() == 1) {
+      retire();
+    }
     EventLoops.run(
         link.loop,
         () -> {
@@ -152,14 +168,17 @@ final class Http2Client extends Http2EventAdapter {
     return length + padding;
   }
 
-  /** The server has not seen the requests after that one, so they go out on a new connection. */
+  /**
+   * The server has not seen the requests after that one, so they go out on a new connection, unless
+   * this one was made for them.
+   */
   @Override
   public void onGoAwayRead(ChannelHandlerContext unused, int lastSeen, long error, ByteBuf debug) {
     retire();
     for (Call call : codec.<Call>attached(key)) {
-      if (call.stream > lastSeen && !call.returned && !call.ended()) {
+      if (call.stream > lastSeen && !call.waited && !call.ended()) {
         codec.connection().stream(call.stream).removeProperty(key);
-        call.returned = true;
+        call.waited = true;
         call.connection = null;
         link.dispatch(call);
       }

@@ -34,8 +34,16 @@ final class Http2Codec extends Http2ConnectionHandler {
     super(decoder, encoder, settings, true, false);
   }
 
-  static Http2Codec create(boolean server, Http2FrameListener listener) {
-    return new Builder().create(server, listener);
+  static Http2Codec ofClient(Http2FrameListener listener) {
+    return new Builder().create(false, listener, 0);
+  }
+
+  /**
+   * A booth cancels all its voters' streams when this server has been paused, so a stranger may
+   * reset that many a second. A peer may reset any number.
+   */
+  static Http2Codec ofServer(Http2FrameListener listener, boolean toPeer) {
+    return new Builder().create(true, listener, toPeer ? 0 : MAX_STREAMS);
   }
 
   /** What is attached to the open streams under that key. */
@@ -59,7 +67,7 @@ final class Http2Codec extends Http2ConnectionHandler {
 
   private static final class Builder
       extends AbstractHttp2ConnectionHandlerBuilder<Http2Codec, Builder> {
-    Http2Codec create(boolean server, Http2FrameListener listener) {
+    Http2Codec create(boolean server, Http2FrameListener listener, int resetsPerSecond) {
       Http2Connection connection = new DefaultHttp2Connection(server);
       connection
           .remote()
@@ -72,9 +80,8 @@ final class Http2Codec extends Http2ConnectionHandler {
               server ? settings.maxConcurrentStreams(MAX_STREAMS) : settings.pushEnabled(false))
           .frameListener(listener)
           .gracefulShutdownTimeoutMillis(0)
-          // A booth cancels all its voters' streams when this server has been paused.
-          .decoderEnforceMaxRstFramesPerWindow(server ? MAX_STREAMS : 0, 1)
-          .encoderEnforceMaxRstFramesPerWindow(server ? MAX_STREAMS : 0, 1)
+          .decoderEnforceMaxRstFramesPerWindow(resetsPerSecond, 1)
+          .encoderEnforceMaxRstFramesPerWindow(resetsPerSecond, 1)
           .encoderEnforceMaxQueuedControlFrames(2 * MAX_STREAMS)
           .build();
     }

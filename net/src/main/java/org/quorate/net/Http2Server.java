@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 /** The server's side of an HTTP/2 connection: each stream is an {@link Exchange}. */
 final class Http2Server extends Http2EventAdapter implements ServerConnection.Protocol {
   private final ServerConnection connection;
-  private final Http2Codec codec = Http2Codec.create(true, this);
-  private final Http2Connection.PropertyKey key = codec.connection().newKey();
+  private final Http2Codec codec;
+  private final Http2Connection.PropertyKey key;
   private final ChannelHandlerContext context;
   private @Nullable OneWay oneWay;
 
   private Http2Server(ChannelHandlerContext last, ServerConnection connection) {
     this.connection = connection;
+    codec = Http2Codec.ofServer(this, connection.isPeer());
+    key = codec.connection().newKey();
     codec.connection().addListener(this);
     context = last.pipeline().addBefore(last.name(), "h2", codec).context(codec);
   }
@@ -53,6 +55,7 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
       if (headers.method() == null || headers.path() == null) {
         throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "no method or no path");
       }
+      connection.noteShared(headers.get(Request.SHARED));
       exchange = new Stream(id, headers);
       stream.setProperty(key, exchange);
       if (!last) {
@@ -83,6 +86,15 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
         oneWay = new OneWay(connection);
       }
       oneWay.read(payload, flags);
+    }
+  }
+
+  /** A browser keeps its socket after it has given up a request. */
+  @Override
+  public void onRstStreamRead(ChannelHandlerContext unused, int id, long error) {
+    Exchange exchange = codec.connection().stream(id).getProperty(key);
+    if (exchange != null) {
+      connection.dismissAfter(exchange);
     }
   }
 

@@ -13,11 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.Futures;
 
 /** One event loop's connection to one server, made again when lost. Its state is that loop's. */
 final class Link {
-  /** After a failed attempt to connect, requests fail at once for this long. */
+  /**
+   * After a failed attempt to connect, requests fail at once for this long. A member's own scope
+   * has no such pause, as she paces her connections herself.
+   */
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
   /** A connection that has been silent for this long is pinged, by the next request. */
@@ -51,7 +53,7 @@ final class Link {
   private @Nullable Http2Client current;
   private @Nullable Unreachable refusal;
   private long refusedAt;
-  private boolean connecting;
+  private @Nullable Cancel connecting;
   private boolean pinging;
 
   Link(ClientScope scope, EventLoop loop, Endpoint to) {
@@ -77,22 +79,33 @@ final class Link {
   }
 
   private void start(Call call) {
-    if (call.request.patient()) {
-      patient.add(call);
-      Futures.then(
-          call.result,
-          (_, _) -> {
-            if (call.result.isCancelled()) {
-              EventLoops.run(loop, () -> call.fail("it was cancelled", false));
-            }
-          });
-    }
-    call.watchTime();
-    if (call.result.isDone()) {
-      call.fail("it was cancelled", false);
-    } else {
+    if (call.start()) {
+      if (call.request.patient()) {
+        patient.add(call);
+      }
       dispatch(call);
     }
+  }
+
+  /** Ends a call whose sender has gone, and a connection that was being made for it alone. */
+  void left(Call call) {
+    boolean alone = unsent.size() == 1 && unsent.contains(call);
+    // A node's link is wanted again soon, so that one is finished.
+    if (alone && !scope.hasKey()) {
+      stopConnecting();
+    }
+    call.fail(Call.LEFT, false);
+  }
+
+  private void stopConnecting() {
+    if (connecting != null) {
+      connecting.cancel();
+      connecting = null;
+    }
+  }
+
+  boolean hasKey() {
+    return scope.hasKey();
   }
 
   void dispatch(Call call) {
@@ -100,6 +113,7 @@ final class Link {
     if (open != null) {
       open.send(call);
     } else {
+      call.waited = true;
       unsent.add(call);
       connect();
     }
@@ -149,7 +163,10 @@ final class Link {
 
   private @Nullable Http2Client usable() {
     Http2Client open = current;
-    if (open != null && !pinging && System.nanoTime() - open.heardAt() > QUIET.toNanos()) {
+    if (open != null
+        && !pinging
+        && open.outlivesTimeOuts()
+        && System.nanoTime() - open.heardAt() > QUIET.toNanos()) {
       ping(open);
     }
     return open;
@@ -176,14 +193,13 @@ final class Link {
       failUnsent(closed());
     } else if (refusal != null && System.nanoTime() - refusedAt < RECONNECT_PAUSE.toNanos()) {
       failUnsent(refusal);
-    } else if (current == null && !connecting) {
-      connecting = true;
-      scope.dial(loop, to, this::connected, this::refused);
+    } else if (current == null && connecting == null) {
+      connecting = scope.dial(loop, to, this::connected, this::refused);
     }
   }
 
   private void connected(Channel channel) {
-    connecting = false;
+    connecting = null;
     if (scope.isClosed()) {
       EventLoops.cut(channel);
       return;
@@ -205,8 +221,8 @@ final class Link {
   }
 
   private void refused(Unreachable failure) {
-    connecting = false;
-    refusal = failure;
+    connecting = null;
+    refusal = scope.isOneOfMany() ? null : failure;
     refusedAt = System.nanoTime();
     failUnsent(failure);
   }
@@ -230,6 +246,7 @@ final class Link {
 
   /** Call it on the loop, once the scope is closed. */
   void close() {
+    stopConnecting();
     failUnsent(closed());
     for (Http2Client open : List.copyOf(connections)) {
       open.flush();

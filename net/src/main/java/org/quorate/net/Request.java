@@ -18,6 +18,9 @@ public record Request(
     Caller caller,
     @Nullable IntConsumer progress,
     Hold hold) {
+  /** With the value 1, it tells a server to keep the connection, which serves many members. */
+  public static final String SHARED = "shared";
+
   private static final byte[] EMPTY = new byte[0];
 
   public Request(

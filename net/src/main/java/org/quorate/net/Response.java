@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 
@@ -24,7 +26,14 @@ public record Response(
   /** Retry-After counts whole seconds, which is too coarse for shedding load. */
   static final String RETRY_AFTER_MS = "retry-after-ms";
 
+  static final String ALLOW_ORIGIN = "access-control-allow-origin";
+
   private static final String QUEUE = "queue";
+  private static final String CONNECTION = "connection";
+
+  /** The transport sets these itself. A response that was received has some among its headers. */
+  private static final Set<String> NOT_PASSED_ON =
+      Set.of("content-type", "content-length", ALLOW_ORIGIN, CONNECTION);
 
   public Response(int status, String type, byte[] body, Map<String, String> headers) {
     this(status, type, body, headers, null);
@@ -73,7 +82,22 @@ public record Response(
 
   /** Has a stranger's connection closed after this answer, unless it carries other requests. */
   public Response thenClose() {
-    return withHeader("connection", "close");
+    return withHeader(CONNECTION, "close");
+  }
+
+  boolean closes() {
+    return "close".equals(headers.get(CONNECTION));
+  }
+
+  /** Gives its type, and the headers that are meant for the client. */
+  void forEachHeader(BiConsumer<String, String> header) {
+    header.accept("content-type", type);
+    headers.forEach(
+        (name, value) -> {
+          if (!NOT_PASSED_ON.contains(name)) {
+            header.accept(name, value);
+          }
+        });
   }
 
   public Response withHeader(String name, String value) {

@@ -40,6 +40,11 @@ final class ServerConnection {
 
     /** Says that no more requests will be taken, in a way that lets the client send them again. */
     void goAway();
+
+    /** As {@link #goAway}, but lets the answer that is under way end first. */
+    default void goAwayAfterAnswer() {
+      goAway();
+    }
   }
 
   final Channel channel;
@@ -51,6 +56,11 @@ final class ServerConnection {
   private boolean used;
   private boolean leaving;
   private boolean flushing;
+  private boolean shared;
+
+  /** The request whose end closes the connection, if it is the only one at the next flush. */
+  private @Nullable Exchange last;
+
   private long activeAt = System.nanoTime();
   private long wroteAt;
 
@@ -76,6 +86,31 @@ final class ServerConnection {
 
   Caller caller() {
     return caller;
+  }
+
+  boolean isPeer() {
+    return peer;
+  }
+
+  /** Takes a request's header {@code shared}. */
+  void noteShared(@Nullable CharSequence value) {
+    shared |= value != null && "1".contentEquals(value);
+  }
+
+  /** False for a booth's connection and for a node's, which stay open for what comes next. */
+  boolean isOneMembers() {
+    return !shared && caller.pin() == null;
+  }
+
+  /**
+   * Closes a lone member's connection after that request. It decides at the flush, by when any
+   * requests that came in the same packet have been read.
+   */
+  void dismissAfter(Exchange exchange) {
+    if (isOneMembers()) {
+      last = exchange;
+      flushSoon();
+    }
   }
 
   int maxBodyBytes() {
@@ -116,6 +151,11 @@ final class ServerConnection {
 
   private void flush() {
     flushing = false;
+    if (last != null && open == (last.isClosed() ? 0 : 1) && !leaving && protocol != null) {
+      leaving = true;
+      protocol.goAwayAfterAnswer();
+    }
+    last = null;
     channel.flush();
   }
 
@@ -125,7 +165,7 @@ final class ServerConnection {
     if (arriving > 0 && protocol != null) {
       protocol.forEachExchange(exchange -> exchange.expire(now));
     }
-    if (leaving
+    if ((leaving && open == 0)
         ? silent > LEAVING.toNanos()
         : (!used && silent > FIRST_REQUEST.toNanos())
             || silent > LONGEST_SILENCE.toNanos()

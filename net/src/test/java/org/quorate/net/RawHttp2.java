@@ -16,6 +16,7 @@ import javax.net.ssl.TrustManager;
  */
 final class RawHttp2 implements AutoCloseable {
   static final int HEADERS = 1;
+  static final int RESET = 3;
   static final int GOAWAY = 7;
 
   /** POST, https, / and an authority, from HPACK's static table. */

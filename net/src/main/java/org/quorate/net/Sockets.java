@@ -1,0 +1,16 @@
+package org.quorate.net;
+
+/** How much room this process has for strangers' connections, on all its public ports. */
+public final class Sockets {
+  private Sockets() {}
+
+  /** The most strangers' connections that it takes. */
+  public static int limit() {
+    return (int) ConnectionLimit.PUBLIC.most();
+  }
+
+  /** True from nine tenths of the limit. */
+  public static boolean areShort() {
+    return ConnectionLimit.PUBLIC.isShort();
+  }
+}
