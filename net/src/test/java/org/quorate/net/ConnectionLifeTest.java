@@ -342,7 +342,7 @@ class ConnectionLifeTest {
         assertEquals(version, echo.version());
         assertEquals("*", echo.headers().firstValue("access-control-allow-origin").orElseThrow());
         assertEquals(200_000, http.send(request(root + "roll").build(), text).body().length());
-        assertEquals(404, http.send(request(root).HEAD().build(), text).statusCode());
+        assertEquals(200, http.send(request(root).HEAD().build(), text).statusCode());
         assertEquals(
             413,
             http.send(request(root).POST(BodyPublishers.ofString("x".repeat(1001))).build(), text)

@@ -108,7 +108,7 @@ class HttpNetworkTest {
   }
 
   @Test
-  void manyTimeOutsDoNotCostTheConnection() {
+  void manyTimeOutsDoNotCostABoothItsConnection() {
     Endpoint to =
         serve(
             new Routes()
@@ -117,7 +117,8 @@ class HttpNetworkTest {
                     "/who",
                     request -> Response.text(200, "" + request.caller().connection()).now()));
     try (Network one = client.withOwnConnections()) {
-      String before = one.send(to, Request.get("/who"), PATIENT).join().text();
+      Request first = Request.get("/who").withHeader(Request.SHARED, "1");
+      String before = one.send(to, first, PATIENT).join().text();
       IntStream.range(0, 2000)
           .mapToObj(_ -> one.send(to, Request.get("/never"), Duration.ofMillis(200)))
           .toList()

@@ -262,7 +262,8 @@ public final class Directory extends ForwardingNetwork {
                 result.complete(response);
               }
             });
-
+    // If the caller cancels, so that the server is told. Otherwise it is over already.
+    Futures.then(result, (_, _) -> sent.cancel(false));
     return result;
   }
 

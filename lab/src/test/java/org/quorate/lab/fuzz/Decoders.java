@@ -3,6 +3,7 @@ package org.quorate.lab.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,6 +38,9 @@ import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.LocalAuthority;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.net.HeldAnswer;
+import org.quorate.net.Hold;
+import org.quorate.net.Response;
 import org.quorate.organiser.ElectionFile;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.AnswerText;
@@ -143,6 +148,7 @@ final class Decoders {
     board();
     targets.addAll(FileDecoders.targets(manifest, noise(32)));
     questions();
+    transport();
   }
 
   static Target named(String name) {
@@ -490,6 +496,24 @@ final class Decoders {
                 text(input),
                 (role, n) -> cards.get(role.equals("replica") ? 2 : n % 2),
                 new byte[32]));
+  }
+
+  private void transport() {
+    byte[] head = HeldAnswer.head(Response.text(409, "").withHeader("notices", "ab"));
+    add(
+        "held-answer",
+        ByteBuffer.allocate(6 + head.length).put(HeldAnswer.beat(noise(5))).put(head).array(),
+        input -> {
+          HeldAnswer.Head whole = new HeldAnswer(_ -> {}).read(ByteBuffer.wrap(input));
+          HeldAnswer reader = new HeldAnswer(new Hold()::beat);
+          HeldAnswer.Head pieced = null;
+          for (int at = 0; at < input.length && pieced == null; at++) {
+            pieced = reader.read(ByteBuffer.wrap(input, at, 1));
+          }
+          if (!Objects.equals(whole, pieced)) {
+            throw new AssertionError("a held answer reads differently in pieces");
+          }
+        });
   }
 
   private byte[] noise(int length) {

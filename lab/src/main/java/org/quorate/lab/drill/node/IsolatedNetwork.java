@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
+import org.quorate.net.Hold;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
 import org.quorate.net.Network;
@@ -21,7 +22,7 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
         request ->
             cut.getAsBoolean()
                 ? Meddler.silence()
-                : node.handle(request)
+                : node.handle(mutedWhileCut(request))
                     .thenCompose(reply -> cut.getAsBoolean() ? Meddler.silence() : reply.now()));
   }
 
@@ -31,12 +32,24 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
       return Meddler.lost(wire, timeout);
     }
     long due = System.nanoTime() + timeout.toNanos();
-    return wire.send(to, request, timeout)
+    return wire.send(to, mutedWhileCut(request), timeout)
         .thenCompose(
             reply ->
                 cut.getAsBoolean()
                     ? Meddler.lost(wire, Duration.ofNanos(Math.max(0, due - System.nanoTime())))
                     : reply.now());
+  }
+
+  private Request mutedWhileCut(Request request) {
+    Hold muted =
+        new Hold(
+            beat -> {
+              if (!cut.getAsBoolean()) {
+                request.hold().beat(beat);
+              }
+            });
+    request.hold().onLeave(muted::leave);
+    return request.withHold(muted);
   }
 
   @Override
