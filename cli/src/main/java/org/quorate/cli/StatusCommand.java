@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show the whole cluster: who is up, who lags, turnout, and who has opened.",
     footer = {
-      "%nExits 1 if too few nodes are ready to take ballots or, after the close, to count.",
+      "%nExits 1 if too few nodes are ready to take ballots or, after the close, to count,",
+      "or if the line of waiting members will outlast the deadline.",
       "It needs only the folder's manifest.",
       "%nExamples:",
       "  quorate status --election election",

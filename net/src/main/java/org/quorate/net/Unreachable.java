@@ -12,6 +12,9 @@ public final class Unreachable extends IOException {
   private static final Pattern SHORTAGE =
       Pattern.compile("Too many open files|assign requested address|Address already in use");
 
+  private static final Pattern DROPPED =
+      Pattern.compile("the connection was closed|Connection reset|Broken pipe");
+
   private final boolean timedOut;
 
   public Unreachable(String message, boolean timedOut) {
@@ -35,6 +38,11 @@ public final class Unreachable extends IOException {
   /** True if this machine had no file or port for the connection, so the server is not to blame. */
   public boolean local() {
     return SHORTAGE.matcher(String.valueOf(getMessage())).find();
+  }
+
+  /** True if something listens at the address, and closed the connection that it had accepted. */
+  public boolean dropped() {
+    return DROPPED.matcher(String.valueOf(getMessage())).find();
   }
 
   /** True if the server was silent; false if the connection was refused, lost or not trusted. */

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.LineStatus;
 import org.quorate.net.Health;
 
 /**
@@ -45,7 +46,7 @@ public record ClusterStatus(
     }
   }
 
-  /** Up, down, or answering but not ready, for one of the reasons of {@link Health.State}. */
+  /** Up, down, busy, or answering but not ready, for one of the reasons of {@link Health.State}. */
   public enum State {
     UP,
     STARTING,
@@ -55,6 +56,8 @@ public record ClusterStatus(
     DAMAGED,
     WRONG_ELECTION,
     HALTED,
+    /** It accepts connections and closes them, so nothing more is known of it. */
+    BUSY,
     DOWN;
 
     static State of(Health.State state) {
@@ -76,7 +79,17 @@ public record ClusterStatus(
    * @param role "worker", "server", "counter" or "server+counter"
    * @param behind the log entries that it lacks, if it follows the log and answered
    * @param cause why it is not up
+   * @param line the members who wait at a server that answered
    */
   public record Part(
-      String role, String address, State state, @Nullable Long behind, @Nullable String cause) {}
+      String role,
+      String address,
+      State state,
+      @Nullable Long behind,
+      @Nullable String cause,
+      @Nullable LineStatus line) {
+    Part with(@Nullable LineStatus other) {
+      return new Part(role, address, state, behind, cause, other);
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package org.quorate.organiser;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,11 +20,11 @@ import org.quorate.base.Json;
 import org.quorate.client.reading.AuthorityStatus;
 import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.LineStatus;
 import org.quorate.client.reading.ReplicaStatus;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
-import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.organiser.ClusterStatus.Node;
@@ -39,9 +39,6 @@ import org.quorate.protocol.Manifest;
  * replicas reach, so that f lying ones cannot raise them while others answer.
  */
 public final class StatusProbe {
-  /** Room for a first TLS handshake across an ocean, from a JVM that has just started. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   private static final int MAX_CAUSE_CHARS = 160;
 
   /** States that never mend by themselves, and so are problems however many nodes are up. */
@@ -55,25 +52,26 @@ public final class StatusProbe {
   private record Reply<T>(Endpoint from, State state, @Nullable T status, @Nullable String cause) {
     Part part(String role, long logSize, ToLongFunction<T> size) {
       Long behind = status == null ? null : Math.max(0, logSize - size.applyAsLong(status));
-      return new Part(role, from.address(), state, behind, cause);
+      return new Part(role, from.address(), state, behind, cause, null);
     }
   }
 
   private final Manifest manifest;
   private final Definition definition;
   private final Directory network;
+  private final Knocking knocking;
 
   public StatusProbe(Manifest manifest, Network network) {
     this.manifest = manifest;
     this.definition = manifest.definition();
     this.network = Directory.of(network, manifest);
+    this.knocking = new Knocking(this.network);
   }
 
   public ClusterStatus ask(Instant now) {
     network.askBoard();
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
-    var counters = numbers(definition.authorities()).mapToObj(this::askCounter).toList();
-    var servers = numbers(definition.authorities()).mapToObj(this::askServers).toList();
+    var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
 
     List<ReplicaStatus> board = workers.stream().flatMap(own -> furthest(own).stream()).toList();
     long size = vouched(board, ReplicaStatus::size);
@@ -85,16 +83,13 @@ public final class StatusProbe {
               .toList();
       replicas.add(new Node(r, definition.replica(r).name(), parts));
     }
-    List<Node> authorities = new ArrayList<>();
-    for (int j = 1; j <= counters.size(); j++) {
-      Definition.Authority authority = definition.authority(j);
-      String role =
-          authority.servers().contains(authority.counter()) ? "server+counter" : "counter";
-      List<Part> parts = new ArrayList<>();
-      parts.add(counters.get(j - 1).join().part(role, size, AuthorityStatus::size));
-      servers.get(j - 1).forEach(server -> parts.add(server.join()));
-      authorities.add(new Node(j, authority.name(), parts));
+    List<Node> asTheySay = new ArrayList<>();
+    for (int j = 1; j <= asked.size(); j++) {
+      List<Part> parts = asked.get(j - 1).stream().map(part -> part.join().apply(size)).toList();
+      asTheySay.add(new Node(j, definition.authority(j).name(), parts));
     }
+    StatusLines lines = new StatusLines(asTheySay);
+    List<Node> authorities = asTheySay.stream().map(a -> downIfSilent(a, lines)).toList();
     Instant deadline =
         board.isEmpty()
             ? definition.closes()
@@ -105,6 +100,8 @@ public final class StatusProbe {
             .filter(j -> vouched(board, status -> hasOpening(status, j) ? 1 : 0) == 1)
             .boxed()
             .toList();
+    List<String> problems = problems(phase, opened, authorities, replicas);
+    lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     return new ClusterStatus(
         ClusterStatus.VERSION,
         manifest.idHex(),
@@ -117,7 +114,7 @@ public final class StatusProbe {
         opened,
         authorities,
         replicas,
-        problems(phase, opened, authorities, replicas));
+        problems);
   }
 
   private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {
@@ -131,51 +128,93 @@ public final class StatusProbe {
         .toList();
   }
 
-  private CompletableFuture<Reply<AuthorityStatus>> askCounter(int authority) {
+  /** An authority's counter, and then its other servers. Each needs the log's size to be a part. */
+  private List<CompletableFuture<LongFunction<Part>>> askAuthority(int authority) {
     Endpoint counter = Endpoints.counter(definition, authority);
-    return askStatus(
-        counter, AuthorityStatus.class, s -> reply(counter, s, s.election(), s.health()));
+    List<Endpoint> servers = network.book().servers(authority);
+    boolean serves = servers.contains(counter);
+    String role = serves ? "server+counter" : "counter";
+    List<CompletableFuture<LongFunction<Part>>> parts = new ArrayList<>();
+    parts.add(
+        askStatus(counter, AuthorityStatus.class, s -> reply(counter, s, s.election(), s.health()))
+            .thenCombine(
+                serves
+                    ? askLine(counter)
+                    : CompletableFuture.completedFuture(Optional.<LineStatus>empty()),
+                (reply, line) ->
+                    size ->
+                        reply
+                            .part(role, size, AuthorityStatus::size)
+                            .with(reply.status() == null ? null : line.orElse(null))));
+    for (Endpoint server : servers) {
+      if (!server.equals(counter)) {
+        parts.add(askServer(server).thenApply(part -> _ -> part));
+      }
+    }
+    return parts;
   }
 
-  private List<CompletableFuture<Part>> askServers(int authority) {
-    return network.book().servers(authority).stream()
-        .filter(server -> !server.address().equals(definition.authority(authority).counter()))
-        .map(
-            server ->
-                network
-                    .send(server, Request.get("/health"), TIMEOUT)
-                    .thenApply(
-                        health ->
-                            reply(
-                                server,
-                                health,
-                                health.headers().get(Routes.ELECTION_HEADER),
-                                Health.of(health)))
-                    .thenApply(
-                        reply ->
-                            new Part(
-                                "server",
-                                reply.from().address(),
-                                reply.state(),
-                                null,
-                                reply.cause()))
-                    .exceptionally(
-                        e ->
-                            new Part(
-                                "server",
-                                network.book().place(server).address(),
-                                State.DOWN,
-                                null,
-                                cause(e))))
-        .toList();
+  private CompletableFuture<Part> askServer(Endpoint server) {
+    return knocking
+        .get(server, Routes.HEALTH)
+        .thenApply(
+            health ->
+                reply(
+                    server,
+                    health,
+                    health.headers().get(Routes.ELECTION_HEADER),
+                    Health.of(health)))
+        .exceptionally(e -> unanswered(server, e))
+        .thenCombine(
+            askLine(server),
+            (reply, line) ->
+                new Part(
+                    "server",
+                    reply.from().address(),
+                    reply.state(),
+                    null,
+                    reply.cause(),
+                    reply.status() == null ? null : line.orElse(null)));
+  }
+
+  private CompletableFuture<Optional<LineStatus>> askLine(Endpoint server) {
+    return knocking
+        .get(server, LineStatus.PATH)
+        .thenApply(response -> Optional.of(Json.read(response.body(), LineStatus.class)))
+        .exceptionally(_ -> Optional.empty());
   }
 
   private <T> CompletableFuture<Reply<T>> askStatus(
       Endpoint node, Class<T> type, Function<T, Reply<T>> judge) {
-    return network
-        .send(node, Request.get("/status"), TIMEOUT)
+    return knocking
+        .get(node, "/status")
         .thenApply(response -> read(node, response, type, judge))
-        .exceptionally(e -> new Reply<>(network.book().place(node), State.DOWN, null, cause(e)));
+        .exceptionally(e -> unanswered(node, e));
+  }
+
+  private <T> Reply<T> unanswered(Endpoint node, Throwable failure) {
+    Endpoint place = network.book().place(node);
+    return Knocking.foundBusy(failure)
+        ? new Reply<>(place, State.BUSY, null, "it closes new connections")
+        : new Reply<>(place, State.DOWN, null, cause(failure));
+  }
+
+  /** A proxy closes connections for a dead node too. The other authorities' links tell which. */
+  private static Node downIfSilent(Node authority, StatusLines lines) {
+    if (!lines.mostFindSilent(authority.number())) {
+      return authority;
+    }
+    String cause = "it closes new connections, and the other authorities find it silent";
+    return new Node(
+        authority.number(),
+        authority.name(),
+        authority.parts().stream()
+            .map(
+                part ->
+                    part.state() == State.BUSY && part.role().contains("server")
+                        ? new Part(part.role(), part.address(), State.DOWN, null, cause, null)
+                        : part)
+            .toList());
   }
 
   private <T> Reply<T> read(
@@ -199,7 +238,10 @@ public final class StatusProbe {
           brief("it serves the election " + election));
     }
     return new Reply<>(
-        node, State.of(health.state()), status, health.ready() ? null : brief(health.cause()));
+        network.book().place(node),
+        State.of(health.state()),
+        status,
+        health.ready() ? null : brief(health.cause()));
   }
 
   private static String cause(Throwable failure) {
@@ -266,7 +308,8 @@ public final class StatusProbe {
     long replicasUp = replicas.stream().filter(r -> anyUp(r, "worker")).count();
     if (replicasUp < definition.quorum()) {
       problems.add(
-          "The board needs %d replicas and has %d.".formatted(definition.quorum(), replicasUp));
+          "The board needs %d replicas and has %d.".formatted(definition.quorum(), replicasUp)
+              + busy(replicas, "worker"));
       if (nodes.stream()
           .flatMap(node -> node.parts().stream())
           .anyMatch(part -> part.state() == State.JOINING)) {
@@ -282,8 +325,8 @@ public final class StatusProbe {
       long serving = authorities.stream().filter(a -> anyUp(a, "server")).count();
       if (serving < needed) {
         problems.add(
-            "Casting needs %d authorities with a server up, and has %d."
-                .formatted(needed, serving));
+            "Casting needs %d authorities with a server up, and has %d.".formatted(needed, serving)
+                + busy(authorities, "server"));
       }
     } else {
       long counting =
@@ -291,7 +334,9 @@ public final class StatusProbe {
               .filter(a -> opened.contains(a.number()) || anyUp(a, "counter"))
               .count();
       if (counting < threshold) {
-        problems.add("The count needs %d authorities and has %d.".formatted(threshold, counting));
+        problems.add(
+            "The count needs %d authorities and has %d.".formatted(threshold, counting)
+                + busy(authorities, "counter"));
       }
     }
     return problems;
@@ -299,11 +344,19 @@ public final class StatusProbe {
 
   /** Members and other nodes pass over a server or a worker that is down, and use the others. */
   private static boolean anyUp(Node node, String role) {
-    return node.parts().stream().anyMatch(part -> part.role().contains(role) && isUp(part));
+    return any(node, role, State.UP);
   }
 
-  private static boolean isUp(Part part) {
-    return part.state() == State.UP;
+  private static boolean any(Node node, String role, State state) {
+    return node.parts().stream().anyMatch(p -> p.role().contains(role) && p.state() == state);
+  }
+
+  private static String busy(List<Node> nodes, String role) {
+    long busy = nodes.stream().filter(n -> !anyUp(n, role) && any(n, role, State.BUSY)).count();
+    return busy == 0
+        ? ""
+        : " Another %d close new connections: they are too busy to answer, or only a proxy is up."
+            .formatted(busy);
   }
 
   private static IntStream numbers(List<?> nodes) {

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.client.reading.LineStatus;
 import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
 import org.quorate.organiser.ClusterStatus.Node;
 import org.quorate.organiser.ClusterStatus.Part;
 import org.quorate.protocol.Definition;
@@ -23,6 +26,7 @@ public final class StatusTable {
         status.size() == 0
             ? "Turnout unknown: no replica has answered with a log"
             : "Turnout " + DisplayText.turnout(status.ballots(), status.members()));
+    new StatusLines(status.authorities()).summary().ifPresent(lines::add);
     lines.add("");
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("node", "name", "part", "address", "state", "behind", "note"));
@@ -42,7 +46,7 @@ public final class StatusTable {
 
   private static String phase(Definition d, ClusterStatus status) {
     return switch (status.phase()) {
-      case NOT_OPEN -> "Opens " + DisplayText.time(d.opens(), d.zone());
+      case NOT_OPEN -> "Opens " + Zones.startText(d.opens(), d.zone());
       case OPEN -> "Open until " + DisplayText.time(status.deadline(), d.zone());
       case CLOSING ->
           "Closing: the board closes from "
@@ -56,6 +60,7 @@ public final class StatusTable {
   private static void addRows(List<List<String>> rows, String kind, Node node, String note) {
     for (Part part : node.parts()) {
       Long behind = part.behind();
+      LineStatus line = part.line();
       rows.add(
           List.of(
               kind + " " + node.number(),
@@ -64,7 +69,12 @@ public final class StatusTable {
               part.address(),
               part.state().label(),
               behind == null ? "-" : DisplayText.count(behind),
-              (note + " " + Objects.requireNonNullElse(part.cause(), "")).strip()));
+              Stream.of(
+                      note,
+                      Objects.requireNonNullElse(part.cause(), ""),
+                      line == null ? "" : StatusLines.note(line))
+                  .filter(text -> !text.isEmpty())
+                  .collect(joining("; "))));
     }
   }
 

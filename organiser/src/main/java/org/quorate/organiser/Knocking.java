@@ -1,0 +1,54 @@
+package org.quorate.organiser;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
+
+/** Asks a node again while it accepts connections and closes them, as an overloaded one does. */
+record Knocking(Network network) {
+  /** Room for a first TLS handshake across an ocean, from a JVM that has just started. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PAUSE = Duration.ofMillis(150);
+
+  /** Whether a request ended with the node still turning connections away. */
+  static boolean foundBusy(Throwable failure) {
+    return Futures.cause(failure) instanceof Unreachable e && e.dropped();
+  }
+
+  CompletableFuture<Response> get(Endpoint node, String path) {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    knock(node, Request.get(path), System.nanoTime() + PATIENCE.toNanos(), null, answer);
+    return answer;
+  }
+
+  private void knock(
+      Endpoint node,
+      Request request,
+      long until,
+      @Nullable Throwable earlier,
+      CompletableFuture<Response> answer) {
+    var _ =
+        network
+            .send(node, request, TIMEOUT)
+            .thenAccept(answer::complete)
+            .exceptionally(
+                failure -> {
+                  if (foundBusy(failure) && System.nanoTime() - until < 0) {
+                    network.after(PAUSE, () -> knock(node, request, until, failure, answer));
+                  } else {
+                    // Slowness from a node that has just closed a connection is the same overload.
+                    boolean slow = Futures.cause(failure) instanceof Unreachable e && e.timedOut();
+                    answer.completeExceptionally(slow && earlier != null ? earlier : failure);
+                  }
+                  return null;
+                });
+  }
+}

@@ -1,0 +1,165 @@
+package org.quorate.organiser;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.reading.LineStatus;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Health;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.TlsIdentity;
+import org.quorate.net.Unreachable;
+import org.quorate.organiser.ClusterStatus.State;
+import org.quorate.protocol.Manifest;
+
+/** What status makes of members who wait, and of nodes that are too busy to answer. */
+class StatusLinesTest {
+  private static final LineStatus EMPTY = new LineStatus(0, 0, 0, 0, "", false, List.of());
+  private static Manifest manifest;
+
+  private final ScriptedNetwork nodes = new ScriptedNetwork();
+  private final Map<String, LineStatus> lines = new ConcurrentHashMap<>();
+
+  /** How many more requests each address drops. */
+  private final Map<String, AtomicInteger> drops = new ConcurrentHashMap<>();
+
+  @BeforeAll
+  static void create(@TempDir Path dir) throws IOException {
+    manifest = LocalElection.offline(3, 4).members(20).create(dir).folder().manifest();
+  }
+
+  private static String address(int authority) {
+    return manifest.definition().authority(authority).counter();
+  }
+
+  private ClusterStatus ask(Duration beforeDeadline, LineStatus... each) {
+    for (int j = 1; j <= each.length; j++) {
+      lines.put(address(j), each[j - 1]);
+      nodes.replies.put(
+          address(j),
+          Response.json(
+              new AuthorityStatus(manifest.idHex(), j, Health.READY, 1, 0, false, false)));
+    }
+    var network =
+        new ForwardingNetwork(nodes) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            if (drops.getOrDefault(to.address(), new AtomicInteger()).getAndDecrement() > 0) {
+              return CompletableFuture.failedFuture(new Unreachable("Connection reset", false));
+            }
+            return request.path().equals(LineStatus.PATH)
+                ? Response.json(lines.get(to.address())).now()
+                : super.send(to, request, timeout);
+          }
+        };
+    return new StatusProbe(manifest, network)
+        .ask(manifest.definition().closes().minus(beforeDeadline));
+  }
+
+  private static LineStatus line(long quotedMs, String shortOf) {
+    return new LineStatus(1000, 200, 30_000, quotedMs, shortOf, true, List.of());
+  }
+
+  private static String table(ClusterStatus status) {
+    return StatusTable.of(manifest.definition(), status);
+  }
+
+  private static boolean advisesExtension(ClusterStatus status) {
+    return status.problems().stream().anyMatch(problem -> problem.contains("election extend"));
+  }
+
+  private static List<State> states(ClusterStatus status) {
+    return status.authorities().stream().map(a -> a.parts().getFirst().state()).toList();
+  }
+
+  @Test
+  void itShowsHowManyWaitHowLongAndWhatIsShort() {
+    ClusterStatus status =
+        ask(Duration.ofMinutes(10), line(40_000, "cpu"), line(300_000, "board"), EMPTY);
+    assertEquals(List.of(State.UP, State.UP, State.UP), states(status));
+    assertFalse(advisesExtension(status));
+    for (String words :
+        List.of(
+            "Members waiting: 2,400. One who comes now waits about 40 s",
+            "1,200 waiting, longest 30 s, next 40 s, short of CPU, short of sockets",
+            "next 5 min, receipts are not coming from the board")) {
+      assertTrue(table(status).contains(words), table(status));
+    }
+    assertFalse(table(ask(Duration.ofMinutes(10), EMPTY, EMPTY, EMPTY)).contains("waiting"));
+  }
+
+  @Test
+  void itAdvisesAnExtensionWhenMostLinesWillOutlastTheDeadline() {
+    LineStatus slow = line(300_000, "cpu");
+    assertFalse(advisesExtension(ask(Duration.ofSeconds(301), slow, slow, slow)));
+    ClusterStatus late = ask(Duration.ofMinutes(4), slow, slow, EMPTY);
+    assertTrue(advisesExtension(late));
+    assertTrue(table(late).contains("the wait is about 5 min, and 4 min are left"), table(late));
+
+    LineStatus stuck = line(-1, "board");
+    assertTrue(table(ask(Duration.ofMinutes(10), stuck, stuck, stuck)).contains("is not moving"));
+    LineStatus lie = line(Long.MAX_VALUE - 1, "cpu");
+    assertFalse(advisesExtension(ask(Duration.ofSeconds(1), lie, EMPTY, EMPTY)));
+  }
+
+  @Test
+  void aNodeThatClosesConnectionsIsAskedAgainAndIsDownOnlyIfItsPeersSaySo() {
+    drops.put(address(1), new AtomicInteger(6));
+    drops.put(address(2), new AtomicInteger(Integer.MAX_VALUE));
+    drops.put(address(3), new AtomicInteger(Integer.MAX_VALUE));
+    LineStatus missesThird = new LineStatus(0, 0, 0, 0, "", false, List.of(3));
+    ClusterStatus status = ask(Duration.ofMinutes(10), missesThird, EMPTY, EMPTY);
+    assertEquals(List.of(State.UP, State.BUSY, State.DOWN), states(status));
+    assertTrue(table(status).contains("and has 1. Another 1 close new"), table(status));
+  }
+
+  @Test
+  void aRealPortThatClosesWhatItAcceptsIsBusyAndAClosedPortIsNot() throws Exception {
+    try (HttpNetwork network = HttpNetwork.client(1)) {
+      Endpoint node;
+      try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+        node = new Endpoint("127.0.0.1:" + port.getLocalPort(), TlsIdentity.generate().pin());
+        Thread.startVirtualThread(() -> dropAll(port));
+        assertTrue(Knocking.foundBusy(failure(network, node)));
+      }
+      assertFalse(Knocking.foundBusy(failure(network, node)));
+    }
+  }
+
+  private static Throwable failure(HttpNetwork network, Endpoint node) {
+    return assertThrows(CompletionException.class, new Knocking(network).get(node, "/")::join);
+  }
+
+  /** By a reset and by a plain close in turn. */
+  private static void dropAll(ServerSocket port) {
+    for (boolean reset = false; !port.isClosed(); reset = !reset) {
+      try (Socket caller = port.accept()) {
+        caller.setSoLinger(reset, 0);
+      } catch (IOException closed) {
+        return;
+      }
+    }
+  }
+}
