@@ -37,6 +37,7 @@ async function start(): Promise<void> {
     receipt: (screen) => receiptPage(site, screen),
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
   }).mount(page as PageName, language.links());
+  site.outbox.resume().catch(console.error);
   await client;
 }
 

@@ -103,7 +103,7 @@ for (const { browser, screen, name } of CASES) {
     for (const q of [1, 2, 3]) await tap(page, `.rows > li:nth-child(${q}) label:nth-of-type(2)`);
     await scan(page, `${name}-questions`);
     await tap(page, "form button");
-    await see(page, "You have not voted yet");
+    await see(page, "These answers are not cast yet");
     await see(page, MOTION);
     await scan(page, `${name}-review`);
     assert.match(

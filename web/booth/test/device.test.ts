@@ -201,7 +201,7 @@ test("nor does a laptop that lost its network while posting, once it is back", a
   await laptop.route("**/ballots", (route) => route.abort());
   await Promise.all([laptop.waitForRequest("**/ballots"), press(laptop, "Cast my ballot")]);
   await laptop.route(/^https:/, (route) => route.abort());
-  await laptop.getByText("it is safe to reload").waitFor();
+  await laptop.getByText("Your ballot is saved on this device").waitFor();
   await review(phone, code);
   await cast(phone);
   const fromLaptop = watchBallots(laptop);

@@ -184,7 +184,7 @@ test("without a quorum it never looks finished, and a reload posts the same ball
   cluster.signal("SIGSTOP", "replica-1", "replica-2");
   try {
     await press(page, "Cast my ballot");
-    await page.getByText("it is safe to reload").waitFor();
+    await page.getByText("Your ballot is saved on this device").waitFor();
     await scan(page, "waiting-phone");
     await page.reload();
     await heading(page, "Waiting for your receipt");
@@ -321,7 +321,7 @@ test("the receipt page finds her ballot, and refuses changed receipts", async ()
   const wrapped = receipt.replaceAll("—", "--").replace(/^(.{76})(.+)/gm, "$1\n$2");
   const mail = `Hello,\n\n${wrapped.replace(/^/gm, "> ")}\nIs this right?`;
   await page.getByLabel("Or paste the receipt").fill(mail);
-  await press(page, "Check this text");
+  await press(page, "Check the receipt");
   await page.getByText("in the public record, at position 1.").waitFor();
 });
 

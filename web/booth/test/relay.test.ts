@@ -137,12 +137,12 @@ test("under overload she is told that she is in a queue, and gets her turn", asy
   const headers = { ...cors, queue: "1", "retry-after-ms": "300" };
   await page.route("**/ready", (route) => route.fulfill({ status: 503, headers }));
   await page.goto(`${cluster.site}#${at(cluster.codes, lastMember++)}`);
-  await page.getByText("you are in a queue").waitFor();
+  await page.getByText("you are in a line").waitFor();
   await scan(page, "queue-phone");
   await answer(page, () => true);
   await press(page, "Cast my ballot");
-  await heading(page, "Casting your ballot");
-  await page.getByText("you are in a queue").waitFor();
+  await heading(page, "You are in a line");
+  await page.getByText("The wait is not known yet").waitFor();
   await page.unrouteAll();
   await heading(page, "Your ballot is cast");
 });

@@ -22,9 +22,10 @@ export interface Logged extends Receipt {
   readonly proof: string;
 }
 
+/** "closed" proves that she has no ballot. "ended" proves only the close. */
 export type Verdict =
   | { readonly kind: "receipt" | "already-voted"; readonly logged: Logged }
-  | { readonly kind: "closed" | "invalid" | "replaced" | "withdrawn" };
+  | { readonly kind: "closed" | "ended" | "invalid" | "replaced" | "withdrawn" };
 
 export class Board {
   constructor(

@@ -41,16 +41,16 @@ export class Client {
   }
 
   /**
-   * Whether the manifest's hours may be out of date, by the word of the sealer that she will try
-   * first. It is for a member who has yet to type her code. Undefined if that sealer is silent.
+   * Whether the deadline that she knows may be out of date, by the word of the sealer that she will try
+   * first. Undefined if that sealer is silent.
    */
-  async hoursMayHaveChanged(): Promise<boolean | undefined> {
+  async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
     const { manifest, network } = this.board;
     this.greeted = at(shuffled(manifest.authorities.map((_, i) => i + 1)), 0);
     const address = at(shuffled(authorityOf(manifest, this.greeted).servers), 0);
     const { status, body } = await network({ address, path: "/ready", timeout: REQUEST });
     if (status === 0) return undefined;
-    return status === 200 ? movesDeadline(body, manifest.closes) : status === 410;
+    return status === 200 ? movesDeadline(body, deadline) : status === 410;
   }
 
   /** Her finished ballot once she has cast, or at any time the board's proof that none is needed. */

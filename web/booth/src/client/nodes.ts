@@ -11,10 +11,18 @@ export interface Nodes {
   readonly replicas: Health[];
   /** A quorum of replicas and enough authorities for a ballot are serving. */
   readonly canCast: boolean;
-  /** The middle one of the replicas' figures, where enough answer that no liar decides it. */
-  readonly ballots: number | undefined;
-  readonly members: number | undefined;
+  /** Undefined if no replica answers. */
+  readonly turnout: Turnout | undefined;
+  /** The middle one of the replicas' clocks, where enough answer that no liar decides it. */
   readonly time: number | undefined;
+}
+
+/** The middle one of the replicas' figures. */
+export interface Turnout {
+  readonly ballots: number;
+  readonly members: number;
+  /** Enough answered that no liar decides it. */
+  readonly confirmed: boolean;
 }
 
 const STATES: Record<string, Health> = {
@@ -59,15 +67,16 @@ export async function fetchNodes(manifest: Manifest, network: Network): Promise<
     const own = statuses.map((all) => all.find((one) => one?.election === manifest.idHex));
     const said = own.map((one) => one?.[field]).filter(isCount);
     said.sort((a, b) => a - b);
-    return said.length > 2 * manifest.faults ? said[said.length >> 1] : undefined;
+    return { value: said[said.length >> 1], confirmed: said.length > 2 * manifest.faults };
   };
+  const { value: ballots, confirmed } = middle("ballots");
+  const [members, time] = [middle("members").value ?? manifest.members, middle("time_ms")];
   const missing = authorities.filter(({ issues }) => !issues).length;
   return {
     authorities: authorities.map(({ health }) => health),
     replicas,
     canCast: replicas.filter(serves).length >= manifest.quorum && missing <= manifest.maxStandby,
-    ballots: middle("ballots"),
-    members: middle("members"),
-    time: middle("time_ms"),
+    turnout: ballots === undefined ? undefined : { ballots, members, confirmed },
+    time: time.confirmed ? time.value : undefined,
   };
 }

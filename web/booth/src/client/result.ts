@@ -12,6 +12,8 @@ export interface Result {
   readonly ballots: number;
   /** Those on the roll at the close. */
   readonly members: number;
+  /** After any extensions. A result that was stored by an earlier release has none. */
+  readonly deadline: number | undefined;
   readonly yes: number[];
   readonly used: number[];
   readonly closeSize: number;
@@ -90,11 +92,13 @@ async function mirroredResult(manifest: Manifest, network: Network, record: Publ
 function resultOf(manifest: Manifest, outcome: Json): Result[] {
   const { state, ballots, proceedings, yes, used, close_size, close_root } = outcome;
   if (state !== "final" || !isCount(ballots) || !isCount(close_size)) return [];
-  const { added, revoked } = ((proceedings as Json | null)?.amendments ?? {}) as Json;
+  const { amendments, deadline } = (proceedings ?? {}) as Json;
+  const { added, revoked } = (amendments ?? {}) as Json;
   return [
     {
       ballots,
       members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
+      deadline: (typeof deadline === "string" && Date.parse(deadline)) || undefined,
       yes: list(yes).filter(isCount),
       used: list(used).filter(isCount),
       closeSize: close_size,

@@ -18,8 +18,8 @@ export type Delay = "few" | "unreachable" | "busy" | "early" | "closed" | "unkno
 
 /** What the page hears while her ballot is being made. */
 export interface Observer {
-  /** Undefined when she can cast. */
-  delayed(delay: Delay | undefined): void;
+  /** Undefined when she can cast. With "busy", `seconds` is the wait that she was quoted, if any. */
+  delayed(delay: Delay | undefined, seconds?: number): void;
   /** A sealer says that the deadline is not the manifest's. */
   deadlineMoved(): void;
 }

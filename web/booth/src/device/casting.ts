@@ -3,7 +3,8 @@ import { proxy } from "comlink";
 import type { Verdict } from "../client/board.ts";
 import type { Observer } from "../client/visit.ts";
 import type { Bytes } from "../protocol/bytes.ts";
-import type { HeldReceipt, SavedBallots } from "./saved-ballots.ts";
+import type { Outbox } from "./outbox.ts";
+import type { HeldReceipt } from "./saved-ballots.ts";
 import type { TabMemory } from "./tab-memory.ts";
 import type { RemoteClient } from "./worker-link.ts";
 
@@ -19,16 +20,18 @@ export interface CastingListener extends Observer {
   /** This device has no ballot of hers, so answers are needed. */
   ask(): void;
   /** A ballot exists, and from now on may be in the log. */
-  posting(saved: boolean): void;
+  posting(saved: Promise<boolean>): void;
 }
 
 /** Part of its signature, which tells a ballot from any other. */
 const endOf = (ballot: Bytes) => ballot.slice(-16).join();
 
 export class Casting {
+  private left = false;
+
   constructor(
     private readonly client: Promise<RemoteClient>,
-    private readonly ballots: SavedBallots,
+    private readonly outbox: Outbox,
     private readonly tab: TabMemory,
     private readonly member: number,
     private readonly listener: CastingListener,
@@ -36,21 +39,39 @@ export class Casting {
 
   /** Without her code, as after a reload, it can only find an outcome: undefined if there is none. */
   async run(code: string | undefined): Promise<Outcome | undefined> {
-    const { ballot, receipt } = await this.ballots.get(this.member);
+    const { outbox, member } = this;
+    outbox.attend(member);
+    const { ballot, receipt } = await this.unlessLeft(outbox.ballots.get(member));
     if (ballot) this.settleOwnership(ballot);
     if (receipt) return { kind: this.tab.visit.own ? "cast" : "already-voted", receipt };
-    if (ballot) return this.post(ballot, true);
-    if (code === undefined) {
-      const verdict = await (await this.client).lookUp(this.member);
-      return verdict && this.outcomeOf(verdict);
+    if (ballot) {
+      this.listener.posting(Promise.resolve(true));
+      return this.post(ballot);
     }
+    if (code === undefined) return this.lookUp();
     this.listener.ask();
-    const made = await (await this.client).make(code, proxy(this.listener));
+    const made = await this.unlessLeft((await this.client).make(code, proxy(this.listener)));
     if ("kind" in made) return this.outcomeOf(made);
+    // From this line on it is too late to leave without voting, and the page no longer offers it.
     this.tab.update({ saving: endOf(made) });
-    const first = await this.ballots.keepFirst(this.member, made);
-    this.settleOwnership(first ?? made);
-    return this.post(first ?? made, first !== undefined);
+    const first = outbox.ballots.keepFirst(member, made);
+    this.listener.posting(first.then((kept) => kept !== undefined));
+    const standing = (await first) ?? made;
+    void outbox.post(member, standing);
+    this.settleOwnership(await this.unlessLeft(standing));
+    return this.post(standing);
+  }
+
+  /** What the board proves about her just now, if anything. */
+  async lookUp(): Promise<Outcome | undefined> {
+    const verdict = await this.unlessLeft((await this.client).lookUp(this.member));
+    return verdict && this.outcomeOf(verdict);
+  }
+
+  /** Nothing more is said or noted about her. A ballot that is not finished yet is never used. */
+  leave(): void {
+    this.left = true;
+    this.outbox.attend(undefined);
   }
 
   async review(answers: boolean[]): Promise<void> {
@@ -69,16 +90,19 @@ export class Casting {
     this.tab.update({ saving: undefined, own, answered: !own });
   }
 
-  private async post(ballot: Bytes, saved: boolean): Promise<Outcome> {
+  /** Never resolves once she has left. */
+  private async unlessLeft<T>(awaited: T): Promise<Awaited<T>> {
+    const value = await awaited;
+    return this.left ? await new Promise<never>(() => {}) : value;
+  }
+
+  private async post(ballot: Bytes): Promise<Outcome> {
     this.tab.update({ code: undefined });
-    this.listener.posting(saved);
-    const verdict = await (await this.client).post(this.member, ballot);
-    if (verdict.kind === "invalid") await this.ballots.drop(this.member);
+    const verdict = await this.unlessLeft(this.outbox.post(this.member, ballot));
     // Another device's ballot won, so what she cast here was not used.
     if (verdict.kind === "already-voted" && this.tab.visit.own) {
       this.tab.update({ own: false, answered: true });
     }
-    if ("logged" in verdict) void this.ballots.keepReceipt(this.member, verdict.logged);
     return this.outcomeOf(verdict);
   }
 

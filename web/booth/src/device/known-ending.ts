@@ -1,19 +1,35 @@
 import type { Ending } from "../client/result.ts";
 import { permitted, storageKey } from "./storage.ts";
 
-/** How voting ended. A close or a result that this device has once seen is never taken back. */
+/**
+ * When voting is to end, and how it ended. An extension, a close or a result that this device has
+ * once seen is never taken back.
+ */
 export class KnownEnding {
-  private readonly key: string;
   private known: Ending | undefined;
+  private latest: number;
 
-  constructor(electionId: string) {
-    this.key = storageKey(electionId, "ending");
-    this.known = permitted(() => JSON.parse(localStorage.getItem(this.key) ?? "")) ?? undefined;
+  constructor(
+    private readonly electionId: string,
+    closes: number,
+  ) {
+    this.known = this.read("ending");
+    this.latest = Math.max(closes, this.read<number>("deadline") ?? 0);
   }
 
   /** Without asking anyone. */
   get soFar(): Ending | undefined {
     return this.known;
+  }
+
+  get deadline(): number {
+    return this.latest;
+  }
+
+  extend(deadline: number): void {
+    if (deadline <= this.latest) return;
+    this.latest = deadline;
+    this.write("deadline", deadline);
   }
 
   merge(news: Ending): Ending {
@@ -24,11 +40,25 @@ export class KnownEnding {
     };
     if (hasEnded(ending)) {
       this.known = ending;
-      permitted(() => localStorage.setItem(this.key, JSON.stringify(ending)));
+      this.write("ending", ending);
+      this.extend(finalDeadline(ending) ?? 0);
     }
     return ending;
+  }
+
+  private read<T>(name: string): T | undefined {
+    const key = storageKey(this.electionId, name);
+    return permitted(() => JSON.parse(localStorage.getItem(key) ?? "")) ?? undefined;
+  }
+
+  private write(name: string, value: unknown): void {
+    permitted(() => localStorage.setItem(storageKey(this.electionId, name), JSON.stringify(value)));
   }
 }
 
 export const hasEnded = ({ close, count }: Ending) =>
   typeof close === "object" || count.result !== undefined;
+
+/** The deadline that stood at the close, if the ending itself shows it. */
+export const finalDeadline = ({ close, count }: Ending) =>
+  typeof close === "object" && !close.byOfficer ? close.time : count.result?.deadline;

@@ -1,4 +1,4 @@
-import type { Bytes } from "../protocol/bytes.ts";
+import { at, type Bytes } from "../protocol/bytes.ts";
 import { inTime, storageKey } from "./storage.ts";
 
 const STORE = "ballots";
@@ -48,11 +48,25 @@ export class SavedBallots {
     );
   }
 
-  async drop(member: number): Promise<void> {
-    await this.transact("readwrite", (store) => store.delete(this.key("ballot", member)));
+  /** Notes that the board has proven that it will never take her ballot. */
+  async markRefused(member: number): Promise<void> {
+    await this.transact("readwrite", (store) => store.put(true, this.key("refused", member)));
   }
 
-  private key(kind: "ballot" | "receipt", member: number): string {
+  /** The ballots that have neither a receipt nor a proven refusal. */
+  async unsettled(): Promise<{ member: number; ballot: Bytes }[]> {
+    const keys = new Set((await this.transact("readonly", (store) => store.getAllKeys()))?.result);
+    const prefix = this.key("ballot", "");
+    const members = [...keys]
+      .map(String)
+      .filter((key) => key.startsWith(prefix))
+      .map((key) => Number(key.slice(prefix.length)))
+      .filter((m) => !keys.has(this.key("receipt", m)) && !keys.has(this.key("refused", m)));
+    const found = await Promise.all(members.map((member) => this.get(member)));
+    return found.flatMap(({ ballot }, i) => (ballot ? [{ member: at(members, i), ballot }] : []));
+  }
+
+  private key(kind: "ballot" | "receipt" | "refused", member: number | ""): string {
     return storageKey(this.electionId, `${kind}/${member}`);
   }
 

@@ -69,7 +69,8 @@ function readDefinition(input: Reader) {
   const questions = times(input.u16(), input.text);
   const [threshold, answersPerLane, members] = [input.u8(), input.u8(), input.u32()];
   const [opens, closes, zone] = [input.u64(), input.u64(), input.text()];
-  input.raw(8 + 32); // The grace period and the salt.
+  const grace = input.u64();
+  input.bytes32(); // The salt.
   input.raw(32 * input.u8()); // The officer's key, if there is one.
   const authorities = times(input.u8(), () => readAuthority(input));
   const replicas = times(input.u8(), () => readReplica(input));
@@ -90,6 +91,7 @@ function readDefinition(input: Reader) {
   return {
     ...election,
     ...paper,
+    grace,
     registrars,
     rollSize,
     threshold,

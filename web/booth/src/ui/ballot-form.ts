@@ -1,8 +1,9 @@
 // The views between her code and a finished ballot, and which of them she sees.
 import type { Delay } from "../client/visit.ts";
 import { answerBits, type Choices, questionsView, reviewView } from "./ballot-views.ts";
-import { h, notice, present } from "./dom.ts";
+import { h, notice, setText } from "./dom.ts";
 import type { Place } from "./frame.ts";
+import { lineText, lineView } from "./line-view.ts";
 import type { View } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
@@ -10,10 +11,11 @@ import { t } from "./texts.ts";
 export class BallotForm {
   private readonly choices: Choices = [];
   private readonly progress = h("p", { role: "status" });
-  private readonly trouble = h("div", { role: "status" });
+  private readonly trouble = h("p", { class: "notice warn", role: "status" });
   private step: "questions" | "review" | "sealing" = "questions";
   /** "unasked" lasts until the authorities have either given her a session or failed to. */
   private delay: Delay | "unasked" | undefined = "unasked";
+  private secondsInLine: number | undefined;
   private shown = "";
 
   constructor(
@@ -32,23 +34,30 @@ export class BallotForm {
     if (this.step === "review" && place.page === "vote" && !place.review) this.go("questions");
   }
 
-  delayed(delay: Delay | undefined): void {
-    if (delay === this.delay) return;
+  delayed(delay: Delay | undefined, secondsInLine?: number): void {
     this.delay = delay;
+    this.secondsInLine = secondsInLine;
     this.draw();
   }
 
   /** Shows the view that fits. One that is showing already is left alone, unless `anew`. */
   draw(anew = false): void {
-    const { delay } = this;
-    const trouble = delay === "few" || delay === "unreachable" || delay === "busy" ? delay : false;
-    const text = trouble && t(trouble === "busy" ? "wait.busy" : "wait.few");
-    this.progress.textContent = text || t("wait.sealing");
-    this.trouble.replaceChildren(...present([text && notice("warn", text)]));
+    const trouble = this.troubleText();
+    setText(this.progress, trouble || t("wait.sealing"));
+    setText(this.trouble, trouble);
     const held = this.heldView();
-    const name = held ? `${held.title} ${delay}` : this.step;
+    const inLine = this.sealing && this.delay === "busy";
+    const name = held ? `${held.title} ${this.delay}` : `${this.step} ${inLine}`;
     if (anew || name !== this.shown) this.show(held ?? this.stepView());
     this.shown = name;
+  }
+
+  private troubleText(): string {
+    const { delay } = this;
+    if (delay === "few" || delay === "unreachable") return t("wait.few");
+    if (delay !== "busy") return this.site.overdue && !this.sealing ? t("wait.overdue") : "";
+    const line = lineText(this.secondsInLine);
+    return this.sealing ? line : `${line} ${t("line.meanwhile")}`;
   }
 
   /** What stands in the ballot's place while it could not be cast. Her choices are kept. */
@@ -59,6 +68,7 @@ export class BallotForm {
       const asking = this.delay === "unreachable" ? "late.unread" : "late.text";
       return held("late.title", `${this.site.hours()} ${t(asking)}`);
     }
+    if (this.site.seemsOver) return held("silent.title", t("silent.late"));
     switch (this.delay) {
       case "early":
         return held("early.title", t("early.text", { opens: this.site.moment(opens) }));
@@ -83,6 +93,7 @@ export class BallotForm {
 
   private stepView(): View {
     if (this.sealing) {
+      if (this.delay === "busy") return lineView(this.progress);
       const body = [notice("warn", t("wait.keep")), this.progress];
       return { title: "sealing.title", step: "review", mark: "spinner", body };
     }

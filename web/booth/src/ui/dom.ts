@@ -18,6 +18,11 @@ export function present(children: Child[]): (Node | string)[] {
   return children.filter((child) => child !== false && child !== undefined);
 }
 
+/** Leaves an element alone if it has that text, since a screen reader would read it out again. */
+export function setText(element: HTMLElement, text: string): void {
+  if (element.textContent !== text) element.textContent = text;
+}
+
 export function button(label: string, onClick: () => void, quiet = false): HTMLButtonElement {
   const element = h("button", { type: "button", class: quiet ? "button quiet" : "button" }, label);
   element.addEventListener("click", onClick);

@@ -34,7 +34,11 @@ export class Frame {
     const name = h("p", { class: "election", dir: "auto" }, signedText(this.site.manifest, title));
     const nav = h("nav", { "aria-label": t("nav.label") }, ...PAGES.map((page) => this.link(page)));
     document.body.replaceChildren(
-      h("header", {}, h("div", {}, languages, name, this.site.closeLine, nav)),
+      h(
+        "header",
+        {},
+        h("div", {}, languages, name, this.site.closeLine, this.site.outboxLine, nav),
+      ),
       this.shown,
       h(
         "footer",

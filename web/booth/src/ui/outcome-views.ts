@@ -13,13 +13,15 @@ export interface Conclusion {
   /** Filled later with what the servers add, such as a fork or the close. */
   readonly news: HTMLElement;
   readonly finish: () => void;
+  /** Posts her saved ballot again, or looks her up if she has none. */
+  readonly retry: () => void;
 }
 
 export function outcomeView(
   site: Site,
-  { outcome, unusedAnswers, news, finish }: Conclusion,
+  { outcome, unusedAnswers, news, finish, retry }: Conclusion,
 ): View {
-  const only = (label: "receipt.finish" | "again") => actions(button(t(label), finish));
+  const done = actions(button(t("receipt.finish"), finish));
   switch (outcome.kind) {
     case "cast":
     case "cast-earlier":
@@ -48,21 +50,34 @@ export function outcomeView(
     case "closed":
       return {
         title: "late.title",
-        body: [notice("warn", t("closed.text")), news, only("receipt.finish")],
+        body: [notice("warn", t("closed.text")), news, done],
       };
+    case "ended": {
+      const next = actions(
+        button(t("closed.ask"), retry),
+        button(t("receipt.finish"), finish, true),
+      );
+      return { title: "late.title", body: [notice("warn", t("closed.here")), news, next] };
+    }
     case "replaced":
     case "withdrawn":
       return {
         title: "revoked.title",
-        body: [notice("bad", t(`revoked.${outcome.kind}`)), only("receipt.finish")],
+        body: [notice("bad", t(`revoked.${outcome.kind}`)), done],
       };
     case "invalid":
-      return { title: "invalid.title", body: [notice("bad", t("invalid.text")), only("again")] };
+      return {
+        title: "invalid.title",
+        body: [
+          notice("bad", t("invalid.text")),
+          actions(button(t("again"), retry), button(t("leave.posting"), finish, true)),
+        ],
+      };
   }
 }
 
 /** Words that she can read, and then the proof. */
-function receiptFile(site: Site, { position, proof }: HeldReceipt): Blob {
+function receiptFile(site: Site, { position, proof }: HeldReceipt): string {
   const words = [
     t("receipt.file.title", { title: site.manifest.title }),
     t("receipt.file.saved", { time: site.moment(Date.now()) }),
@@ -70,11 +85,31 @@ function receiptFile(site: Site, { position, proof }: HeldReceipt): Blob {
     t("receipt.secret"),
     t("receipt.file.check", { address: new URL("receipt.html", location.href).href }),
   ];
-  return new Blob([`${words.join("\n")}\n\n${proof}`], { type: "text/plain;charset=utf-8" });
+  return `${words.join("\n")}\n\n${proof}`;
+}
+
+/** For the browsers inside mail apps, which save no file that a page has made. */
+function asText(receipt: string): HTMLElement {
+  const label = t("steps.receipt");
+  const text = h("textarea", { class: "field", rows: "6", readonly: "", "aria-label": label });
+  text.value = receipt;
+  const said = h("p", { role: "status" });
+  const copy = async () => {
+    text.select();
+    try {
+      await navigator.clipboard.writeText(receipt);
+      said.textContent = t("receipt.copied");
+    } catch {
+      said.textContent = t("receipt.selected");
+    }
+  };
+  const summary = h("summary", {}, t("receipt.text"));
+  return h("details", {}, summary, text, actions(button(t("receipt.copy"), copy, true)), said);
 }
 
 function receiptParts(site: Site, receipt: HeldReceipt, finish: () => void): Child[] {
-  const href = URL.createObjectURL(receiptFile(site, receipt));
+  const file = receiptFile(site, receipt);
+  const href = URL.createObjectURL(new Blob([file], { type: "text/plain;charset=utf-8" }));
   const download = `receipt-${receipt.position}.txt`;
   return [
     h(
@@ -88,5 +123,6 @@ function receiptParts(site: Site, receipt: HeldReceipt, finish: () => void): Chi
       h("a", { class: "button", href, download }, t("receipt.save")),
       button(t("receipt.finish"), finish, true),
     ),
+    asText(file),
   ];
 }

@@ -6,6 +6,7 @@ import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
 
 async function findings(site: Site, text: string): Promise<HTMLElement[]> {
+  if (text.trim() === "") return [notice("warn", t("check.nothing"))];
   const found = findReceipt(text);
   if ("lacks" in found) return [notice("bad", t(`check.lacks.${found.lacks}`))];
   const finding = await (await site.client).checkReceipt(found.proof);
@@ -37,7 +38,8 @@ export function receiptPage(site: Site, screen: Screen): void {
   const file = h("input", { id: "file", class: "field", type: "file", "aria-describedby": "how" });
   const pasted = h("textarea", { id: "pasted", class: "field", rows: "4", spellcheck: "false" });
   let latest = 0;
-  const check = async (text: string | Promise<string>) => {
+  const check = async () => {
+    const text = file.files?.[0]?.slice(0, MAX_PASTED_RECEIPT).text() ?? pasted.value;
     const turn = ++latest;
     outcome.replaceChildren(hint(t("check.working")));
     const found = await (async () => findings(site, await text))().catch((error: unknown) => {
@@ -53,9 +55,13 @@ export function receiptPage(site: Site, screen: Screen): void {
     file.value = "";
   });
   file.addEventListener("change", () => {
-    const chosen = file.files?.[0];
-    if (chosen) check(chosen.slice(0, MAX_PASTED_RECEIPT).text());
+    if (file.files?.[0]) check();
   });
+  // The button checks whichever she gave last.
+  pasted.addEventListener("input", () => {
+    file.value = "";
+  });
+  site.checkHours().catch(console.error);
   screen.show({
     title: "check.title",
     body: [
@@ -63,7 +69,7 @@ export function receiptPage(site: Site, screen: Screen): void {
       h("label", { class: "label", for: "file" }, t("check.label")),
       file,
       form(
-        () => check(pasted.value),
+        check,
         h("label", { class: "label", for: "pasted" }, t("check.paste")),
         pasted,
         actions(submit(t("check.button"))),

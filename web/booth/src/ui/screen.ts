@@ -4,7 +4,7 @@ import { type Key, t } from "./texts.ts";
 const STEPS = ["code", "questions", "review", "receipt"] as const;
 
 /**
- * A new view's buttons ignore the pointer for this many milliseconds, since the second half of a
+ * A new view's buttons, answers and links ignore the pointer for this many milliseconds, since the second half of a
  * double tap lands on whatever has appeared under her finger.
  */
 const SETTLING = 700;
@@ -21,13 +21,11 @@ export class Screen {
   readonly element = h("main");
   private title: Key = "error.title";
   private heading: HTMLElement | undefined;
-  private touched = false;
   private settled: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly electionTitle: string) {
     for (const type of ["pointerdown", "keydown"]) {
       this.element.addEventListener(type, () => {
-        this.touched = true;
         if (this.element.classList.contains("settling")) this.settle();
       });
     }
@@ -40,7 +38,7 @@ export class Screen {
     const card = h("div", { class: "card" }, symbol, this.heading, ...body);
     const first = !this.element.hasChildNodes();
     this.element.replaceChildren(...present([step && steps(step), card]));
-    if (this.touched) this.settle();
+    this.settle();
     if (this.element.isConnected) this.announce(!first);
   }
 

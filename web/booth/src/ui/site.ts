@@ -1,28 +1,47 @@
 import type { Ending } from "../client/result.ts";
-import { KnownEnding } from "../device/known-ending.ts";
+import { finalDeadline, hasEnded, KnownEnding } from "../device/known-ending.ts";
+import { type Fate, Outbox } from "../device/outbox.ts";
+import { SavedBallots } from "../device/saved-ballots.ts";
 import type { RemoteClient } from "../device/worker-link.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { h } from "./dom.ts";
-import { moment, t } from "./texts.ts";
+import { h, setText } from "./dom.ts";
+import { closingMoment, moment, t } from "./texts.ts";
 
 /** What the three pages share: the election, the client, and the latest word on the close. */
 export class Site {
   /** The line about the close, which every view has above it. */
   readonly closeLine = h("p", { class: "deadline" });
+  /** The line about saved ballots that are being posted out of sight. */
+  readonly outboxLine = h("p", { class: "notice warn", role: "status" });
+  readonly outbox: Outbox;
   private readonly endings: KnownEnding;
-  private latestDeadline: number;
+  private fates: Fate[] = [];
+  private silent = false;
 
   constructor(
     readonly manifest: Manifest,
     readonly client: Promise<RemoteClient>,
   ) {
-    this.endings = new KnownEnding(manifest.idHex);
-    this.latestDeadline = manifest.closes;
-    this.drawCloseLine();
+    this.endings = new KnownEnding(manifest.idHex, manifest.closes);
+    this.outbox = new Outbox(client, new SavedBallots(manifest.idHex), (fates) => {
+      this.fates = fates;
+      this.drawLines();
+    });
+    this.drawLines();
   }
 
   get deadline(): number {
-    return this.latestDeadline;
+    return this.endings.deadline;
+  }
+
+  /** By her own clock, which may be wrong. So it never closes a ballot by itself. */
+  get overdue(): boolean {
+    return Date.now() >= this.deadline;
+  }
+
+  /** The deadline has passed, and nobody answered when the page last asked. */
+  get seemsOver(): boolean {
+    return this.overdue && this.silent;
   }
 
   /** The ending that this device has seen, if any. */
@@ -30,13 +49,24 @@ export class Site {
     return this.endings.soFar;
   }
 
+  /** Learns of a close or an extension. While there is none, it costs one request to one server. */
+  async checkHours(): Promise<void> {
+    if (this.ended) return;
+    const changed = await (await this.client).hoursMayHaveChanged(this.deadline);
+    if (changed === undefined && !this.overdue) return this.askMirror();
+    if (changed === false) this.silent = false;
+    else await Promise.all([this.refreshEnding(), this.refreshDeadline()]);
+  }
+
   async refreshDeadline(): Promise<void> {
-    this.latestDeadline = Math.max(this.latestDeadline, await (await this.client).deadline());
-    this.drawCloseLine();
+    this.endings.extend(await (await this.client).deadline());
+    this.drawLines();
   }
 
   async refreshEnding(): Promise<Ending> {
-    return this.learn(await (await this.client).ending());
+    const news = await (await this.client).ending();
+    this.silent = news.close === undefined && !hasEnded(news);
+    return this.learn(news);
   }
 
   async askMirror(): Promise<void> {
@@ -45,7 +75,7 @@ export class Site {
 
   learn(news: Ending): Ending {
     const ending = this.endings.merge(news);
-    this.drawCloseLine();
+    this.drawLines();
     return ending;
   }
 
@@ -55,29 +85,40 @@ export class Site {
 
   /** When voting runs, or how it ended beside when it was due to. */
   hours(): string {
-    const [opens, closes] = [this.moment(this.manifest.opens), this.moment(this.deadline)];
-    if (this.ended === undefined) return t("code.hours", { opens, closes });
-    const { close } = this.ended;
-    const early = typeof close === "object" && close.byOfficer;
-    return `${this.describe(this.ended)} ${early ? t("ended.due", { closes }) : ""}`.trim();
+    const { ended, manifest, deadline } = this;
+    const closes = this.closing(deadline);
+    if (ended === undefined) return t("code.hours", { opens: this.moment(manifest.opens), closes });
+    const sentences = [this.describe(ended)];
+    if (typeof ended.close === "object" && ended.close.byOfficer) {
+      if (deadline > manifest.closes) {
+        sentences.push(t("ended.moved", { scheduled: this.closing(manifest.closes), closes }));
+      } else if (finalDeadline(ended) !== undefined) sentences.push(t("ended.due", { closes }));
+    }
+    return sentences.join(" ");
+  }
+
+  drawLines(): void {
+    const { ended, deadline } = this;
+    const standing = deadline > this.manifest.closes ? "hours.extended" : "hours.deadline";
+    const key = this.overdue ? "hours.passed" : standing;
+    const closes = this.closing(deadline);
+    setText(this.closeLine, ended ? this.describe(ended) : t(key, { closes }));
+    const fates = this.fates.map((fate) => (fate === "waiting" && ended ? "unknown" : fate));
+    setText(this.outboxLine, fates.map((fate) => t(`saved.${fate}`)).join(" "));
+  }
+
+  private closing(millis: number): string {
+    return closingMoment(millis, this.manifest.zone);
   }
 
   /** How and when voting ended, in a sentence. */
   private describe({ close }: Ending): string {
     if (typeof close !== "object") return t("ended.somehow");
     if (close.time === undefined) return t("ended.officer.untimed");
-    const time = this.moment(close.time);
+    const time = this.closing(close.time);
     if (close.byOfficer) return t("ended.officer", { time });
-    const scheduled = this.moment(this.manifest.closes);
+    const scheduled = this.closing(this.manifest.closes);
     const extended = close.time > this.manifest.closes;
     return extended ? t("ended.extended", { time, scheduled }) : t("ended.scheduled", { time });
-  }
-
-  private drawCloseLine(): void {
-    const { ended, deadline } = this;
-    const key = deadline > this.manifest.closes ? "hours.extended" : "hours.deadline";
-    this.closeLine.textContent = ended
-      ? this.describe(ended)
-      : t(key, { closes: this.moment(deadline) });
   }
 }

@@ -1,10 +1,10 @@
-import type { Health, Nodes } from "../client/nodes.ts";
+import type { Health, Nodes, Turnout } from "../client/nodes.ts";
 import type { Count, Ending } from "../client/result.ts";
 import { sleep } from "../client/timing.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { type Child, h, hint, notice, present, type Tone } from "./dom.ts";
+import { type Child, h, hint, notice, present, setText, type Tone } from "./dom.ts";
 import { resultParts, turnoutParts } from "./result-view.ts";
 import type { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
@@ -37,8 +37,11 @@ function headline(site: Site, ending: Ending | undefined, nodes: Nodes | undefin
   if (nodes.replicas.every((health) => health === "down")) return ["warn", "status.unknown"];
   const now = nodes.time ?? Date.now();
   if (now < site.manifest.opens) return ["good", "status.early"];
-  if (now >= site.deadline) return ["warn", "status.closing"];
-  return nodes.canCast ? ["good", "status.open"] : ["warn", "status.interrupted"];
+  if (now < site.deadline) {
+    return nodes.canCast ? ["good", "status.open"] : ["warn", "status.interrupted"];
+  }
+  if (!nodes.canCast) return ["bad", "status.stalled"];
+  return ["warn", now < site.deadline + site.manifest.grace ? "status.closing" : "status.unclosed"];
 }
 
 /** Where the figures come from, and what this page has not checked. */
@@ -53,10 +56,9 @@ function sourceParts(manifest: Manifest, { result, agreeing }: Count): Child[] {
   ];
 }
 
-function countParts({ manifest }: Site, ending: Ending, nodes: Nodes | undefined): Child[] {
+function countParts({ manifest }: Site, ending: Ending, running: Turnout | undefined): Child[] {
   const { result, excluded, waitingFor } = ending.count;
-  const ballots = result?.ballots ?? nodes?.ballots;
-  const members = result?.members ?? nodes?.members ?? manifest.members;
+  const turnout = result ? { ...result, confirmed: true } : running;
   const needed = { threshold: manifest.threshold, authorities: manifest.authorities.length };
   return [
     !result && hint(t("status.when", needed)),
@@ -65,7 +67,8 @@ function countParts({ manifest }: Site, ending: Ending, nodes: Nodes | undefined
       notice("warn", t("status.waiting", { names: names(manifest, waitingFor) })),
     excluded.length > 0 &&
       notice("bad", t("status.excluded", { names: names(manifest, excluded) })),
-    ...(ballots === undefined ? [] : turnoutParts(ballots, members)),
+    ...(turnout ? turnoutParts(turnout.ballots, turnout.members) : []),
+    turnout?.confirmed === false && hint(t("status.unconfirmed")),
     ...(result ? resultParts(manifest, result) : []),
     ...sourceParts(manifest, ending.count),
   ];
@@ -100,12 +103,13 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   const toggle = h("label", { class: "toggle hint" }, live, t("status.pause"));
   let ending = site.ended;
   let nodes: Nodes | undefined;
+  let turnout: Turnout | undefined;
   const draw = () => {
     const [tone, key] = headline(site, ending, nodes);
-    if (state.textContent !== t(key)) state.textContent = t(key);
+    setText(state, t(key));
     state.className = `notice ${tone}`;
     hours.textContent = site.hours();
-    count.replaceChildren(...present(ending ? countParts(site, ending, nodes) : []));
+    count.replaceChildren(...present(ending ? countParts(site, ending, turnout) : []));
     // Once the result is out, the servers may be switched off, and that is no fault.
     const matter = nodes && !ending?.count.result ? nodeParts(site.manifest, nodes) : [];
     health.replaceChildren(...present(matter));
@@ -119,6 +123,7 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
         if (hasEnded(news)) draw();
       });
       [nodes] = await Promise.all([(await site.client).nodes(), site.refreshDeadline(), ended]);
+      turnout = nodes.turnout ?? (turnout && { ...turnout, confirmed: false });
       draw();
     }
     if (!ending?.count.result) await sleep(REFRESH);

@@ -47,25 +47,36 @@ export function listOf(items: string[]): string {
   return new Intl.ListFormat(texts.lang).format(items);
 }
 
+export const duration = (value: number, unit: "second" | "minute") =>
+  value.toLocaleString(texts.lang, { style: "unit", unit, unitDisplay: "long" });
+
 const DEVICE_LOCALE = new Intl.DateTimeFormat().resolvedOptions().locale;
+const DAY = { year: "numeric", month: "long", day: "numeric" } as const;
+const CLOCK = { hour: "numeric", minute: "2-digit", timeZoneName: "short" } as const;
 
 /**
- * A moment in the election's own time zone, or in UTC if this browser does not know that zone. It is
- * written as in the device's region, if that has the page's language.
+ * In the election's own time zone, or in UTC if this browser does not know that zone. It writes as
+ * the device's region does, if that has the page's language.
  */
-export function moment(millis: number, timeZone: string, device = DEVICE_LOCALE): string {
+function format(style: Intl.DateTimeFormatOptions, timeZone: string, device: string) {
   const locale = device.startsWith(`${texts.lang}-`) ? device : texts.lang;
-  const style = {
-    year: "numeric",
-    month: "long",
-    day: "numeric",
-    hour: "numeric",
-    minute: "2-digit",
-    timeZoneName: "short",
-  } as const;
   try {
-    return new Date(millis).toLocaleString(locale, { ...style, timeZone });
+    return new Intl.DateTimeFormat(locale, { ...style, timeZone });
   } catch {
-    return new Date(millis).toLocaleString(locale, { ...style, timeZone: "UTC" });
+    return new Intl.DateTimeFormat(locale, { ...style, timeZone: "UTC" });
   }
+}
+
+export function moment(millis: number, timeZone: string, device = DEVICE_LOCALE): string {
+  return format({ ...DAY, ...CLOCK }, timeZone, device).format(millis);
+}
+
+/** Midnight belongs to the day that it ends, since "Saturday, 12:00 AM" seems to leave her Saturday. */
+export function closingMoment(millis: number, timeZone: string, device = DEVICE_LOCALE): string {
+  const days = format(DAY, timeZone, device);
+  const day = days.format(millis - 1);
+  if (day === days.format(millis)) return moment(millis, timeZone, device);
+  const parts = format(CLOCK, timeZone, device).formatToParts(millis - 1);
+  const zone = parts.find(({ type }) => type === "timeZoneName")?.value ?? timeZone;
+  return t("hours.midnight", { day, zone });
 }

@@ -2,7 +2,6 @@
 import type { Delay } from "../client/visit.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { hasEnded } from "../device/known-ending.ts";
-import { SavedBallots } from "../device/saved-ballots.ts";
 import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
@@ -11,12 +10,16 @@ import { button, type Child, h, notice } from "./dom.ts";
 import type { Frame } from "./frame.ts";
 import { outcomeView } from "./outcome-views.ts";
 import { possibleCodes } from "./pasted.ts";
+import { PostingView } from "./posting-view.ts";
 import type { Screen, View } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
 
-/** After this many milliseconds without a receipt, she is told whether a reload is safe. */
-const SLOW_POST = 4000;
+/**
+ * Milliseconds between asking whether voting has ended: while she reads, and once she awaits a
+ * receipt or the deadline has passed. Most members have finished before either is up.
+ */
+const CHECK_GAP = { reading: 120_000, urgent: 20_000 };
 
 /** The share of members who check that another replica shows the same log as their sealer's. */
 const COMPARES_HEADS = 1 / 32;
@@ -24,18 +27,25 @@ const COMPARES_HEADS = 1 / 32;
 /** The letters at a code's end that name it on the screen. They are check letters, and no secret. */
 const SHOWN_LETTERS = 5;
 
+/** A link that was cut off just after its "#" is a link too, and may be another member's. */
+const hasLink = () => location.href.includes("#");
+
 export class VotePage {
   private readonly tab: TabMemory;
-  private readonly ballots: SavedBallots;
+  private casting: Casting | undefined;
   private form: BallotForm | undefined;
+  private posting: PostingView | undefined;
+  private checked = 0;
   /** "locked" is a ballot that was left alone, until its code is entered again. */
-  private stage: "code" | "answering" | "locked" | "posting" | "done" = "code";
+  private stage: "code" | "checking" | "answering" | "locked" | "posting" | "done" = "code";
   private readonly hours = h("div");
   private ending = "";
   /** With two registrars, the codes that wait for their other half, the latest first. */
   private halves: string[] = [];
   /** A reload has cleared her answers, and she has not chosen again. */
   private cleared = false;
+  /** Out of the tab's storage, so that a reload shows the next person nothing of it. */
+  private lockedVisit: Visit = {};
 
   constructor(
     private readonly site: Site,
@@ -43,13 +53,12 @@ export class VotePage {
     private readonly frame: Frame,
   ) {
     this.tab = new TabMemory(site.manifest.idHex);
-    this.ballots = new SavedBallots(site.manifest.idHex);
   }
 
   start(): void {
     this.listen();
     const { code, member } = this.tab.visit;
-    if (location.hash.length > 1) this.followLink();
+    if (hasLink()) this.followLink();
     else if (code !== undefined) this.use(code);
     else if (member !== undefined) this.begin(member);
     else this.run(this.welcome());
@@ -57,10 +66,7 @@ export class VotePage {
 
   private async welcome(): Promise<void> {
     this.askCode();
-    const { site } = this;
-    const changed = !site.ended && (await (await site.client).hoursMayHaveChanged());
-    if (changed === undefined) await site.askMirror();
-    else if (changed) await Promise.all([site.refreshDeadline(), site.refreshEnding()]);
+    await this.site.checkHours();
     this.drawHours();
   }
 
@@ -70,7 +76,7 @@ export class VotePage {
   }
 
   private listen(): void {
-    window.addEventListener("hashchange", () => location.hash.length > 1 && this.followLink());
+    window.addEventListener("hashchange", () => hasLink() && this.followLink());
     window.addEventListener("popstate", ({ state }) => state && this.form?.arrive(state));
     window.addEventListener("beforeunload", (event) => {
       const unsent = this.stage === "answering" && this.tab.visit.answered;
@@ -88,7 +94,25 @@ export class VotePage {
     for (const type of ["pointerdown", "keydown", "wheel", "click"]) {
       window.addEventListener(type, (event) => this.touch(event), { capture: true });
     }
-    setInterval(() => this.lockIfIdle(), 1000);
+    setInterval(() => this.lockIfIdle() || this.run(this.watchHours()), 1000);
+  }
+
+  /** Neither a ballot nor the wait for a receipt may look live once voting is over. */
+  private async watchHours(): Promise<void> {
+    const { site, form, posting } = this;
+    if (document.hidden || (this.stage !== "answering" && this.stage !== "posting")) return;
+    site.drawLines();
+    (posting ?? form)?.draw();
+    const gap = posting || site.overdue ? CHECK_GAP.urgent : CHECK_GAP.reading;
+    if (Math.abs(Date.now() - this.checked) < gap) return;
+    this.checked = Date.now();
+    // The post itself would hear of a close from any server that is up.
+    await (posting && !site.overdue ? site.askMirror() : site.checkHours());
+    if (!site.ended || this.stage !== "answering") return;
+    const outcome = await this.casting?.lookUp();
+    if (this.stage !== "answering") return;
+    if (outcome) this.conclude(outcome);
+    else this.form?.delayed("unreachable");
   }
 
   private followLink(): void {
@@ -96,7 +120,7 @@ export class VotePage {
     history.replaceState({ page: "vote" }, "", location.pathname + location.search);
     const mistyped = this.enter(code);
     if (mistyped === undefined) return;
-    if (this.stage === "answering") this.lock();
+    this.hideMember();
     this.askCode([], { code: possibleCodes(code)[0], mistyped });
   }
 
@@ -119,7 +143,7 @@ export class VotePage {
     const [waiting] = this.halves;
     this.halves.unshift(code);
     if (waiting !== undefined) return this.use(`${waiting} ${code}`);
-    if (this.stage === "answering") this.lock();
+    this.hideMember();
     this.askCode([h("p", { role: "status" }, t("code.other"))]);
     return undefined;
   }
@@ -128,8 +152,9 @@ export class VotePage {
     const key = readCode(this.site.manifest, code);
     if ("slip" in key) return key;
     this.halves = [];
-    const same = this.tab.visit.member === key.member;
-    const visit = { ...(same && this.tab.visit), member: key.member, code, touched: Date.now() };
+    const known = this.stage === "locked" ? this.lockedVisit : this.tab.visit;
+    const same = known.member === key.member;
+    const visit = { ...(same && known), member: key.member, code, touched: Date.now() };
     if (this.stage === "code") {
       this.tab.replace(visit);
       this.begin(key.member, code);
@@ -145,17 +170,35 @@ export class VotePage {
 
   /** A reload leaves nothing of the last member in memory. */
   private restart(visit: Visit): void {
-    this.stage = "done";
+    this.finish();
     this.tab.replace(visit);
     this.screen.show({ title: "check.working", mark: "spinner", body: [] });
     location.reload();
   }
 
+  private finish(): void {
+    this.stage = "done";
+    this.casting?.leave();
+    this.form = undefined;
+    this.posting = undefined;
+  }
+
+  /** Somebody else may be here. An open ballot waits for its own code, and all else is forgotten. */
+  private hideMember(): void {
+    if (this.stage === "answering" && !this.form?.sealing) {
+      this.stage = "locked";
+      this.lockedVisit = { ...this.tab.visit, code: undefined };
+    } else if (this.stage !== "code" && this.stage !== "locked") this.finish();
+    this.tab.replace({});
+  }
+
   private begin(member: number, code?: string): void {
+    this.stage = "checking";
+    this.checked = Date.now();
     this.screen.show({ title: "check.working", mark: "spinner", body: [] });
     this.ending = code?.replace(/[^\p{L}\p{N}]/gu, "").slice(-SHOWN_LETTERS) ?? "";
     this.cleared = this.tab.visit.answered === true;
-    const casting: Casting = new Casting(this.site.client, this.ballots, this.tab, member, {
+    const casting: Casting = new Casting(this.site.client, this.site.outbox, this.tab, member, {
       ask: () => {
         this.stage = "answering";
         this.tab.update({ answered: false });
@@ -165,16 +208,18 @@ export class VotePage {
         });
         this.form.draw();
       },
-      delayed: (delay) => this.run(this.delayed(delay)),
+      delayed: (delay, seconds) => this.run(this.delayed(delay, seconds)),
       deadlineMoved: () => this.run(this.site.refreshDeadline()),
       posting: (saved) => this.showPosting(saved),
     });
+    this.casting = casting;
     this.run(casting.run(code).then((outcome) => this.conclude(outcome)));
   }
 
   /** Where no server answers, the mirror may know that voting has ended. */
-  private async delayed(delay: Delay | undefined): Promise<void> {
-    this.form?.delayed(delay);
+  private async delayed(delay: Delay | undefined, seconds?: number): Promise<void> {
+    this.form?.delayed(delay, seconds);
+    this.posting?.inLine(delay === "busy", seconds);
     if ((delay !== "unreachable" && delay !== "few") || this.site.ended) return;
     await this.site.askMirror();
     this.form?.draw();
@@ -190,17 +235,13 @@ export class VotePage {
     this.screen.show({ ...view, body });
   }
 
-  private showPosting(saved: boolean): void {
+  private showPosting(saved: Promise<boolean>): void {
     this.stage = "posting";
     this.form = undefined;
-    const progress = h("p", { role: "status" }, t("wait.posting"));
-    const leave = button(t("leave.posting"), () => this.restart({}), true);
-    setTimeout(() => {
-      progress.textContent = t(saved ? "wait.slow" : "wait.unsaved");
-      if (saved) progress.after(h("div", { class: "actions" }, leave));
-    }, SLOW_POST);
-    const body = [notice("warn", t("posting.unknown")), progress];
-    this.screen.show({ title: "posting.title", step: "review", mark: "spinner", body });
+    this.checked = Date.now();
+    const show = (view: View) => this.screen.show(view);
+    this.posting = new PostingView(this.site, show, saved, () => this.restart({}));
+    this.posting.draw();
   }
 
   private touch(event: Event): void {
@@ -211,31 +252,29 @@ export class VotePage {
   private lockIfIdle(): boolean {
     const idle = Date.now() - (this.tab.visit.touched ?? 0) > IDLE_LIMIT;
     if (!idle || this.stage !== "answering" || this.form?.sealing) return false;
-    this.lock();
+    this.hideMember();
     this.askCode([notice("warn", t("leave.idle"))]);
     return true;
   }
 
-  private lock(): void {
-    this.stage = "locked";
-    this.tab.update({ code: undefined });
-  }
-
   private conclude(outcome: Outcome | undefined): void {
+    const { stage } = this;
+    this.finish();
+    if (stage === "locked") return;
     if (outcome === undefined) {
+      this.stage = "code";
       this.tab.replace({});
       this.askCode([this.cleared && notice("warn", t("questions.cleared"))]);
       return;
     }
-    const justCast = this.stage === "posting" && outcome.kind === "cast";
-    this.stage = "done";
-    this.form = undefined;
+    const justCast = stage === "posting" && outcome.kind === "cast";
     this.tab.update({ code: undefined });
     const news = h("div", { role: "status" });
     const unusedAnswers = this.tab.visit.answered === true;
-    this.screen.show(
-      outcomeView(this.site, { outcome, unusedAnswers, news, finish: () => this.restart({}) }),
-    );
+    const [finish, retry] = [() => this.restart({}), () => this.restart(this.tab.visit)];
+    this.screen.show(outcomeView(this.site, { outcome, unusedAnswers, news, finish, retry }));
+    // A ballot that was taken under an extension must not stand below the first deadline.
+    if (this.site.overdue) this.run(this.site.refreshDeadline());
     const compares = !justCast || Math.random() < COMPARES_HEADS;
     if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
     if (!justCast) this.run(this.tellOfClose(outcome, news));
@@ -262,7 +301,7 @@ export class VotePage {
     task.catch((error: unknown) => {
       console.error(error);
       if (this.stage === "done") return;
-      this.stage = "done";
+      this.finish();
       this.screen.showFailure("error.other");
     });
   }

@@ -30,6 +30,7 @@ class SiteTest {
           html.matches("(?s).*connect-src 'self'( https://[ar][1-7]:1| https://a7:2){15};.*"),
           html);
       assertFalse(html.contains("{{"));
+      assertTrue(html.contains("child-src 'self'"), "Safari 15.4 starts no worker without it");
     }
     assertArrayEquals(manifest.encode(), Files.readAllBytes(folder.resolve("manifest")));
     assertThrows(IOException.class, () -> site.writeTo(folder));

@@ -1,0 +1,60 @@
+import type { Verdict } from "../client/board.ts";
+import type { Bytes } from "../protocol/bytes.ts";
+import type { SavedBallots } from "./saved-ballots.ts";
+import type { RemoteClient } from "./worker-link.ts";
+
+export type Fate = "waiting" | "logged" | "refused";
+
+/**
+ * Posts this device's finished ballots. Its member pressed Cast before a ballot was saved, so any
+ * page posts it, whoever is at the keyboard and whatever the tab remembers.
+ */
+export class Outbox {
+  private readonly posts = new Map<number, Promise<Verdict>>();
+  private readonly fates = new Map<number, Fate>();
+  private attended: number | undefined;
+
+  /** `tell` hears the fates of the ballots that nobody is watching, whenever they change. */
+  constructor(
+    private readonly client: Promise<RemoteClient>,
+    readonly ballots: SavedBallots,
+    private readonly tell: (fates: Fate[]) => void,
+  ) {}
+
+  /** Takes up the ballots that an earlier page left without a verdict. */
+  async resume(): Promise<void> {
+    const unsettled = await this.ballots.unsettled();
+    await Promise.all(unsettled.map(({ member, ballot }) => this.post(member, ballot)));
+  }
+
+  post(member: number, ballot: Bytes): Promise<Verdict> {
+    const post = this.posts.get(member) ?? this.send(member, ballot);
+    this.posts.set(member, post);
+    return post;
+  }
+
+  /** The voting page now shows this member's ballot itself, or nobody's. */
+  attend(member: number | undefined): void {
+    this.attended = member;
+    if (member !== undefined && this.fates.get(member) !== "waiting") this.fates.delete(member);
+    this.report();
+  }
+
+  private async send(member: number, ballot: Bytes): Promise<Verdict> {
+    this.fates.set(member, "waiting");
+    this.report();
+    const verdict = await (await this.client).post(member, ballot);
+    // Nobody signs "invalid", so a proxy could say it. That ballot stays, and is tried again.
+    if ("logged" in verdict) void this.ballots.keepReceipt(member, verdict.logged);
+    else if (verdict.kind !== "invalid") void this.ballots.markRefused(member);
+    if (member === this.attended) this.fates.delete(member);
+    else this.fates.set(member, verdict.kind === "receipt" ? "logged" : "refused");
+    this.report();
+    return verdict;
+  }
+
+  private report(): void {
+    const others = [...this.fates].filter(([member]) => member !== this.attended);
+    this.tell([...new Set(others.map(([, fate]) => fate))]);
+  }
+}

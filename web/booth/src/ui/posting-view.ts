@@ -1,0 +1,51 @@
+import { actions, button, h, notice } from "./dom.ts";
+import { lineText } from "./line-view.ts";
+import type { View } from "./screen.ts";
+import type { Site } from "./site.ts";
+import { t } from "./texts.ts";
+
+/** After this many milliseconds without a receipt, she is told what happens if she goes. */
+const SLOW_POST = 4000;
+
+/** The wait between a finished ballot and the verdict on it. */
+export class PostingView {
+  private readonly progress = h("p", { role: "status" }, t("wait.posting"));
+  private readonly line = h("p", { role: "status" });
+  private slow = false;
+  private gaveUp: boolean | undefined;
+  private readonly leaving = h("div");
+
+  constructor(
+    private readonly site: Site,
+    private readonly show: (view: View) => void,
+    saved: Promise<boolean>,
+    private readonly leave: () => void,
+  ) {
+    setTimeout(async () => {
+      this.progress.textContent = t((await saved) ? "wait.slow" : "wait.unsaved");
+      if (await saved) this.leaving.append(actions(button(t("leave.posting"), leave, true)));
+      this.slow = true;
+    }, SLOW_POST);
+  }
+
+  inLine(waiting: boolean, seconds?: number): void {
+    this.line.textContent = waiting ? lineText(seconds) : "";
+  }
+
+  /** The posting goes on in either view, so a receipt that comes after all is still shown. */
+  draw(): void {
+    const { ended, seemsOver } = this.site;
+    const gaveUp = this.slow && (ended !== undefined || seemsOver);
+    if (gaveUp === this.gaveUp) return;
+    this.gaveUp = gaveUp;
+    if (gaveUp) {
+      const why = ended ? this.site.hours() : t("silent.late");
+      const finish = actions(button(t("receipt.finish"), this.leave));
+      const body = [h("p", {}, why), notice("warn", t("unanswered.text")), finish];
+      this.show({ title: "unanswered.title", body });
+    } else {
+      const body = [notice("warn", t("posting.unknown")), this.line, this.progress, this.leaving];
+      this.show({ title: "posting.title", step: "review", mark: "spinner", body });
+    }
+  }
+}
