@@ -4,26 +4,27 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
-import org.quorate.election.SmallFile;
 import org.quorate.net.Network;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.mail.Letters;
-import org.quorate.organiser.mail.MailDeadline;
 import org.quorate.organiser.mail.MailMerge;
 import org.quorate.organiser.mail.MailReport;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Mailing;
+import org.quorate.organiser.mail.Mailing.Resend;
+import org.quorate.organiser.mail.Messages;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.SentLog;
+import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,7 +40,11 @@ import picocli.CommandLine.Option;
       "  quorate mail letters codes.csv --election election --out letters"
     })
 final class MailCommand {
-  private static final int MAX_PASSWORD_BYTES = 4096;
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(250);
+
+  interface Work<T> {
+    T on(MailMerge merge) throws IOException;
+  }
 
   static final class MergeOptions {
     @Mixin private RollCommand.ListOptions members;
@@ -49,8 +54,15 @@ final class MailCommand {
         names = "--template",
         paramLabel = "FILE",
         description =
-            "The words in one language, named for it, as in cy.txt. Repeat it for each; the first is the default. Default: built-in English.")
+            "Your words in one language, named for it, as in cy.txt. Repeat it for each. Default: built-in English, and model-translated French, German, Spanish and Welsh.")
     private List<Path> templates = new ArrayList<>();
+
+    @Option(
+        names = "--language",
+        paramLabel = "TAG",
+        description =
+            "For members whose row names no language that has words. Default: the first template's, or the election's first.")
+    private String language = "";
 
     @Option(
         names = "--only",
@@ -58,20 +70,55 @@ final class MailCommand {
         description = "Only for the members in this list.")
     private @Nullable Path only;
 
-    MailMerge checked(MailMerge.Kind kind) throws IOException {
-      Consumer<String> warn = warning -> System.err.println("warning: " + warning);
-      Manifest manifest = ElectionFolder.readManifest(folder.dir);
-      Instant deadline;
-      try (Network network = Directory.open(manifest, folder.dir)) {
-        deadline = MailDeadline.ask(new BoardQuery(manifest, network), warn);
-      }
-      MailMerge merge = new MailMerge(members.list(), manifest, deadline, kind, templates);
-      if (only != null) {
-        merge.restrictTo(MemberList.of(only));
-      }
-      merge.check(Progress.to(System.err)).forEach(warn);
-      return merge;
+    @Option(
+        names = "--member",
+        paramLabel = "ID",
+        description = "Only for this member. Repeat it for more.")
+    private List<String> ids = new ArrayList<>();
+
+    @Option(
+        names = "--registrar",
+        paramLabel = "N",
+        description = "1 or 2: whose codes these are, if there are two and the file does not say.")
+    private @Nullable Integer registrar;
+
+    boolean isForSome() {
+      return only != null || !ids.isEmpty();
     }
+
+    /** Does the work on a merge that is not checked yet, while the board is watched. */
+    <T> T with(Kind kind, Work<T> work) throws IOException {
+      Manifest manifest = ElectionFolder.readManifest(folder.dir);
+      Messages messages = new Messages(manifest.definition(), kind, templates, language);
+      try (Network network = Directory.open(manifest, folder.dir);
+          VotingWatch watch =
+              VotingWatch.start(new BoardQuery(manifest, network), MailCommand::warn)) {
+        MailMerge merge = new MailMerge(members.list(), manifest, messages, watch);
+        if (isForSome()) {
+          List<String> wanted = new ArrayList<>(ids);
+          if (only != null) {
+            MemberList.of(only).forEach("", Progress.NONE, member -> wanted.add(member.id()));
+          }
+          if (wanted.isEmpty()) {
+            throw new IllegalArgumentException(only + " names no member.");
+          }
+          merge.restrictTo(wanted);
+        }
+        if (registrar != null) {
+          merge.useRegistrar(registrar);
+        }
+        return work.on(merge);
+      }
+    }
+  }
+
+  private static void warn(String warning) {
+    System.err.println("warning: " + warning);
+  }
+
+  private static MailMerge checked(MailMerge merge) throws IOException {
+    merge.check(Progress.to(System.err)).forEach(MailCommand::warn);
+    return merge;
   }
 
   static final class SendOptions {
@@ -92,6 +139,12 @@ final class MailCommand {
         description = "The sender, as in 'Our Society <vote@example.org>'.")
     private String from;
 
+    @Option(
+        names = "--reply-to",
+        paramLabel = "ADDRESS",
+        description = "Where members' replies go. Default: to the sender.")
+    private @Nullable String replyTo;
+
     @Option(names = "--user", paramLabel = "NAME", description = "The login at the server.")
     private @Nullable String user;
 
@@ -100,6 +153,13 @@ final class MailCommand {
         paramLabel = "FILE",
         description = "A file that holds its password.")
     private @Nullable Path passwordFile;
+
+    @Option(
+        names = "--token-file",
+        paramLabel = "FILE",
+        description =
+            "A file that holds its OAuth 2 access token, for XOAUTH2. Each new connection reads it again.")
+    private @Nullable Path tokenFile;
 
     @Option(
         names = "--trial",
@@ -120,6 +180,12 @@ final class MailCommand {
     private int connections = 4;
 
     @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "How long to wait for a server that defers everything. Default: 300.")
+    private int seconds = 300;
+
+    @Option(
         names = "--resend-unknown",
         description = "Also send the messages that may have gone already.")
     private boolean resendUnknown;
@@ -130,38 +196,78 @@ final class MailCommand {
         description = "The log of what was sent. Default: mail.sent, beside the list.")
     private @Nullable Path log;
 
-    int send(MailMerge.Kind kind, int round) throws IOException {
-      if ((user == null) != (passwordFile == null)) {
-        throw new IllegalArgumentException("--user and --password-file go together.");
+    private MailServer smtp() throws IOException {
+      Path secret = tokenFile == null ? passwordFile : tokenFile;
+      if ((user == null) != (secret == null) || (tokenFile != null && passwordFile != null)) {
+        throw new IllegalArgumentException(
+            "--user goes with either --password-file or --token-file.");
       }
-      String password =
-          passwordFile == null
+      return new MailServer(
+          server,
+          from,
+          replyTo,
+          user == null || secret == null
               ? null
-              : SmallFile.readText(passwordFile, MAX_PASSWORD_BYTES).lines().findFirst().orElse("");
-      MailServer smtp = new MailServer(server, from, user, password);
-      var settings =
-          new Mailing.Settings(rate, connections, round, resendUnknown, Duration.ofSeconds(2));
-      Mailing mailing = new Mailing(merge.checked(kind), smtp, settings);
-      if (trial != null) {
-        System.out.printf("Sent %d to %s, and none to any member.%n", mailing.trial(trial), trial);
-        return 0;
+              : new MailServer.Login(user, secret, tokenFile != null));
+    }
+
+    private Path list() {
+      return merge.members.list().file();
+    }
+
+    private Path log() {
+      return log == null ? list().resolveSibling("mail.sent") : log;
+    }
+
+    int send(Kind kind, int round, boolean again, @Nullable URI site) throws IOException {
+      if (again && !merge.isForSome()) {
+        throw new IllegalArgumentException(
+            "with --again, say to whom: --member ID or --only FILE.");
       }
-      Path list = merge.members.list().file();
+      MailServer smtp = smtp();
+      Resend resend = again ? Resend.ALL : resendUnknown ? Resend.UNKNOWN : Resend.NONE;
+      var settings =
+          new Mailing.Settings(
+              rate, connections, round, resend, FIRST_PAUSE, Duration.ofSeconds(seconds));
+      return merge.with(
+          kind,
+          members -> {
+            if (site != null) {
+              members.useSite(site);
+            } else if (!members.hasCodes()) {
+              SentLog.siteIn(log()).map(URI::create).ifPresent(members::useSite);
+            }
+            Mailing mailing = new Mailing(checked(members), smtp, settings);
+            if (trial != null) {
+              System.out.printf(
+                  "Sent %d to %s, and none to any member.%n", mailing.trial(trial), trial);
+              return 0;
+            }
+            // Reminders from the file of codes must not touch its own list of failures.
+            boolean apart = kind == Kind.REMINDER && members.hasCodes();
+            return run(mailing, apart ? "-reminders-failed.csv" : "-failed.csv");
+          });
+    }
+
+    private int run(Mailing mailing, String suffix) throws IOException {
+      String stem = String.valueOf(list().getFileName()).replaceFirst("\\.\\w+$", "");
       CompletableFuture<Boolean> ended = new CompletableFuture<>();
       // After Ctrl-C the messages under way get their answers, so that none is left unknown.
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
                   () -> {
-                    mailing.stop("interrupted");
+                    mailing.stop("interrupted.");
                     ended.completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
                   }));
       try {
         MailReport report =
             mailing.send(
-                log == null ? list.resolveSibling("mail.sent") : log, Progress.to(System.err));
-        String stem = String.valueOf(list.getFileName()).replaceFirst("\\.\\w+$", "");
-        System.out.println(report.write(list.resolveSibling(stem + "-failed.csv")));
+                log(),
+                list().resolveSibling(stem + suffix),
+                Progress.to(System.err),
+                System.err::println);
+        System.out.println(report.write(list()));
         return report.isComplete() ? 0 : 1;
       } finally {
         ended.complete(true);
@@ -179,8 +285,14 @@ final class MailCommand {
         "    --smtp smtp://mail.example.org --user vote --password-file password.txt \\",
         "    --from vote@example.org --template en.txt --template cy.txt"
       })
-  int send(@Mixin SendOptions options) throws IOException {
-    return options.send(MailMerge.Kind.CODE, 1);
+  int send(
+      @Mixin SendOptions options,
+      @Option(
+              names = "--again",
+              description = "With --member or --only: send the same code once more.")
+          boolean again)
+      throws IOException {
+    return options.send(Kind.CODE, 1, again, null);
   }
 
   @Command(
@@ -198,9 +310,14 @@ final class MailCommand {
               paramLabel = "N",
               defaultValue = "1",
               description = "2 for a second reminder, and so on. Default: 1.")
-          int round)
+          int round,
+      @Option(
+              names = "--site",
+              paramLabel = "URL",
+              description = "The voting page. Default: the one that `mail send` noted in the log.")
+          @Nullable URI site)
       throws IOException {
-    return options.send(MailMerge.Kind.REMINDER, round);
+    return options.send(Kind.REMINDER, round, false, site);
   }
 
   @Command(
@@ -212,6 +329,13 @@ final class MailCommand {
       @Mixin MergeOptions options,
       @Option(names = "--all", description = "For every member.") boolean all,
       @Option(
+              names = "--address",
+              split = ",",
+              paramLabel = "HEADING",
+              description =
+                  "The postal address's columns, line by line, as in 'Street,Postcode+Town'. Default: those with the usual headings.")
+          @Nullable List<String> address,
+      @Option(
               names = "--out",
               required = true,
               paramLabel = "DIR",
@@ -219,16 +343,16 @@ final class MailCommand {
           Path out)
       throws IOException {
     ElectionFolder.requireOutside(options.folder.dir, out);
-    int count =
-        Letters.write(
-            options.checked(MailMerge.Kind.LETTER),
-            all || options.only != null,
-            out,
-            Progress.to(System.err));
-    System.out.println(
-        count == 0
-            ? "No member needs a letter."
-            : "%d letters are in %s. Print them from a browser, and then delete them: they hold codes."
-                .formatted(count, out));
+    String report =
+        options.with(
+            Kind.LETTER,
+            merge ->
+                Letters.write(
+                    checked(merge),
+                    all || options.isForSome(),
+                    address == null ? List.of() : address,
+                    out,
+                    Progress.to(System.err)));
+    System.out.println(report);
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.quorate.client.terminal.Pasted;
@@ -23,6 +24,9 @@ import org.quorate.net.TlsIdentity;
 import org.quorate.organiser.ElectionFile;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.mail.MailMerge;
+import org.quorate.organiser.mail.Messages;
+import org.quorate.organiser.mail.SentLog;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.setup.Invitation;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
@@ -95,10 +99,21 @@ final class FileDecoders {
                 new MailMerge(
                         MemberList.of(Files.writeString(list, "member_id,name\n1,Al\n")),
                         manifest,
-                        manifest.definition().closes(),
-                        MailMerge.Kind.REMINDER,
-                        List.of(Files.write(file, input)))
+                        new Messages(
+                            manifest.definition(),
+                            Messages.Kind.REMINDER,
+                            List.of(Files.write(file, input)),
+                            ""),
+                        () -> VotingState.atStart(manifest.definition()))
                     .check(Progress.NONE)));
+    targets.add(
+        new Target(
+            "sent-log",
+            utf8(
+                "quorate-sent-log/1\nSENT "
+                    + new UUID(1, 2)
+                    + "\nquorate-sent-log/2\nSITE https://a.example/\n"),
+            input -> SentLog.siteIn(Files.write(file, input))));
     targets.add(
         new Target(
             "election-file",

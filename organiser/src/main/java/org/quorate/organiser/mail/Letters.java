@@ -13,9 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.quorate.base.PendingFile;
+import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.Member;
@@ -28,48 +27,68 @@ public final class Letters {
   /** The blank border that a QR code needs, in its own squares. */
   private static final int QUIET_ZONE = 4;
 
-  private static final Pattern POSTAL =
-      Pattern.compile(
-          "(postal|mailing|home|street)?(address|adresse|street|strasse|straße|rue|direccion)(line)?\\d?"
-              + "|city|town|ville|ort|ciudad|county|state|province|(post|postal|zip)(code)?"
-              + "|codepostal|codigopostal|plz|country|pays|land|pais");
-
   private final MailMerge merge;
   private final Path folder;
-  private final List<String> postalKeys;
+  private final PostalColumns postal;
   private final List<Member> waiting = new ArrayList<>();
+  private final LeftOut leftOut = new LeftOut();
+  private final SomeIds unaddressed = new SomeIds();
   private int written;
 
-  private Letters(MailMerge merge, Path folder) {
+  private Letters(MailMerge merge, Path folder, PostalColumns postal) {
     this.merge = merge;
     this.folder = folder;
-    postalKeys = merge.keys().stream().filter(POSTAL.asMatchPredicate()).toList();
+    this.postal = postal;
   }
 
   /**
-   * Writes them into a new folder, and returns how many there are.
+   * Writes them into a new folder, and returns a report in words.
    *
-   * @param everyone whether members with an e-mail address get one too
+   * @param everyone whether members whom mail can reach get one too
+   * @param addressLines the headings of the postal address, or none to find them
    */
-  public static int write(MailMerge merge, boolean everyone, Path folder, Progress progress)
+  public static String write(
+      MailMerge merge, boolean everyone, List<String> addressLines, Path folder, Progress progress)
       throws IOException {
     if (Files.exists(folder)) {
       throw new FileAlreadyExistsException(folder.toString());
     }
-    Letters letters = new Letters(merge, folder);
+    Letters letters =
+        new Letters(merge, folder, PostalColumns.of(merge.list.headings(), addressLines));
     merge.forEach(
         "Writing the letters",
         progress,
         member -> {
-          if (everyone || member.address().isEmpty()) {
+          if (everyone || MailServer.fault(member.email()).isPresent()) {
             letters.add(member);
           }
         });
     letters.flush();
-    return letters.written;
+    return letters.report();
+  }
+
+  private String report() {
+    List<String> lines = new ArrayList<>();
+    if (written == 0) {
+      lines.add("No member needs a letter.");
+    } else {
+      lines.add(
+          "%d letters are in %s. Print them from a browser, and then delete them: they hold codes."
+              .formatted(written, folder));
+      lines.add(postal.describe());
+      unaddressed.line("Letters with no postal address").ifPresent(lines::add);
+    }
+    lines.addAll(leftOut.lines());
+    return String.join("\n", lines);
   }
 
   private void add(Member member) throws IOException {
+    if (leftOut.add(member, merge.use(member))) {
+      return;
+    }
+    if (postal.of(member).isEmpty()) {
+      unaddressed.add(member);
+    }
     waiting.add(member);
     if (waiting.size() == LETTERS_IN_A_FILE) {
       flush();
@@ -81,7 +100,7 @@ public final class Letters {
       String html =
           Template.resource("letters.html")
               + waiting.parallelStream().map(this::page).collect(joining());
-      PendingFile.replaceSecret(
+      SecretDraft.create(
           folder.resolve("letters-%04d.html".formatted(written / LETTERS_IN_A_FILE + 1)),
           html.getBytes(UTF_8));
       written += waiting.size();
@@ -90,14 +109,16 @@ public final class Letters {
   }
 
   private String page(Member member) {
-    MailMerge.Words words = merge.words(member);
     String name = MailMerge.name(member);
-    String address =
-        Stream.concat(
-                Stream.of(name.isEmpty() ? member.id() : name),
-                postalKeys.stream().map(key -> merge.cell(member, key)))
-            .filter(line -> !line.isEmpty())
-            .collect(joining("\n"));
+    return page(
+        merge.words(member),
+        name.isEmpty() ? member.id() : name,
+        postal.of(member),
+        merge.cell(member, "link"));
+  }
+
+  static String page(Words words, String name, List<String> lines, String link) {
+    String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
     return """
         <section lang="%s">
         <address dir="auto">%s</address>
@@ -111,7 +132,7 @@ public final class Letters {
             SafeText.html(address),
             SafeText.html(words.subject()),
             SafeText.html(words.body()),
-            qrCode(merge.cell(member, "link")));
+            qrCode(link));
   }
 
   /** Each run of dark squares in a row is one stroke. */

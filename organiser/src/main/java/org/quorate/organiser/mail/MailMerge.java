@@ -1,144 +1,93 @@
 package org.quorate.organiser.mail;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.FormatStyle;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
-import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.Headings;
+import org.quorate.organiser.Links;
 import org.quorate.organiser.Member;
 import org.quorate.organiser.MemberList;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Wording;
 
-/** Joins a file of members with a template for each language. Any thread may use it. */
+/** Joins a file of members with their messages. Once it is checked, any thread may use it. */
 public final class MailMerge {
-  /** What is sent, and the name of its built-in template. */
-  public enum Kind {
-    CODE,
-    REMINDER,
-    LETTER
+  /** What has become of the code in a row. */
+  enum Use {
+    LIVE,
+    REVOKED,
+    VOTED
   }
 
-  /** One member's words. */
-  record Words(Locale language, String subject, String body) {}
-
-  private static final String SAMPLE_CODE = "00000" + "-00000".repeat(7);
-
   final MemberList list;
-  final Kind kind;
   final Manifest manifest;
-  private final Instant deadline;
-  private final List<Template> templates = new ArrayList<>();
-  private final Map<Template, Map<String, String>> electionValues = new HashMap<>();
-  private final Map<String, Integer> columns = new LinkedHashMap<>();
-  private final Map<String, Optional<Template>> templateOfCell = new ConcurrentHashMap<>();
+  private final Messages messages;
+  private final Supplier<VotingState> voting;
+  private final Map<String, Integer> columns = new HashMap<>();
+  private final Set<Version> used = new LinkedHashSet<>();
   private @Nullable Set<String> only;
+  private @Nullable Links links;
+  private @Nullable Member first;
+  private String registrar = "";
 
-  /** The first template serves members whose language has none. */
+  /** Fails if voting is over, since every message asks its reader to vote. */
   public MailMerge(
-      MemberList list, Manifest manifest, Instant deadline, Kind kind, List<Path> templateFiles)
+      MemberList list, Manifest manifest, Messages messages, Supplier<VotingState> voting)
       throws IOException {
     this.list = list;
-    this.kind = kind;
     this.manifest = manifest;
-    this.deadline = deadline;
+    this.messages = messages;
+    this.voting = voting;
+    Optional<String> over = whyOver();
+    if (over.isPresent()) {
+      throw new IllegalStateException(over.get());
+    }
     List<String> headings = list.headings();
     for (int column = 0; column < headings.size(); column++) {
       columns.putIfAbsent(Headings.key(headings.get(column)), column);
     }
-    if (kind != Kind.REMINDER && !(columns.containsKey("code") && columns.containsKey("link"))) {
+    if (kind() != Kind.REMINDER && !hasCodes()) {
       throw new IllegalArgumentException(
           list.file() + " has no codes and links. Name the file that `quorate roll issue` wrote.");
     }
-    for (Path file : templateFiles) {
-      add(Template.read(file));
-    }
-    if (templates.isEmpty()) {
-      add(Template.builtIn(kind.name().toLowerCase(Locale.ROOT)));
-    }
   }
 
-  /** Leaves out everyone who is not in this other list. */
-  public void restrictTo(MemberList others) throws IOException {
-    Set<String> ids = new HashSet<>();
-    others.forEach("Reading " + others.file(), Progress.NONE, member -> ids.add(member.id()));
-    only = ids;
+  public boolean hasCodes() {
+    return columns.containsKey("code") && columns.containsKey("link");
   }
 
-  private void add(Template template) {
-    Definition d = manifest.definition();
-    Map<String, String> values =
-        Map.of(
-            "title",
-                Wording.find(d.wordings(), template.language().toLanguageTag())
-                    .map(Wording::title)
-                    .orElse(d.title()),
-            "opens", when(d.opens(), d, template.language()),
-            "closes", when(deadline, d, template.language()));
-    Set<String> known = new TreeSet<>(columns.keySet());
-    known.addAll(values.keySet());
-    known.addAll(
-        columns.containsKey("link")
-            ? List.of("memberid", "name", "site")
-            : List.of("memberid", "name"));
-    String fault = null;
-    Set<String> used = Template.slots(template.subject() + "\n" + template.body());
-    if (!known.containsAll(used)) {
-      used.removeAll(known);
-      fault =
-          "asks for %s, but there are only %s"
-              .formatted(
-                  DisplayText.quoted(List.copyOf(used)), DisplayText.quoted(List.copyOf(known)));
-    } else if (holdsCode(template.subject())) {
-      fault = "has the code in its subject, which mail servers log and locked phones show";
-    } else if (kind != Kind.REMINDER && !holdsCode(template.body())) {
-      fault = "has neither {{link}} nor {{code}}";
-    } else if (templates.stream().anyMatch(other -> other.language().equals(template.language()))) {
-      fault =
-          "is a second template for %s. Name each for its language, as in cy.txt"
-              .formatted(template.language().getDisplayName(Locale.ENGLISH));
+  /** Leaves out everyone else. Fails if an id names nobody. */
+  public void restrictTo(List<String> ids) throws IOException {
+    only = Selection.in(list, ids);
+  }
+
+  /** The voting page, for a list with no links. */
+  public void useSite(URI site) {
+    links = new Links(site, definition().wordings());
+  }
+
+  /** Which of two registrars sends these, for a list that does not say. */
+  public void useRegistrar(int number) {
+    if (definition().registrars() != 2 || (number != 1 && number != 2)) {
+      throw new IllegalArgumentException(
+          "--registrar is 1 or 2, and only for an election with two registrars.");
     }
-    if (fault != null) {
-      throw new IllegalArgumentException(template.source() + " " + fault + ".");
-    }
-    templates.add(template);
-    electionValues.put(template, values);
-  }
-
-  private static boolean holdsCode(String text) {
-    Set<String> slots = Template.slots(text);
-    return slots.contains("code") || slots.contains("link");
-  }
-
-  private static String when(Instant time, Definition d, Locale language) {
-    OffsetDateTime local = Zones.at(time, d.zone());
-    return "%s, %s (%s)"
-        .formatted(
-            DateTimeFormatter.ofLocalizedDate(FormatStyle.FULL)
-                .withLocale(language.equals(Locale.ENGLISH) ? Locale.UK : language)
-                .format(local),
-            DateTimeFormatter.ofPattern("HH:mm", Locale.ROOT).format(local),
-            d.zone().getId());
+    registrar = Integer.toString(number);
   }
 
   void forEach(String what, Progress progress, MemberList.Visitor visitor) throws IOException {
@@ -153,16 +102,35 @@ public final class MailMerge {
         });
   }
 
-  /** Checks the whole file before anything goes out, and returns warnings. */
+  /** Checks the templates and the whole file before anything goes out, and returns warnings. */
   public List<String> check(Progress progress) throws IOException {
+    if (messages.asksFor("site") && !hasCodes() && links == null) {
+      throw new IllegalArgumentException(
+          "the messages need the voting page's address. Give it with --site.");
+    }
+    Set<String> keys = new HashSet<>(columns.keySet());
+    keys.addAll(List.of("memberid", "name", "site"));
+    if (definition().registrars() == 2) {
+      keys.add("registrar");
+    }
+    messages.requireOnly(keys);
     var _ = list.checkAgain(progress);
+    boolean numbered = definition().registrars() == 2 && messages.asksFor("registrar");
     Map<String, Integer> unserved = new LinkedHashMap<>();
+    used.addAll(messages.intended());
     forEach(
         "Checking the codes",
         progress,
         member -> {
+          first = first == null ? member : first;
           requireOwnCode(member);
-          if (!member.language().isEmpty() && templateIn(member.language()).isEmpty()) {
+          if (numbered && !registrar(member).matches("[12]")) {
+            throw new IllegalArgumentException(
+                "this election has two registrars, and %s does not say whose codes it holds. Give --registrar 1 or --registrar 2."
+                    .formatted(list.file()));
+          }
+          used.add(version(member));
+          if (!member.language().isEmpty() && messages.find(member.language()).isEmpty()) {
             unserved.merge(member.language(), 1, Integer::sum);
           }
         });
@@ -174,12 +142,12 @@ public final class MailMerge {
                     .formatted(
                         DisplayText.count(e.getValue()),
                         DisplayText.quoted(e.getKey()),
-                        templates.getFirst().source()))
+                        messages.usual().template().source()))
         .toList();
   }
 
   private void requireOwnCode(Member member) {
-    if (columns.containsKey("link") && columns.containsKey("code")) {
+    if (hasCodes()) {
       String code = cell(member, "code");
       try {
         var _ = Credential.parse(manifest, code);
@@ -193,20 +161,75 @@ public final class MailMerge {
     }
   }
 
+  Kind kind() {
+    return messages.kind;
+  }
+
+  Definition definition() {
+    return manifest.definition();
+  }
+
+  VotingState state() {
+    return voting.get();
+  }
+
+  Optional<String> whyOver() {
+    return state().whyOver(definition());
+  }
+
+  Use use(Member member) {
+    VotingState state = state();
+    if (!hasCodes() || (state.revoked().isEmpty() && state.voted().isEmpty())) {
+      return Use.LIVE;
+    }
+    int index = Credential.parse(manifest, cell(member, "code")).member();
+    if (state.revoked().get(index)) {
+      return Use.REVOKED;
+    }
+    return state.voted().get(index) ? Use.VOTED : Use.LIVE;
+  }
+
+  /** The voting page's address as the codes give it, for no language in particular. Or empty. */
+  String site() {
+    return first == null || !hasCodes()
+        ? ""
+        : site(first, "").replaceFirst("[?&]lang=[\\w-]+$", "").replaceAll("[^!-~]", "");
+  }
+
+  private synchronized String site(Member member, String language) {
+    String link = links == null || hasCodes() ? cell(member, "link") : links.to("", language);
+    return link.split("#", 2)[0];
+  }
+
+  private String registrar(Member member) {
+    String own = cell(member, "registrar");
+    return own.matches("[12]") || registrar.isEmpty() ? own : registrar;
+  }
+
+  private Version version(Member member) {
+    return messages.find(member.language()).orElse(messages.usual());
+  }
+
   Words words(Member member) {
-    return words(
-        templateIn(member.language()).orElse(templates.getFirst()), member, cell(member, "code"));
+    return words(version(member), member, cell(member, "code"));
   }
 
-  /** This member's words in every language, with a code that cannot vote. */
-  List<Words> samples(Member member) {
-    return templates.stream().map(template -> words(template, member, SAMPLE_CODE)).toList();
+  /** The first member's words in every language in use, with a code that cannot vote. */
+  List<Words> samples() {
+    List<Words> samples = new ArrayList<>();
+    for (Version version : used) {
+      if (first != null) {
+        samples.add(words(version, first, Messages.SAMPLE_CODE));
+      }
+    }
+    return samples;
   }
 
-  private Words words(Template template, Member member, String code) {
-    Map<String, String> election = electionValues.getOrDefault(template, Map.of());
-    String site = cell(member, "link").split("#", 2)[0];
-    UnaryOperator<String> values =
+  private Words words(Version version, Member member, String code) {
+    String site = site(member, member.language());
+    return messages.words(
+        version,
+        state().deadline(),
         key ->
             switch (key) {
               case "code" -> code;
@@ -214,12 +237,9 @@ public final class MailMerge {
               case "site" -> site;
               case "memberid" -> DisplayText.fromCell(member.id());
               case "name" -> name(member);
-              default -> election.getOrDefault(key, cell(member, key));
-            };
-    return new Words(
-        template.language(),
-        Template.fill(template.subject(), values),
-        Template.fill(template.body(), values));
+              case "registrar" -> registrar(member);
+              default -> cell(member, key);
+            });
   }
 
   static String name(Member member) {
@@ -228,15 +248,5 @@ public final class MailMerge {
 
   String cell(Member member, String key) {
     return DisplayText.fromCell(member.cell(columns.getOrDefault(key, -1)));
-  }
-
-  /** The keys of the file's headings, in their order. */
-  Set<String> keys() {
-    return columns.keySet();
-  }
-
-  private Optional<Template> templateIn(String language) {
-    return templateOfCell.computeIfAbsent(
-        language, cell -> Wording.find(templates, Template::language, cell));
   }
 }

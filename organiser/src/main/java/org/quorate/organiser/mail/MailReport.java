@@ -1,17 +1,16 @@
 package org.quorate.organiser.mail;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.PendingFile;
-import org.quorate.organiser.Csv;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.Member;
 import org.quorate.organiser.Problems;
+import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
@@ -21,54 +20,81 @@ public final class MailReport {
   private static final String UNKNOWN =
       "may have been sent, since the server's answer was lost; --resend-unknown sends it again";
 
-  private record Missed(long line, String id, String name, String email, String reason) {}
+  /** When a run sends nothing, fewer new refusals than this may well be bad addresses. */
+  private static final int REFUSALS_BY_CHANCE = 3;
 
-  private final List<Missed> missed = new ArrayList<>();
+  private final FailureList failures;
+  private final boolean serverHasWorked;
+  private final SortedMap<Long, FailureList.Row> missed = new TreeMap<>();
+  private final LeftOut leftOut = new LeftOut();
   private long sent;
   private long sentBefore;
   private long withoutAddress;
-  private long attempted;
-  long due;
-  @Nullable String whyStopped;
+  private long newRefusals;
+  private long toGo;
+  private boolean oddRefusal;
+  private boolean failedInARow;
+  private String whyStopped = "";
 
-  synchronized void add(Member member, Attempt attempt) {
-    attempted++;
-    if (attempt.ending() == Ending.SENT) {
-      sent++;
-    } else {
-      miss(member, attempt.ending() == Ending.UNKNOWN ? UNKNOWN : attempt.reason());
-    }
+  MailReport(FailureList failures, boolean serverHasWorked) {
+    this.failures = failures;
+    this.serverHasWorked = serverHasWorked;
   }
 
-  synchronized void skipped(Member member, State before) {
+  synchronized void add(Member member, Attempt attempt, State before) {
+    if (attempt.ending() == Ending.SENT) {
+      sent++;
+      failures.settle(member);
+      return;
+    }
+    if (attempt.ending() == Ending.REFUSED) {
+      newRefusals += before == State.FAILED ? 0 : 1;
+      oddRefusal |= attempt.isAboutPolicy() || !serverHasWorked;
+    }
+    miss(member, attempt.ending() == Ending.UNKNOWN ? UNKNOWN : attempt.reason());
+  }
+
+  synchronized void skipped(Member member, State before, Use use) {
     if (before == State.SENT) {
       sentBefore++;
+      failures.settle(member);
+    } else if (leftOut.add(member, use)) {
+      failures.settle(member);
     } else if (before == State.UNKNOWN) {
       miss(member, UNKNOWN);
     } else {
       withoutAddress++;
-      miss(member, member.email().isEmpty() ? "no e-mail address" : "not one e-mail address");
+      miss(member, MailServer.fault(member.email()).orElse(""));
     }
   }
 
+  /** The run stopped first. One whom the server had deferred is listed. */
+  synchronized void leftUnsent(Member member, Optional<Attempt> deferral) {
+    toGo++;
+    deferral.ifPresent(attempt -> miss(member, attempt.reason()));
+  }
+
+  synchronized void suspectServer() {
+    failedInARow = true;
+  }
+
+  synchronized void stopped(String why) {
+    whyStopped = why;
+  }
+
   private void miss(Member member, String reason) {
-    missed.add(
-        new Missed(
-            member.line(),
-            DisplayText.fromCell(member.id()),
-            MailMerge.name(member),
-            DisplayText.fromCell(member.email()),
-            reason));
+    failures.settle(member);
+    missed.put(member.line(), FailureList.Row.of(member, reason));
   }
 
-  /** Whether everyone with an address has had her message. */
+  /** Whether everyone with an address and a live code has had her message. */
   public synchronized boolean isComplete() {
-    return attempted == due && missed.size() == withoutAddress;
+    return toGo == 0 && missed.size() == withoutAddress;
   }
 
-  /** Lists everyone who was not reached in this file, and returns the report in words. */
-  public synchronized String write(Path failures) throws IOException {
-    missed.sort(Comparator.comparingLong(Missed::line));
+  /** Brings the list of failures up to date, and returns the report on this list in words. */
+  public synchronized String write(Path list) throws IOException {
+    int kept = failures.write(List.copyOf(missed.values()));
     List<String> lines = new ArrayList<>();
     lines.add(
         "%s sent, %s sent before, %s failed, %s with no usable address."
@@ -77,29 +103,28 @@ public final class MailReport {
                 DisplayText.count(sentBefore),
                 DisplayText.count(missed.size() - withoutAddress),
                 DisplayText.count(withoutAddress)));
-    if (missed.isEmpty()) {
-      Files.deleteIfExists(failures);
-    } else {
+    if (!missed.isEmpty()) {
       Problems first = new Problems();
-      try (PendingFile file = PendingFile.openSecret(failures)) {
-        Csv csv = new Csv(file.stream(), "member_id", "name", "email", "reason");
-        for (Missed m : missed) {
-          csv.row(m.id, m.name, m.email, m.reason);
-          first.add(DisplayText.quoted(m.id) + ": " + m.reason);
-        }
-        csv.flush();
-        file.commit();
-      }
+      missed.values().forEach(row -> first.add(DisplayText.quoted(row.id()) + ": " + row.reason()));
       first.lines().forEach(line -> lines.add("  " + line));
-      lines.add(
-          "They are listed in %s. Correct their addresses and run this again, or print their letters with `quorate mail letters --only %1$s`."
-              .formatted(failures));
+      lines.add("They are listed in %s. %s".formatted(failures.file, advice(list)));
     }
-    if (attempted < due) {
+    if (kept > 0) {
       lines.add(
-          "Stopped with %s to go: %s%nRun the same command to go on."
-              .formatted(DisplayText.count(due - attempted), whyStopped));
+          "%s still lists %s from earlier runs.".formatted(failures.file, DisplayText.count(kept)));
+    }
+    lines.addAll(leftOut.lines());
+    if (toGo > 0) {
+      lines.add("Stopped with %s to go: %s".formatted(DisplayText.count(toGo), whyStopped));
     }
     return String.join("\n", lines);
+  }
+
+  private String advice(Path list) {
+    if (failedInARow || (sent == 0 && (oddRefusal || newRefusals >= REFUSALS_BY_CHANCE))) {
+      return "The server is taking no mail, so the cause is probably not in the list. Check --smtp, --user and --from, and your quota. The next run tries these again.";
+    }
+    return "Where an address is wrong, correct it in %s and run this again. Or print letters with `quorate mail letters --only %s`."
+        .formatted(list, failures.file);
   }
 }

@@ -12,12 +12,15 @@ import java.net.IDN;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
+import org.quorate.election.SmallFile;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.MailAddress;
 
@@ -26,11 +29,22 @@ public final class MailServer {
   private static final Set<String> LOOPBACK = Set.of("localhost", "127.0.0.1", "[::1]");
   private static final int MAX_HEADER_CHARS = 250;
 
+  /** A token of Microsoft's can be several kilobytes. */
+  private static final int MAX_SECRET_BYTES = 16 * 1024;
+
+  /**
+   * Who logs in.
+   *
+   * @param secretFile read anew for each connection, so that another program can renew a token
+   * @param isToken whether it holds an OAuth 2 access token, for XOAUTH2, and not a password
+   */
+  public record Login(String user, Path secretFile, boolean isToken) {}
+
   final URI address;
   final Session session;
-  final @Nullable String user;
-  final @Nullable String password;
+  private final @Nullable Login login;
   private final InternetAddress from;
+  private final @Nullable InternetAddress replyTo;
   private final String domain;
 
   /**
@@ -38,8 +52,10 @@ public final class MailServer {
    *
    * @param address smtp://host[:587] for STARTTLS, or smtps://host[:465]
    * @param sender an address, or a name and one in angle brackets
+   * @param replyTo the same, for members' replies
    */
-  public MailServer(URI address, String sender, @Nullable String user, @Nullable String password) {
+  public MailServer(URI address, String sender, @Nullable String replyTo, @Nullable Login login)
+      throws IOException {
     boolean wrapped = "smtps".equals(address.getScheme());
     if (address.getHost() == null
         || address.getUserInfo() != null
@@ -48,16 +64,10 @@ public final class MailServer {
           "give the server as smtp://host:587 or smtps://host:465, and a login with --user.");
     }
     this.address = address;
-    this.user = user;
-    this.password = password;
-    try {
-      String name =
-          sender.substring(0, Math.max(0, sender.indexOf('<'))).strip().replaceAll("^\"|\"$", "");
-      from = mailbox(name, sender.strip());
-    } catch (AddressException e) {
-      throw new IllegalArgumentException(
-          "give the sender as in 'Our Society <vote@example.org>'.", e);
-    }
+    this.login = login;
+    var _ = secret();
+    from = named("--from", sender);
+    this.replyTo = replyTo == null ? null : named("--reply-to", replyTo);
     domain = from.getAddress().substring(from.getAddress().lastIndexOf('@') + 1);
     boolean local = !wrapped && LOOPBACK.contains(address.getHost());
     Properties p = new Properties();
@@ -78,22 +88,56 @@ public final class MailServer {
     p.put("mail.smtp.quitwait", "false");
     p.put("mail.smtp.socketFactory", new PromptSockets());
     p.put("mail.smtp.socketFactory.fallback", "false");
+    if (login != null && login.isToken()) {
+      p.put("mail.smtp.auth.mechanisms", "XOAUTH2");
+    }
     session = Session.getInstance(p);
   }
 
-  /**
-   * The key makes its Message-ID, so that a mailbox shows a message that is sent again only once.
-   */
-  MimeMessage message(UUID key, InternetAddress to, MailMerge.Words words)
-      throws MessagingException {
+  private static InternetAddress named(String option, String text) {
+    try {
+      String name =
+          text.substring(0, Math.max(0, text.indexOf('<'))).strip().replaceAll("^\"|\"$", "");
+      return mailbox(name, text.strip());
+    } catch (AddressException e) {
+      throw new IllegalArgumentException(
+          "give " + option + " as in 'Our Society <vote@example.org>'.", e);
+    }
+  }
+
+  @Nullable String user() {
+    return login == null ? null : login.user();
+  }
+
+  /** The password or the token, as its file has it now. */
+  @Nullable String secret() throws IOException {
+    if (login == null) {
+      return null;
+    }
+    String text = SmallFile.readText(login.secretFile(), MAX_SECRET_BYTES);
+    if (!login.isToken()) {
+      return text.lines().findFirst().orElse("");
+    }
+    if (!text.strip().matches("[!#-z|~]+")) {
+      throw new IOException(
+          login.secretFile() + " must hold the access token alone, with no quotes or other words.");
+    }
+    return text.strip();
+  }
+
+  /** Each has a new Message-ID, since a mailbox drops a message whose id it has seen. */
+  MimeMessage message(InternetAddress to, Words words) throws MessagingException {
     MimeMessage message =
         new MimeMessage(session) {
           @Override
           protected void updateMessageID() throws MessagingException {
-            setHeader("Message-ID", "<" + key + "@" + domain + ">");
+            setHeader("Message-ID", "<" + UUID.randomUUID() + "@" + domain + ">");
           }
         };
     message.setFrom(from);
+    if (replyTo != null) {
+      message.setReplyTo(new InternetAddress[] {replyTo});
+    }
     message.setRecipient(Message.RecipientType.TO, to);
     message.setSubject(headerText(words.subject()), "UTF-8");
     message.setHeader("Content-Language", words.language().toLanguageTag());
@@ -101,6 +145,16 @@ public final class MailServer {
     message.setText(words.body(), "UTF-8");
     message.saveChanges();
     return message;
+  }
+
+  /** Why no mail can go to what this cell holds, if that is so. */
+  static Optional<String> fault(String cell) {
+    try {
+      var _ = mailbox("", cell);
+      return Optional.empty();
+    } catch (AddressException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   static InternetAddress mailbox(String name, String cell) throws AddressException {

@@ -3,80 +3,82 @@ package org.quorate.organiser.mail;
 import jakarta.mail.MessagingException;
 import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.Member;
+import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
 
 /** One run that sends each member her message, unless an earlier run has or may have. */
 public final class Mailing {
+  /** Which of the messages that earlier runs dealt with go once more, beside those that failed. */
+  public enum Resend {
+    NONE,
+    UNKNOWN,
+    ALL
+  }
+
   /**
    * How to send.
    *
    * @param round tells a second reminder from a second attempt at the first
-   * @param resendUnknown whether to send again what the server may have taken already
-   * @param firstPause before the third attempt at a message; it doubles before the fourth
+   * @param firstPause after a deferral
+   * @param patience how long the server may defer everything before the run stops
    */
   public record Settings(
-      double perSecond, int connections, int round, boolean resendUnknown, Duration firstPause) {
+      double perSecond,
+      int connections,
+      int round,
+      Resend resend,
+      Duration firstPause,
+      Duration patience) {
     public Settings {
-      if (!(perSecond >= 0.001) || connections < 1 || connections > 64) {
+      if (!(perSecond >= 0.001) || connections < 1 || connections > 64 || patience.isNegative()) {
         throw new IllegalArgumentException(
-            "--rate must be at least 0.001, and --connections from 1 to 64.");
+            "--rate must be at least 0.001, --connections from 1 to 64, and --wait at least 0.");
       }
     }
   }
 
+  /** For a message that is deferred because of its own address or mailbox. */
   private static final int ATTEMPTS = 4;
 
-  /** So many failures in a row have one cause, such as a quota that is used up. */
-  private static final int FAILURES_IN_A_ROW = 50;
+  /** So many failures in a row have one cause, such as a relay that wants a login. */
+  private static final int FAILURES_IN_A_ROW = 20;
 
   private final MailMerge merge;
   private final MailServer server;
   private final Settings settings;
-  private final CountDownLatch stopped = new CountDownLatch(1);
-  private final AtomicReference<@Nullable String> whyStopped = new AtomicReference<>();
-  private final AtomicInteger failuresInARow = new AtomicInteger();
-  private final AtomicLong nextTurn = new AtomicLong(System.nanoTime());
+  private final Pace pace;
 
   public Mailing(MailMerge merge, MailServer server, Settings settings) {
     this.merge = merge;
     this.server = server;
     this.settings = settings;
+    pace = new Pace(settings.perSecond(), settings.firstPause());
   }
 
   /** Sends the first member's message in every language to this address. Returns how many. */
   public int trial(String address) throws IOException {
-    List<MailMerge.Words> samples = new ArrayList<>();
-    merge.forEach(
-        "Reading the list",
-        Progress.NONE,
-        member -> samples.addAll(samples.isEmpty() ? merge.samples(member) : List.of()));
+    List<Words> samples = merge.samples();
     try (SmtpConnection connection = new SmtpConnection(server)) {
-      for (MailMerge.Words words : samples) {
+      for (Words words : samples) {
         Attempt attempt =
-            connection.send(
-                server.message(UUID.randomUUID(), MailServer.mailbox("", address), words),
-                () -> {});
+            connection.send(server.message(MailServer.mailbox("", address), words), () -> {});
         if (attempt.ending() != Ending.SENT) {
           throw new IOException("the trial failed: " + attempt.reason());
         }
@@ -89,139 +91,219 @@ public final class Mailing {
 
   /** Lets the messages under way finish, and starts no more. Any thread may call it. */
   public void stop(String why) {
-    whyStopped.compareAndSet(null, why);
-    stopped.countDown();
+    pace.stop(
+        "%s. Run this again%s to go on."
+            .formatted(
+                why.replaceFirst("\\.$", ""),
+                settings.resend() == Resend.ALL ? ", without --again," : ""));
   }
 
-  /** Blocks until every message has had its turn, or the run is stopped. */
-  public MailReport send(Path logFile, Progress progress) throws IOException {
-    MailReport report = new MailReport();
-    try (SentLog log = SentLog.open(logFile)) {
-      merge.forEach(
-          "Counting the messages", progress, member -> report.due += isDue(member, log) ? 1 : 0);
-      BlockingQueue<SmtpConnection> idle = new ArrayBlockingQueue<>(settings.connections());
-      while (idle.remainingCapacity() > 0) {
-        idle.add(new SmtpConnection(server));
-      }
-      if (report.due > 0) {
-        idle.element().connect();
-      }
-      try (Progress.Task task = progress.start("Sending", report.due);
-          ExecutorService senders = Executors.newFixedThreadPool(settings.connections())) {
-        merge.forEach(
-            "",
-            Progress.NONE,
-            member -> {
-              if (!isDue(member, log)) {
-                report.skipped(member, log.before(key(member)));
-              } else if (stopped.getCount() > 0) {
-                SmtpConnection connection = take(idle);
-                senders.execute(
-                    () -> {
-                      try {
-                        deliver(member, connection, log, report);
-                        task.advance(1);
-                      } catch (IOException | RuntimeException e) {
-                        stop(String.valueOf(e.getMessage()));
-                      } finally {
-                        idle.add(connection);
-                      }
-                    });
-              }
-            });
-      } finally {
-        idle.forEach(SmtpConnection::close);
-      }
-    }
-    report.whyStopped = whyStopped.get();
-    return report;
-  }
-
-  private boolean isDue(Member member, SentLog log) {
-    State state = log.before(key(member));
-    return member.address().isPresent()
-        && (state == State.UNSENT || (state == State.UNKNOWN && settings.resendUnknown()));
-  }
-
-  /** A corrected address or a replaced code makes a new message. A new order of rows does not. */
-  private UUID key(Member member) {
-    return SentLog.key(
-        merge.manifest.idHex(),
-        merge.kind + " " + settings.round(),
-        member.id(),
-        member.address().orElse("").toLowerCase(Locale.ROOT),
-        merge.cell(member, "code"));
-  }
-
-  private void deliver(Member member, SmtpConnection connection, SentLog log, MailReport report)
+  /**
+   * Blocks until every message has had its turn, or the run is stopped.
+   *
+   * @param failures the list of those who have not been reached, which the report brings up to date
+   * @param say takes what the registrar should know at once
+   */
+  public MailReport send(Path logFile, Path failures, Progress progress, Consumer<String> say)
       throws IOException {
-    UUID key = key(member);
-    MimeMessage message;
-    try {
-      message =
-          server.message(
-              key, MailServer.mailbox(MailMerge.name(member), member.email()), merge.words(member));
-    } catch (MessagingException e) {
-      report.add(member, new Attempt(Ending.REFUSED, String.valueOf(e.getMessage())));
-      return;
+    try (SentLog log = SentLog.open(logFile);
+        Connections connections = new Connections(server, settings.connections())) {
+      MailReport report = new MailReport(FailureList.read(failures), log.hasAnySent());
+      MessageKeys keys = new MessageKeys(merge, settings.round(), log);
+      long[] due = {0};
+      merge.forEach(
+          "Counting the messages", progress, member -> due[0] += isDue(member, keys) ? 1 : 0);
+      if (due[0] > 0) {
+        SmtpConnection first = connections.take();
+        first.connect();
+        connections.giveBack(first);
+        log.noteSite(merge.site());
+        say.accept(
+            Forecast.of(
+                due[0], settings.perSecond(), Instant.now(), merge.state(), merge.definition()));
+      }
+      if (settings.resend() == Resend.ALL) {
+        merge.forEach("", Progress.NONE, member -> log.forget(keys.of(member)));
+      }
+      try (Progress.Task task = progress.start("Sending", due[0]);
+          ExecutorService senders = Executors.newFixedThreadPool(settings.connections())) {
+        new Run(log, keys, connections, senders, report, task, say).sendAll();
+      }
+      pace.whyStopped().ifPresent(report::stopped);
+      return report;
     }
-    for (int attempts = 1; awaitTurn(); attempts++) {
+  }
+
+  private boolean isDue(Member member, MessageKeys keys) {
+    boolean wanted =
+        switch (keys.before(member)) {
+          case UNSENT, FAILED -> true;
+          case UNKNOWN -> settings.resend() != Resend.NONE;
+          case SENT -> settings.resend() == Resend.ALL;
+        };
+    return wanted && MailServer.fault(member.email()).isEmpty() && merge.use(member) == Use.LIVE;
+  }
+
+  /** A message that is due. One thread has it at a time. */
+  private static final class Job {
+    final Member member;
+    final State before;
+    int attempts;
+    @Nullable Attempt deferral;
+
+    Job(Member member, State before) {
+      this.member = member;
+      this.before = before;
+    }
+  }
+
+  private final class Run {
+    private final SentLog log;
+    private final MessageKeys keys;
+    private final Connections connections;
+    private final ExecutorService senders;
+    private final MailReport report;
+    private final Progress.Task task;
+    private final Consumer<String> say;
+    private int failuresInARow;
+    private boolean toldOfWait;
+
+    /** What has failed once goes last, so that bad addresses never hold up the others. */
+    private final Queue<Job> later = new ConcurrentLinkedQueue<>();
+
+    Run(
+        SentLog log,
+        MessageKeys keys,
+        Connections connections,
+        ExecutorService senders,
+        MailReport report,
+        Progress.Task task,
+        Consumer<String> say) {
+      this.log = log;
+      this.keys = keys;
+      this.connections = connections;
+      this.senders = senders;
+      this.report = report;
+      this.task = task;
+      this.say = say;
+    }
+
+    void sendAll() throws IOException {
+      merge.forEach(
+          "",
+          Progress.NONE,
+          member -> {
+            Job job = new Job(member, keys.before(member));
+            if (!isDue(member, keys)) {
+              report.skipped(member, job.before, merge.use(member));
+            } else if (job.before == State.FAILED) {
+              later.add(job);
+            } else {
+              start(job);
+            }
+          });
+      for (connections.awaitAllBack(); !later.isEmpty(); connections.awaitAllBack()) {
+        List<Job> jobs = new ArrayList<>(later);
+        later.clear();
+        for (Job job : jobs) {
+          start(job);
+        }
+      }
+    }
+
+    private void start(Job job) throws IOException {
+      SmtpConnection connection = connections.take();
+      if (pace.awaitTurn()) {
+        merge.whyOver().ifPresent(pace::stop);
+      }
+      if (pace.whyStopped().isPresent()) {
+        connections.giveBack(connection);
+        report.leftUnsent(job.member, Optional.ofNullable(job.deferral));
+        return;
+      }
+      senders.execute(
+          () -> {
+            try {
+              attempt(job, connection);
+            } catch (IOException | RuntimeException e) {
+              stop(String.valueOf(e.getMessage()));
+              later.add(job);
+            } finally {
+              connections.giveBack(connection);
+            }
+          });
+    }
+
+    private void attempt(Job job, SmtpConnection connection) throws IOException {
+      Member member = job.member;
+      Use use = merge.use(member);
+      if (use != Use.LIVE) {
+        report.skipped(member, job.before, use);
+        return;
+      }
+      MimeMessage message;
+      try {
+        message =
+            server.message(
+                MailServer.mailbox(MailMerge.name(member), member.email()), merge.words(member));
+      } catch (MessagingException e) {
+        throw new IOException(member.about("has a message that cannot be made: " + e), e);
+      }
+      UUID key = keys.of(member);
       Attempt attempt;
       try {
         attempt = connection.send(message, () -> log.note(key, State.UNKNOWN));
-      } catch (IOException unreachable) {
-        if (attempts == ATTEMPTS) {
-          throw unreachable;
-        }
-        attempt = new Attempt(Ending.DEFERRED, "");
-      }
-      if (attempt.ending() != Ending.UNKNOWN) {
-        log.note(key, attempt.ending() == Ending.SENT ? State.SENT : log.before(key));
-      }
-      if (attempt.ending() != Ending.DEFERRED || attempts == ATTEMPTS) {
-        report.add(member, attempt);
-        // A refusal is about one member, and a later run meets all of those in a row.
-        if (attempt.ending() == Ending.SENT) {
-          failuresInARow.set(0);
-        } else if (attempt.ending() != Ending.REFUSED
-            && failuresInARow.incrementAndGet() == FAILURES_IN_A_ROW) {
-          stop(FAILURES_IN_A_ROW + " messages in a row failed, the last with: " + attempt.reason());
-        }
+      } catch (IOException noConnection) {
+        waitForServer(String.valueOf(noConnection.getMessage()));
+        later.add(job);
         return;
       }
-      // A server that takes so many messages on each connection wants only a new connection.
-      pause(attempts == 1 ? 0 : settings.firstPause().toNanos() << (attempts - 2));
+      if (attempt.ending() == Ending.SENT) {
+        log.note(key, State.SENT);
+      } else if (attempt.ending() != Ending.UNKNOWN) {
+        log.note(key, job.before == State.UNKNOWN ? State.UNKNOWN : State.FAILED);
+      }
+      settle(job, attempt);
     }
-  }
 
-  /** Spaces the attempts of all connections evenly. Returns false if the run is stopped. */
-  private boolean awaitTurn() throws InterruptedIOException {
-    long gap = (long) (1e9 / settings.perSecond());
-    long now = System.nanoTime();
-    long turn = nextTurn.updateAndGet(next -> (next - now > 0 ? next : now) + gap) - gap;
-    pause(turn - now);
-    return stopped.getCount() > 0;
-  }
-
-  private void pause(long nanos) throws InterruptedIOException {
-    try {
-      var _ = stopped.await(nanos, TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      throw interrupted();
+    /** One at a time, so that no connection starts another message while the run is stopping. */
+    private synchronized void settle(Job job, Attempt attempt) {
+      if (attempt.ending() == Ending.DEFERRED) {
+        waitForServer(attempt.reason());
+        if (!attempt.isAboutRecipient() || ++job.attempts < ATTEMPTS) {
+          job.deferral = attempt;
+          later.add(job);
+          return;
+        }
+      }
+      report.add(job.member, attempt, job.before);
+      if (attempt.ending() == Ending.SENT) {
+        pace.taken();
+        failuresInARow = 0;
+        toldOfWait = false;
+        task.advance(1);
+      } else if (attempt.ending() != Ending.DEFERRED
+          && (job.before != State.FAILED || attempt.ending() == Ending.UNKNOWN)
+          && ++failuresInARow == FAILURES_IN_A_ROW) {
+        report.suspectServer();
+        stop(
+            "%d messages in a row failed, the last with: %s."
+                .formatted(FAILURES_IN_A_ROW, attempt.reason()));
+      }
     }
-  }
 
-  private static SmtpConnection take(BlockingQueue<SmtpConnection> idle)
-      throws InterruptedIOException {
-    try {
-      return idle.take();
-    } catch (InterruptedException e) {
-      throw interrupted();
+    private synchronized void waitForServer(String answer) {
+      Duration deferring = pace.deferred();
+      if (deferring.compareTo(settings.patience()) >= 0) {
+        stop(
+            "the server has taken nothing for %d s, and last said: %s. It may have a quota."
+                .formatted(deferring.toSeconds(), answer));
+      } else if (deferring.compareTo(settings.firstPause().multipliedBy(16)) > 0 && !toldOfWait) {
+        toldOfWait = true;
+        say.accept(
+            "The server is taking nothing, and says: %s. This waits for it for up to %d s (--wait)."
+                .formatted(answer, settings.patience().toSeconds()));
+      }
     }
-  }
-
-  private static InterruptedIOException interrupted() {
-    Thread.currentThread().interrupt();
-    return new InterruptedIOException("interrupted");
   }
 }

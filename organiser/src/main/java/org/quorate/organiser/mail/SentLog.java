@@ -11,35 +11,47 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.Sha256;
 
 /**
- * What became of each message, so that a later run sends none twice. After its first line, each
- * line is a state and a message's key. It holds no name, address or code.
+ * What became of each message, so that a later run sends none twice. A line is a version, a state
+ * and a message's key, or the voting page's address. It holds no member's name, address or code. A
+ * log of version 1 goes on in version 2, after a line that says so.
  */
-final class SentLog implements AutoCloseable {
+public final class SentLog implements AutoCloseable {
+  /** From the least to the most that can have arrived. */
   enum State {
+    UNSENT,
+    /** The server refused or deferred it. */
+    FAILED,
     /** The server may have taken it. This is on disk before it can have. */
     UNKNOWN,
-    SENT,
-    UNSENT
+    SENT
   }
 
-  private static final String FIRST_LINE = "quorate-sent-log/1";
-  private static final Pattern LINE =
-      Pattern.compile("(UNKNOWN|SENT|UNSENT) [0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final String VERSION_1 = "quorate-sent-log/1";
+  private static final String VERSION_2 = "quorate-sent-log/2";
+  private static final String SITE = "SITE ";
+  private static final Pattern MESSAGE =
+      Pattern.compile("(UNSENT|FAILED|UNKNOWN|SENT) ([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})");
 
   private final FileChannel channel;
   private final Map<UUID, State> before = new HashMap<>();
+  private boolean hasVersion1Keys;
+  private String site = "";
 
   private SentLog(FileChannel channel) {
     this.channel = channel;
@@ -70,36 +82,81 @@ final class SentLog implements AutoCloseable {
     return new UUID(hash.getLong(), hash.getLong());
   }
 
-  /** Only the last line may be torn, by a crash, and no message went out on the strength of it. */
+  /** The voting page's address in the last mailing that this log saw. It needs no lock. */
+  public static Optional<String> siteIn(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return Optional.empty();
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      SentLog log = new SentLog(channel);
+      var _ = log.read(file, (_, _) -> {});
+      return Optional.of(log.site).filter(site -> !site.isEmpty());
+    }
+  }
+
+  private record End(long bytes, String version) {}
+
   private void load(Path file) throws IOException {
+    End end = read(file, before::put);
+    channel.truncate(end.bytes).position(end.bytes);
+    if (!end.version.equals(VERSION_2)) {
+      append(VERSION_2);
+    }
+  }
+
+  /** Only the last line may be torn, by a crash, and no message went out on the strength of it. */
+  private End read(Path file, BiConsumer<UUID, State> messages) throws IOException {
     BufferedReader in = new BufferedReader(Channels.newReader(channel, ISO_8859_1));
+    long size = channel.size();
     long whole = 0;
+    String version = "";
     for (String line = in.readLine(); line != null; line = in.readLine()) {
       long end = whole + line.length() + 1;
-      if (end > channel.size() && (whole > 0 || FIRST_LINE.startsWith(line))) {
+      if (end > size && (whole > 0 || VERSION_1.startsWith(line) || VERSION_2.equals(line))) {
         break;
       }
-      if (!(whole == 0 ? line.equals(FIRST_LINE) : LINE.matcher(line).matches())) {
+      Matcher message = MESSAGE.matcher(line);
+      if (line.equals(VERSION_2) || (whole == 0 && line.equals(VERSION_1))) {
+        version = line;
+      } else if (version.equals(VERSION_2) && line.startsWith(SITE)) {
+        site = line.substring(SITE.length());
+      } else if (whole > 0 && message.matches()) {
+        messages.accept(UUID.fromString(message.group(2)), State.valueOf(message.group(1)));
+        hasVersion1Keys |= version.equals(VERSION_1);
+      } else {
         throw new IOException(
             "%s is damaged at byte %d, or is no log of sent mail. Without it, members could get a message twice."
                 .formatted(file, whole));
       }
-      if (whole > 0) {
-        int space = line.indexOf(' ');
-        before.put(
-            UUID.fromString(line.substring(space + 1)), State.valueOf(line.substring(0, space)));
-      }
       whole = end;
     }
-    channel.truncate(whole).position(whole);
-    if (whole == 0) {
-      append(FIRST_LINE);
-    }
+    return new End(whole, version);
   }
 
   /** The state that earlier runs left. */
-  State before(UUID key) {
-    return before.getOrDefault(key, State.UNSENT);
+  Optional<State> before(UUID key) {
+    return Optional.ofNullable(before.get(key));
+  }
+
+  boolean hasVersion1Keys() {
+    return hasVersion1Keys;
+  }
+
+  boolean hasAnySent() {
+    return before.containsValue(State.SENT);
+  }
+
+  /** Makes a message due again, in later runs too. Only before any is sent. */
+  void forget(UUID key) throws IOException {
+    before.put(key, State.UNSENT);
+    note(key, State.UNSENT);
+  }
+
+  void noteSite(String address) throws IOException {
+    if (!address.isEmpty() && !address.equals(site)) {
+      site = address;
+      append(SITE + address);
+    }
   }
 
   void note(UUID key, State state) throws IOException {

@@ -5,8 +5,7 @@ import jakarta.mail.MessagingException;
 import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.eclipse.angus.mail.smtp.SMTPAddressFailedException;
-import org.eclipse.angus.mail.smtp.SMTPSendFailedException;
+import java.util.regex.Pattern;
 import org.eclipse.angus.mail.smtp.SMTPTransport;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
@@ -26,26 +25,61 @@ final class SmtpConnection implements AutoCloseable {
     UNKNOWN
   }
 
-  record Attempt(Ending ending, String reason) {}
+  record Attempt(Ending ending, String reason) {
+    /** RFC 3463's subjects 1 and 2: the address, and the mailbox. */
+    private static final Pattern RECIPIENT = Pattern.compile("\\d{3}[ -]\\d\\.[12]\\.");
+
+    /** Its subject 7, or the words of a server that wants a login. */
+    private static final Pattern POLICY = Pattern.compile("(?i)^530|^\\d{3}[ -]\\d\\.7\\.|relay");
+
+    boolean isAboutRecipient() {
+      return RECIPIENT.matcher(reason).lookingAt();
+    }
+
+    boolean isAboutPolicy() {
+      return POLICY.matcher(reason).find();
+    }
+  }
 
   interface Commit {
     void run() throws IOException;
   }
 
+  private enum Stage {
+    SENDER,
+    RECIPIENT,
+    BODY,
+    DOT,
+    /** The dot has left this program. */
+    ANSWER
+  }
+
   private final MailServer server;
   private @Nullable Session open;
+  private boolean turnedAway;
 
   SmtpConnection(MailServer server) {
     this.server = server;
   }
 
-  /** A server takes a message at its final dot, so that is the moment to note on disk. */
+  /**
+   * A server takes a message at its final dot, so that is the moment to note on disk. The first
+   * complaint is kept here, since the library loses it if the server then hangs up.
+   */
   private static final class Session extends SMTPTransport {
     Commit beforeDot = () -> {};
-    boolean dotSent;
+    Stage stage = Stage.SENDER;
+    @Nullable String complaint;
 
     Session(MailServer server) {
       super(server.session, null);
+    }
+
+    @Override
+    protected void rcptTo() throws MessagingException {
+      stage = Stage.RECIPIENT;
+      super.rcptTo();
+      stage = Stage.BODY;
     }
 
     @Override
@@ -55,8 +89,20 @@ final class SmtpConnection implements AutoCloseable {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      dotSent = true;
+      stage = Stage.DOT;
       super.finishData();
+    }
+
+    @Override
+    protected int readServerResponse() throws MessagingException {
+      if (stage == Stage.DOT) {
+        stage = Stage.ANSWER;
+      }
+      int code = super.readServerResponse();
+      if (complaint == null && code >= 400 && code < 600) {
+        complaint = SafeText.blanked(getLastServerResponse()).strip();
+      }
+      return code;
     }
   }
 
@@ -65,18 +111,26 @@ final class SmtpConnection implements AutoCloseable {
     var _ = session();
   }
 
+  /** Whether its last attempt to connect failed. */
+  boolean wasTurnedAway() {
+    return turnedAway;
+  }
+
   private Session session() throws IOException {
     if (open != null) {
       return open;
     }
     Session fresh = new Session(server);
+    turnedAway = true;
     try {
-      fresh.connect(server.address.getHost(), server.user, server.password);
-    } catch (AuthenticationFailedException e) {
-      throw new IllegalStateException(server.address + " refused the login: " + reason(e), e);
+      fresh.connect(server.address.getHost(), server.user(), server.secret());
     } catch (MessagingException e) {
+      if (e instanceof AuthenticationFailedException && fresh.getLastReturnCode() / 100 != 4) {
+        throw new IllegalStateException(server.address + " refused the login: " + reason(e), e);
+      }
       throw new IOException("cannot use " + server.address + ": " + reason(e), e);
     }
+    turnedAway = false;
     open = fresh;
     return fresh;
   }
@@ -85,32 +139,26 @@ final class SmtpConnection implements AutoCloseable {
   Attempt send(MimeMessage message, Commit beforeDot) throws IOException {
     Session session = session();
     session.beforeDot = beforeDot;
-    session.dotSent = false;
+    session.stage = Stage.SENDER;
+    session.complaint = null;
     try {
       session.sendMessage(message, message.getAllRecipients());
       return new Attempt(Ending.SENT, "");
     } catch (MessagingException e) {
-      int code = code(e);
-      boolean aboutRecipient = e.getNextException() instanceof SMTPAddressFailedException;
-      if (!aboutRecipient || code < 500) {
+      String complaint = session.complaint;
+      Stage stage = session.stage;
+      boolean refused = complaint != null && complaint.startsWith("5");
+      if (!refused || stage != Stage.RECIPIENT) {
         close();
       }
-      if (code >= 500 && !aboutRecipient && !session.dotSent) {
-        throw new IllegalStateException(server.address + " refused the sender: " + reason(e), e);
+      if (complaint == null) {
+        return new Attempt(stage == Stage.ANSWER ? Ending.UNKNOWN : Ending.DEFERRED, reason(e));
       }
-      Ending ending =
-          code >= 500
-              ? Ending.REFUSED
-              : code < 400 && session.dotSent ? Ending.UNKNOWN : Ending.DEFERRED;
-      return new Attempt(ending, reason(e));
+      if (refused && stage == Stage.SENDER) {
+        throw new IllegalStateException(server.address + " refused the sender: " + complaint, e);
+      }
+      return new Attempt(refused ? Ending.REFUSED : Ending.DEFERRED, complaint);
     }
-  }
-
-  private static int code(MessagingException e) {
-    if (e.getNextException() instanceof SMTPAddressFailedException refused) {
-      return refused.getReturnCode();
-    }
-    return e instanceof SMTPSendFailedException failed ? failed.getReturnCode() : -1;
   }
 
   private static String reason(Throwable e) {

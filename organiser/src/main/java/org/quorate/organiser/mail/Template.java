@@ -29,15 +29,12 @@ record Template(String source, Locale language, String subject, String body) {
   private static final Pattern LANGUAGE =
       Pattern.compile("(?:.*?[._-])??([a-z]{2}(?:[-_][A-Za-z]{2}(?:[a-z]{2})?)?)\\.\\w+");
 
-  static Template read(Path file) throws IOException {
+  /** A file whose name gives no language is taken to be in {@code otherwise}. */
+  static Template read(Path file, Locale otherwise) throws IOException {
     Matcher named = LANGUAGE.matcher(String.valueOf(file.getFileName()));
     Locale language =
-        named.matches() ? Locale.forLanguageTag(named.group(1).replace('_', '-')) : Locale.ENGLISH;
+        named.matches() ? Locale.forLanguageTag(named.group(1).replace('_', '-')) : otherwise;
     return parse(file.toString(), language, SmallFile.readText(file, MAX_BYTES));
-  }
-
-  static Template builtIn(String name) throws IOException {
-    return parse("the built-in English template", Locale.ENGLISH, resource(name + ".txt"));
   }
 
   static String resource(String name) throws IOException {
@@ -46,7 +43,7 @@ record Template(String source, Locale language, String subject, String body) {
     }
   }
 
-  private static Template parse(String source, Locale language, String text) {
+  static Template parse(String source, Locale language, String text) {
     Matcher parts = PARTS.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
@@ -58,6 +55,11 @@ record Template(String source, Locale language, String subject, String body) {
       throw new IllegalArgumentException(source + " has a {{ or a }} without its partner.");
     }
     return new Template(source, language, parts.group(1).strip(), parts.group(2).strip() + "\n");
+  }
+
+  /** Whether its subject or its body asks for this value. */
+  boolean has(String key) {
+    return slots(subject + "\n" + body).contains(key);
   }
 
   /** The keys of the values that a text asks for. */

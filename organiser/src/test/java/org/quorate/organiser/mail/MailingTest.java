@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.zxing.common.BitMatrix;
-import com.google.zxing.qrcode.decoder.Decoder;
 import jakarta.mail.MessagingException;
 import jakarta.mail.internet.InternetAddress;
 import jakarta.mail.internet.MimeMessage;
@@ -16,31 +14,25 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.election.Progress;
-import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.MemberList;
-import org.quorate.organiser.mail.MailMerge.Kind;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.organiser.mail.Mailing.Resend;
+import org.quorate.organiser.mail.Messages.Kind;
 import org.subethamail.smtp.MessageContext;
 import org.subethamail.smtp.MessageHandler;
 import org.subethamail.smtp.RejectException;
@@ -51,38 +43,20 @@ import org.subethamail.smtp.server.Session;
 
 /** Sends to SubEtha, an SMTP server that shares no code with the client. */
 @Timeout(120)
-class MailingTest {
-  private static final int MEMBERS = 30;
-  private static Manifest manifest;
-  private static List<String> codes;
-
+class MailingTest extends MailFixture {
   private record Mail(String to, MimeMessage message) {}
 
-  @TempDir Path dir;
   private SMTPServer server;
   private Mailing mailing;
   private String host = "127.0.0.1";
   private String password = "right";
   private final List<Mail> inbox = new CopyOnWriteArrayList<>();
-  private final List<String> rows = new ArrayList<>();
-  private final List<Path> templates = new ArrayList<>();
 
   /** What the server does, once, with a message for an address. */
   private final Map<String, String> plans = new ConcurrentHashMap<>();
 
-  @BeforeAll
-  static void makeElection(@TempDir Path made) throws IOException {
-    manifest = LocalElection.offline(2, 4).members(MEMBERS).create(made).folder().manifest();
-    codes =
-        Credential.generate(manifest.definition(), 0, MEMBERS).stream()
-            .map(c -> c.code(manifest))
-            .toList();
-  }
-
   @BeforeEach
   void start() {
-    IntStream.range(0, MEMBERS)
-        .forEach(i -> rows.add(row(i, "Member " + i, "m" + i + "@example.org", "")));
     server =
         SMTPServer.port(0)
             .bindAddress(InetAddress.getLoopbackAddress())
@@ -147,49 +121,27 @@ class MailingTest {
     public void done() {}
   }
 
-  private static String row(int i, String name, String email, String language) {
-    return "%d,\"%s\",%s,%s,https://vote.example.org/#%4$s,%s,1 Mill Lane\n"
-        .formatted(100 + i, name, email, codes.get(i), language);
-  }
-
-  private MailMerge merge(Kind kind) throws IOException {
-    Path file =
-        Files.writeString(
-            dir.resolve("codes.csv"),
-            "member_id,name,email,code,link,Language,Street\n" + String.join("", rows));
-    MailMerge merge =
-        new MailMerge(
-            MemberList.of(file), manifest, manifest.definition().closes(), kind, templates);
-    merge.check(Progress.NONE);
-    return merge;
-  }
-
-  private Mailing mailing(Kind kind, double rate, int round, boolean resend) throws IOException {
+  private Mailing mailing(Kind kind, double rate, int round, Resend resend) throws IOException {
     URI address = URI.create("smtp://" + host + ":" + server.getPortAllocated());
+    var login =
+        new MailServer.Login("vote", Files.writeString(dir.resolve("password"), password), false);
     mailing =
         new Mailing(
             merge(kind),
-            new MailServer(address, "Our Society <vote@example.org>", "vote", password),
-            new Mailing.Settings(rate, 3, round, resend, Duration.ofMillis(1)));
+            new MailServer(
+                address, "Our Society <vote@example.org>", "Désk <help@example.org>", login),
+            settings(rate, round, resend, Duration.ofMinutes(1)));
     return mailing;
   }
 
-  private String run(Mailing run) throws IOException {
-    return run.send(dir.resolve("sent"), Progress.NONE).write(dir.resolve("failed.csv"));
-  }
-
   private String send() throws IOException {
-    return run(mailing(Kind.CODE, 1e6, 1, false));
+    return run(mailing(Kind.CODE, 1e6, 1, Resend.NONE));
   }
 
   private MimeMessage only(String to) {
     List<Mail> found = inbox.stream().filter(mail -> mail.to.equals(to)).toList();
     assertEquals(1, found.size(), to);
     return found.getFirst().message;
-  }
-
-  private void template(String name, String text) throws IOException {
-    templates.add(Files.writeString(dir.resolve(name), text));
   }
 
   @Test
@@ -222,7 +174,8 @@ class MailingTest {
     assertTrue(send().startsWith("0 sent, 29 sent before, 1 failed"));
     assertEquals(2, Files.readAllLines(dir.resolve("failed.csv")).size());
     assertTrue(
-        run(mailing(Kind.CODE, 1e6, 1, true)).startsWith("1 sent, 29 sent before, 0 failed"));
+        run(mailing(Kind.CODE, 1e6, 1, Resend.UNKNOWN))
+            .startsWith("1 sent, 29 sent before, 0 failed"));
     assertFalse(Files.exists(dir.resolve("failed.csv")));
   }
 
@@ -248,7 +201,7 @@ class MailingTest {
 
   @Test
   void aTrialHoldsNoCodeAndReachesNoMember() throws Exception {
-    assertEquals(1, mailing(Kind.CODE, 1e6, 1, false).trial("me@example.org"));
+    assertEquals(1, mailing(Kind.CODE, 1e6, 1, Resend.NONE).trial("me@example.org"));
     assertEquals(1, inbox.size());
     assertFalse(only("me@example.org").getContent().toString().contains(codes.getFirst()));
   }
@@ -256,11 +209,11 @@ class MailingTest {
   @Test
   void eachRoundOfRemindersGoesOnceAndNoFasterThanTheRate() throws Exception {
     long start = System.nanoTime();
-    run(mailing(Kind.REMINDER, 40, 1, false));
+    run(mailing(Kind.REMINDER, 40, 1, Resend.NONE));
     assertTrue(System.nanoTime() - start >= (MEMBERS - 1) * 25_000_000L);
-    run(mailing(Kind.REMINDER, 1e6, 1, false));
+    run(mailing(Kind.REMINDER, 1e6, 1, Resend.NONE));
     assertEquals(MEMBERS, inbox.size());
-    run(mailing(Kind.REMINDER, 1e6, 2, false));
+    run(mailing(Kind.REMINDER, 1e6, 2, Resend.NONE));
     assertEquals(2 * MEMBERS, inbox.size());
   }
 
@@ -303,25 +256,98 @@ class MailingTest {
   }
 
   @Test
-  void aMemberWithoutAnAddressGetsALetterWhoseQrCodeIsHerLink() throws Exception {
-    rows.set(4, row(4, "<b>Di", "none", ""));
-    assertEquals(
-        1, Letters.write(merge(Kind.LETTER), false, dir.resolve("letters"), Progress.NONE));
-    String html = Files.readString(dir.resolve("letters/letters-0001.html"));
-    assertTrue(html.contains(">&lt;b&gt;Di\n1 Mill Lane</address>"), html);
-    BitMatrix squares =
-        new BitMatrix(
-            Integer.parseInt(html.replaceFirst("(?s).*viewBox=\"-4 -4 (\\d+).*", "$1")) - 8);
-    Pattern.compile("M(\\d+) (\\d+)\\.5H(\\d+)")
-        .matcher(html)
-        .results()
-        .forEach(
-            run -> {
-              int x = Integer.parseInt(run.group(1));
-              squares.setRegion(
-                  x, Integer.parseInt(run.group(2)), Integer.parseInt(run.group(3)) - x, 1);
-            });
-    assertEquals(
-        "https://vote.example.org/#" + codes.get(4), new Decoder().decode(squares).getText());
+  void idsThatLoseTheirZerosBringNobodyASecondMessage() throws IOException {
+    rows.replaceAll(row -> "00" + row);
+    send();
+    run(mailing(Kind.REMINDER, 1e6, 1, Resend.NONE));
+    rows.replaceAll(row -> row.substring(2));
+    assertHolds("0 sent, 30 sent before", send());
+    assertHolds("0 sent, 30 sent before", run(mailing(Kind.REMINDER, 1e6, 1, Resend.NONE)));
+  }
+
+  @Test
+  void aLogOfVersion1StillHoldsAlthoughTheIdsHaveLostTheirZeros() throws IOException {
+    StringBuilder log = new StringBuilder("quorate-sent-log/1\n");
+    for (int i = 0; i < 10; i++) {
+      String id = (i < 5 ? "00" : "") + (100 + i);
+      var key = SentLog.key(manifest.idHex(), "CODE 1", id, "m" + i + "@example.org", codes.get(i));
+      log.append("UNKNOWN " + key + "\n").append(i == 0 ? "" : "SENT " + key + "\n");
+    }
+    Files.writeString(dir.resolve("sent"), log);
+    assertHolds("20 sent, 9 sent before, 1 failed", send());
+    assertHolds("0 sent, 29 sent before, 1 failed", send());
+  }
+
+  @Test
+  void aCodeGoesAgainWithANewMessageIdAndRepliesGoToTheDesk() throws Exception {
+    send();
+    only.add("0107");
+    assertHolds("1 sent, 0 sent before", run(mailing(Kind.CODE, 1e6, 1, Resend.ALL)));
+    assertHolds("0 sent, 1 sent before", send());
+    Set<String> ids = new HashSet<>();
+    for (Mail mail : inbox) {
+      ids.add(mail.message.getMessageID());
+    }
+    assertEquals(MEMBERS + 1, ids.size());
+    assertEquals("m7@example.org", inbox.getLast().to);
+    InternetAddress desk = (InternetAddress) inbox.getLast().message.getReplyTo()[0];
+    assertEquals("Désk help@example.org", desk.getPersonal() + " " + desk.getAddress());
+  }
+
+  @Test
+  void aRunForSomeKeepsTheOthersInTheListOfFailures() throws IOException {
+    plans.putAll(Map.of("m3@example.org", "unknown user", "m4@example.org", "unknown user"));
+    rows.set(1, row(1, "Al", "", ""));
+    send();
+    only.add("103");
+    assertHolds("still lists 2 from earlier runs", send());
+    String failed = Files.readString(dir.resolve("failed.csv"));
+    assertHolds("550 no such user", failed);
+    assertTrue(failed.contains("\"101\"") && !failed.contains("\"103\""), failed);
+  }
+
+  @Test
+  void anIdThatNamesNobodySendsNothing() {
+    only.addAll(List.of("103", "999"));
+    assertRefused("\"999\" is not in");
+  }
+
+  @Test
+  void aCodeThatCannotVoteIsNotSent() throws IOException {
+    voting.revoked().set(2);
+    voting.voted().set(3);
+    String report = send();
+    assertHolds("replaced or revoked: 1 (\"102\")", report);
+    assertHolds("has voted: 1 (\"103\")", report);
+    assertEquals(MEMBERS - 2, inbox.size());
+    assertTrue(inbox.stream().noneMatch(mail -> mail.to.matches("m[23]@.*")));
+  }
+
+  @Test
+  void aReminderLeadsToThePageThatTheCodesDid() throws IOException {
+    rows.replaceAll(row -> row.replace("/#", "/?lang=cy#"));
+    send();
+    headings = "member_id,name,email";
+    rows.replaceAll(row -> row.replaceFirst("(@example.org).*", "$1"));
+    MailMerge merge = unchecked(new Messages(manifest.definition(), Kind.REMINDER, templates, ""));
+    assertHolds(
+        "--site",
+        assertThrows(IllegalArgumentException.class, () -> merge.check(Progress.NONE))
+            .getMessage());
+    merge.useSite(URI.create(SentLog.siteIn(dir.resolve("sent")).orElseThrow()));
+    merge.check(Progress.NONE);
+    assertHolds("\nhttps://vote.example.org/\n", merge.samples().getFirst().body());
+  }
+
+  @Test
+  void aRunSaysWhenItWillEndAndWhetherThatIsTooLate() throws IOException {
+    send();
+    assertHolds("30 to send. At this --rate that takes 1 s", said.getFirst());
+    Instant now = Instant.parse("2030-05-14T09:00:00Z");
+    var state = new VotingState(now.plusSeconds(3600), false, voting.revoked(), voting.voted());
+    assertFalse(Forecast.of(36_000, 10, now, state, manifest.definition()).contains("warning"));
+    String late = Forecast.of(54_000, 10, now, state, manifest.definition());
+    assertHolds("1 h 30 min, and ends at Tue 14 May 2030 10:30:00 UTC", late);
+    assertHolds("about 18,000 unsent. Sending all in time takes a --rate well above 15.0", late);
   }
 }

@@ -1,0 +1,57 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Directory;
+import org.quorate.election.ElectionFolder;
+import org.quorate.net.Network;
+import org.quorate.organiser.mail.VotingWatch;
+import org.quorate.protocol.Manifest;
+
+@Timeout(240)
+class MailCommandTest {
+  @TempDir Path dir;
+
+  @Test
+  void theBoardDecidesWhichCodesGoOutAndUntilWhen() throws Exception {
+    SmallElection small = new SmallElection(dir, "minimum_turnout = 1");
+    try {
+      String secret = "--secret=" + dir.resolve("roll.secret");
+      Path file = dir.resolve("codes.csv");
+      small.command(0, "roll", "publish", small.members, secret);
+      small.signAndStart();
+      small.startLate();
+      small.command(0, "roll", "issue", small.members, secret, SITE, "--out", file);
+      List<String> codes = codesIn(Files.readString(file));
+      small.vote(0, codes.get(0));
+      small.command(0, "roll", "replace", "02", secret, SITE);
+
+      String report = small.command(0, "mail", "letters", file, "--all", "--out", dir.resolve("l"));
+      assertHolds("replaced or revoked: 1 (\"02\")", report);
+      assertEquals(
+          codes.subList(2, 5), codesIn(Files.readString(dir.resolve("l/letters-0001.html"))));
+
+      Manifest manifest = ElectionFolder.readManifest(small.election);
+      try (Network network = Directory.open(manifest, small.election);
+          VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), _ -> {})) {
+        small.command(0, "close", small.keys("officer"), "--yes");
+        while (!watch.get().closed()) {
+          Thread.sleep(Duration.ofMillis(100));
+        }
+      }
+    } finally {
+      small.close();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package org.quorate.organiser.mail;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.quorate.organiser.mail.Messages.Kind;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** The words that come with Quorate in one language. All but the English are model-translated. */
+record BuiltIn(Locale language, JsonNode texts) {
+  /** English is first. */
+  static List<BuiltIn> all() throws IOException {
+    List<BuiltIn> all = new ArrayList<>();
+    TomlMapper toml = new TomlMapper();
+    for (String tag : List.of("en", "fr", "de", "es", "cy")) {
+      all.add(new BuiltIn(Locale.of(tag), toml.readTree(Template.resource(tag + ".toml"))));
+    }
+    return all;
+  }
+
+  String text(String name) {
+    return texts.required(name).asString().strip();
+  }
+
+  /** The same words, for a region that writes its dates in its own way. */
+  Template template(Kind kind, Locale region) {
+    return Template.parse(
+        "the built-in %s words".formatted(language.getDisplayName(Locale.ENGLISH)),
+        region,
+        String.join(
+            "\n\n", text(kind.name().toLowerCase(Locale.ROOT)), text("about"), text("translated")));
+  }
+}

@@ -1,0 +1,29 @@
+package org.quorate.organiser.mail;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.quorate.organiser.Member;
+import org.quorate.organiser.mail.MailMerge.Use;
+
+/** The members who get nothing, because the code in their row can no longer vote. */
+final class LeftOut {
+  private final SomeIds revoked = new SomeIds();
+  private final SomeIds voted = new SomeIds();
+
+  /** Returns whether she is one of them. */
+  boolean add(Member member, Use use) {
+    if (use != Use.LIVE) {
+      (use == Use.REVOKED ? revoked : voted).add(member);
+    }
+    return use != Use.LIVE;
+  }
+
+  List<String> lines() {
+    return Stream.of(
+            revoked.line("Left out, since the code in this file was replaced or revoked"),
+            voted.line("Left out, since the code has voted"))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

@@ -1,0 +1,53 @@
+package org.quorate.organiser.mail;
+
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.quorate.organiser.Member;
+import org.quorate.organiser.MemberIds;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.SentLog.State;
+
+/**
+ * Names messages in the log. A corrected address or a replaced code makes a new message. A new
+ * order of rows does not, nor does an id that has lost its leading zeros.
+ */
+record MessageKeys(MailMerge merge, int round, SentLog log) {
+  /** Spreadsheets keep no more digits of a number. */
+  private static final int WIDEST_ID = 15;
+
+  UUID of(Member member) {
+    return merge.kind() == Kind.REMINDER
+        ? key(member, MemberIds.likeness(member.id()), "")
+        : key(member, "", merge.cell(member, "code"));
+  }
+
+  /** The state that earlier runs left. */
+  State before(Member member) {
+    return log.before(of(member)).orElseGet(() -> inVersion1(member));
+  }
+
+  /** Those keys held the id as it was spelled then, so this tries it with each number of zeros. */
+  private State inVersion1(Member member) {
+    if (!log.hasVersion1Keys()) {
+      return State.UNSENT;
+    }
+    String id = member.id();
+    String code = merge.cell(member, "code");
+    return IntStream.rangeClosed(0, id.matches("\\d+") ? Math.max(0, WIDEST_ID - id.length()) : 0)
+        .mapToObj(zeros -> log.before(key(member, "0".repeat(zeros) + id, code)))
+        .map(state -> state.orElse(State.UNSENT))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private UUID key(Member member, String id, String code) {
+    return SentLog.key(
+        merge.manifest.idHex(),
+        merge.kind() + " " + round,
+        id,
+        member.address().orElse("").toLowerCase(Locale.ROOT),
+        code);
+  }
+}

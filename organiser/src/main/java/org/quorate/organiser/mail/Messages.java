@@ -1,0 +1,242 @@
+package org.quorate.organiser.mail;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.FormatStyle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.quorate.election.Zones;
+import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Wording;
+
+/** An election's mails or letters in each language, before any member's values go in. */
+public final class Messages {
+  /** What is sent. */
+  public enum Kind {
+    CODE,
+    REMINDER,
+    LETTER
+  }
+
+  static final String SAMPLE_CODE = "00000" + "-00000".repeat(7);
+
+  /** A paragraph that asks for one of these is left out if the election has none. */
+  private static final Set<String> OPTIONAL =
+      Set.of("electiondescription", "electionlink", "electioncontact");
+
+  /** A template, with what the election gives it. */
+  record Version(Template template, Map<String, String> values) {
+    Locale language() {
+      return template.language();
+    }
+  }
+
+  final Definition definition;
+  final Kind kind;
+  private final List<BuiltIn> builtIn = BuiltIn.all();
+  private final List<Version> versions = new ArrayList<>();
+  private final Version usual;
+  private final boolean isBuiltIn;
+  private final Map<String, Optional<Version>> versionOfCell = new ConcurrentHashMap<>();
+
+  /**
+   * Reads and checks the templates.
+   *
+   * @param templateFiles none for the built-in words
+   * @param language for members whose own has no words; empty for the first template's, or with
+   *     none the election's first
+   */
+  public Messages(Definition definition, Kind kind, List<Path> templateFiles, String language)
+      throws IOException {
+    this.definition = definition;
+    this.kind = kind;
+    List<Locale> own =
+        definition.wordings().stream()
+            .filter(wording -> !wording.language().isEmpty())
+            .map(wording -> Locale.forLanguageTag(wording.language()))
+            .toList();
+    for (Path file : templateFiles) {
+      add(Template.read(file, own.isEmpty() ? Locale.ENGLISH : own.getFirst()));
+    }
+    isBuiltIn = templateFiles.isEmpty();
+    if (isBuiltIn) {
+      for (Locale region : own) {
+        builtIn(region).ifPresent(words -> add(words.template(kind, region)));
+      }
+      for (BuiltIn words : builtIn) {
+        if (own.stream().noneMatch(l -> l.getLanguage().equals(words.language().getLanguage()))) {
+          add(words.template(kind, words.language()));
+        }
+      }
+    }
+    usual =
+        language.isEmpty()
+            ? versions.getFirst()
+            : find(language)
+                .orElseThrow(
+                    () ->
+                        new IllegalArgumentException(
+                            "there are no words in %s, only in %s. Give yours with --template."
+                                .formatted(
+                                    DisplayText.quoted(language),
+                                    versions.stream()
+                                        .map(v -> v.language().toLanguageTag())
+                                        .collect(joining(", ")))));
+  }
+
+  private Optional<BuiltIn> builtIn(Locale language) {
+    return Wording.find(builtIn, BuiltIn::language, language.getLanguage());
+  }
+
+  private void add(Template template) {
+    Locale language = template.language();
+    String fault = null;
+    if (holdsCode(template.subject())) {
+      fault = "has the code in its subject, which mail servers log and locked phones show";
+    } else if (kind != Kind.REMINDER && !holdsCode(template.body())) {
+      fault = "has neither {{link}} nor {{code}}";
+    } else if (versions.stream().anyMatch(other -> other.language().equals(language))) {
+      fault =
+          "is a second template for %s. Name each for its language, as in cy.txt"
+              .formatted(language.getDisplayName(Locale.ENGLISH));
+    }
+    if (fault != null) {
+      throw new IllegalArgumentException(template.source() + " " + fault + ".");
+    }
+    List<Wording> wordings = definition.wordings();
+    Wording wording = Wording.find(wordings, language.toLanguageTag()).orElse(wordings.getFirst());
+    OffsetDateTime opens = Zones.at(definition.opens(), definition.zone());
+    Map<String, String> values = new HashMap<>();
+    values.put("title", wording.title());
+    values.put(
+        "opens",
+        when(opens.toLocalDate(), DateTimeFormatter.ofPattern("HH:mm").format(opens), language));
+    values.put("electiondescription", "");
+    values.put("electionlink", "");
+    values.put("electioncontact", "");
+    Template whole = definition.registrars() == 2 ? sayingBoth(template) : template;
+    String body =
+        Arrays.stream(whole.body().split("(?<=\\n\\n)"))
+            .filter(
+                paragraph ->
+                    holdsCode(paragraph)
+                        || Template.slots(paragraph).stream()
+                            .filter(OPTIONAL::contains)
+                            .noneMatch(key -> values.getOrDefault(key, "").isEmpty()))
+            .collect(joining());
+    versions.add(
+        new Version(
+            new Template(whole.source(), language, whole.subject(), body.strip() + "\n"), values));
+  }
+
+  /** Unless its writer has seen to that, it says that a member needs a code from each registrar. */
+  private Template sayingBoth(Template template) {
+    if (template.has("registrar")) {
+      return template;
+    }
+    BuiltIn words = builtIn(template.language()).orElse(builtIn.getFirst());
+    boolean reminder = kind == Kind.REMINDER;
+    List<String> paragraphs = new ArrayList<>(List.of(template.body().split("\n\n", 2)));
+    paragraphs.add(1, words.text(reminder ? "both_reminder" : "both"));
+    return new Template(
+        template.source(),
+        template.language(),
+        reminder ? template.subject() : words.text("both_subject") + " " + template.subject(),
+        paragraphs.stream().map(String::strip).collect(joining("\n\n")));
+  }
+
+  private static boolean holdsCode(String text) {
+    Set<String> slots = Template.slots(text);
+    return slots.contains("code") || slots.contains("link");
+  }
+
+  private String when(LocalDate day, String clock, Locale language) {
+    return "%s, %s (%s)"
+        .formatted(
+            DateTimeFormatter.ofLocalizedDate(FormatStyle.FULL)
+                .withLocale(language.equals(Locale.ENGLISH) ? Locale.UK : language)
+                .format(day),
+            clock,
+            definition.zone().getId());
+  }
+
+  /** Whether any template asks for this value. */
+  public boolean asksFor(String key) {
+    return versions.stream().anyMatch(version -> version.template.has(key));
+  }
+
+  /** Fails if a template asks for what neither the election nor these keys of a member give. */
+  void requireOnly(Set<String> memberKeys) {
+    for (Version version : versions) {
+      Set<String> known = new TreeSet<>(memberKeys);
+      known.addAll(version.values.keySet());
+      known.add("closes");
+      Template template = version.template;
+      Set<String> unknown = Template.slots(template.subject() + "\n" + template.body());
+      unknown.removeAll(known);
+      if (!unknown.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s asks for %s, but there are only %s."
+                .formatted(
+                    template.source(),
+                    DisplayText.quoted(List.copyOf(unknown)),
+                    DisplayText.quoted(List.copyOf(known))));
+      }
+    }
+  }
+
+  /** The version in the language that a cell of the list names. */
+  Optional<Version> find(String cell) {
+    return versionOfCell.computeIfAbsent(
+        cell, _ -> Wording.find(versions, Version::language, cell));
+  }
+
+  /** For members whose language has none. */
+  Version usual() {
+    return usual;
+  }
+
+  /** Every template of the organiser's, or the built-in words in the election's languages. */
+  List<Version> intended() {
+    return versions.stream()
+        .filter(
+            version ->
+                version.equals(usual)
+                    || !isBuiltIn
+                    || Wording.find(definition.wordings(), version.language().toLanguageTag())
+                        .isPresent())
+        .toList();
+  }
+
+  Words words(Version version, Instant deadline, UnaryOperator<String> memberValues) {
+    UnaryOperator<String> values =
+        key -> {
+          if (key.equals("closes")) {
+            var end = Zones.ending(deadline, definition.zone());
+            return when(end.day(), end.clock(), version.language());
+          }
+          String election = version.values.get(key);
+          return election == null ? memberValues.apply(key) : election;
+        };
+    return new Words(
+        version.language(),
+        Template.fill(version.template.subject(), values),
+        Template.fill(version.template.body(), values));
+  }
+}

@@ -1,0 +1,33 @@
+package org.quorate.organiser.mail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.Member;
+
+/** Counts members, and names the first few. */
+final class SomeIds {
+  private static final int NAMED = 10;
+
+  private final List<String> first = new ArrayList<>();
+  private long count;
+
+  void add(Member member) {
+    if (count++ < NAMED) {
+      first.add(member.id());
+    }
+  }
+
+  Optional<String> line(String what) {
+    return count == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s: %s (%s%s)."
+                .formatted(
+                    what,
+                    DisplayText.count(count),
+                    DisplayText.quoted(first),
+                    count > NAMED ? " and more" : ""));
+  }
+}

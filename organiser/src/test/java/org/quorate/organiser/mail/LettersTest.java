@@ -1,0 +1,117 @@
+package org.quorate.organiser.mail;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.zxing.common.BitMatrix;
+import com.google.zxing.qrcode.decoder.Decoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.election.Progress;
+import org.quorate.organiser.mail.Messages.Kind;
+
+class LettersTest extends MailFixture {
+  private String write(boolean everyone, String... address) throws IOException {
+    return Letters.write(
+        merge(Kind.LETTER), everyone, List.of(address), dir.resolve("letters"), Progress.NONE);
+  }
+
+  private String html() throws IOException {
+    return Files.readString(dir.resolve("letters/letters-0001.html"));
+  }
+
+  /** Under these headings each member has the cells a, b, c and so on. */
+  private void columns(String more) {
+    headings = headings.replace("Street", more);
+    String cells =
+        IntStream.range(0, more.split(",", -1).length)
+            .mapToObj(i -> Character.toString('a' + i))
+            .collect(Collectors.joining(","));
+    rows.replaceAll(row -> row.replace("1 Mill Lane", cells));
+  }
+
+  private String address() throws IOException {
+    return html().split("Member 0\n|</address>", 3)[1].replace('\n', '/');
+  }
+
+  @Test
+  void aMemberWithoutAnAddressGetsALetterWhoseQrCodeIsHerLink() throws Exception {
+    rows.set(4, row(4, "<b>Di", "none", ""));
+    assertHolds("1 letters", write(false));
+    String html = html();
+    assertTrue(html.contains(">&lt;b&gt;Di\n1 Mill Lane</address>"), html);
+    BitMatrix squares =
+        new BitMatrix(
+            Integer.parseInt(html.replaceFirst("(?s).*viewBox=\"-4 -4 (\\d+).*", "$1")) - 8);
+    Pattern.compile("M(\\d+) (\\d+)\\.5H(\\d+)")
+        .matcher(html)
+        .results()
+        .forEach(
+            run -> {
+              int x = Integer.parseInt(run.group(1));
+              squares.setRegion(
+                  x, Integer.parseInt(run.group(2)), Integer.parseInt(run.group(3)) - x, 1);
+            });
+    assertEquals(
+        "https://vote.example.org/#" + codes.get(4), new Decoder().decode(squares).getText());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Street,Town/City,Zip/Postal Code                                  | a/b/c
+          Address Line 1,Address Line 2,City / Town,State/Province,ZIP Code | a/b/c/d/e
+          Addr1,Addr2,Post Town,County,Post Code,Country/Region,Phone       | a/b/c/d/e/f
+          Address 1,Address 2,Address 3,Postcode,Date of birth              | a/b/c/d
+          Postal address,Branch,E-mail address 2,IP address                 | a
+          Address - Street,Address - City,Address - Postal Code             | a/b/c
+          Street address,Suburb,State,P/Code,Post,Status                    | a/b/c/d
+          City,Country,Postcode,Street                                      | d/a/c/b
+          House name or number,Road,Village,Town,Eircode                    | a b/c/d/e
+          Billing Street,Billing City,Mailing Street,Mailing City,Mailing Zip/Postal Code | c/d/e
+          Home Address,City,Postal,Work Address,Work City                   | a/b/c
+          Straße,Hausnummer,Postleitzahl,Wohnort,Land                       | a b/c d/e
+          Straße und Hausnr.,PLZ/Ort                                        | a/b
+          Adresse,Complément d'adresse,CP,Commune,Pays                      | a/b/c d/e
+          Dirección,Código postal,Población,Provincia,País                  | a/b c/d/e
+          Cyfeiriad,Tref,Sir,Cod post                                       | a/b/c/d
+          """)
+  void theAddressIsWholeUnderCommonHeadings(String more, String address) throws IOException {
+    columns(more);
+    write(true);
+    assertEquals(address, address());
+  }
+
+  @Test
+  void anAddressWithAPartUnderAnUnknownHeadingMustBeNamed() throws IOException {
+    columns("Street,Kod,Miasto");
+    assertHolds(
+        "may be in \"Kod\"",
+        assertThrows(IllegalArgumentException.class, () -> write(true)).getMessage());
+    assertThrows(IllegalArgumentException.class, () -> write(true, "Street", "code"));
+    write(true, "street", "Kod+Miasto");
+    assertEquals("a/b c", address());
+  }
+
+  @Test
+  void lettersGoWhereMailCannotAndHoldNoDeadCode() throws IOException {
+    rows.set(1, row(1, "Al", "zoë@example.org", "").replace("1 Mill Lane", ""));
+    rows.set(2, row(2, "Bo", "", ""));
+    voting.revoked().set(2);
+    String report = write(false);
+    assertHolds("1 letters", report);
+    assertHolds("no postal address: 1 (\"101\")", report);
+    assertFalse(html().contains(codes.get(2)));
+  }
+}

@@ -1,0 +1,102 @@
+package org.quorate.organiser.mail;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Languages;
+import org.quorate.protocol.Term;
+
+class MessagesTest extends MailFixture {
+  private static final Instant MIDNIGHT = Instant.parse("2030-05-15T00:00:00Z");
+
+  private Messages messages(Definition definition, Kind kind, String language) throws IOException {
+    return new Messages(definition, kind, templates, language);
+  }
+
+  private static Words words(Messages messages, String cell, String registrar) {
+    return messages.words(
+        messages.find(cell).orElse(messages.usual()),
+        MIDNIGHT,
+        key -> Map.of("registrar", registrar).getOrDefault(key, "<" + key + ">"));
+  }
+
+  private static Definition in(String language) {
+    return manifest.definition().with(Term.LANGUAGES, new Languages(language, List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Polish   | en | 14 May 2030, 24:00 (UTC)        | place
+          Français | fr | mardi 14 mai 2030, 24:00        | par un modèle
+          de-AT    | de | Dienstag, 14. Mai 2030, 24:00   | von einem Sprachmodell
+          Spanish  | es | 14 de mayo de 2030, 24:00       | por un modelo
+          Cymraeg  | cy | 14 Mai 2030, 24:00              | gan fodel iaith
+          """)
+  void aMemberGetsHerLanguageAndAMidnightCloseEndsItsOwnDay(
+      String cell, String tag, String closes, String mark) throws IOException {
+    for (Kind kind : List.of(Kind.CODE, Kind.LETTER)) {
+      Words words = words(messages(manifest.definition(), kind, ""), cell, "");
+      assertEquals(tag, words.language().toLanguageTag());
+      assertHolds(closes, words.body());
+      assertHolds(mark, words.body());
+    }
+  }
+
+  @Test
+  void withNoLanguageOfHerOwnSheGetsTheElectionsOrTheOneThatIsAskedFor() throws IOException {
+    assertEquals(
+        Locale.CANADA_FRENCH, words(messages(in("fr-CA"), Kind.CODE, ""), "", "").language());
+    assertEquals(Locale.ENGLISH, words(messages(in("pl"), Kind.CODE, ""), "", "").language());
+    assertEquals(Locale.GERMAN, words(messages(in("fr"), Kind.CODE, "de"), "", "").language());
+    assertThrows(IllegalArgumentException.class, () -> messages(in("fr"), Kind.CODE, "pl"));
+    template("brief.txt", "Subject: Ours\n\n{{closes}} {{link}}");
+    Words own = words(messages(in("de"), Kind.CODE, ""), "fr", "");
+    assertEquals("Ours", own.subject());
+    assertHolds("Dienstag", own.body());
+  }
+
+  @Test
+  void everyTranslationAsksForWhatTheEnglishDoes() throws IOException {
+    List<BuiltIn> all = BuiltIn.all();
+    for (BuiltIn words : all) {
+      for (String name : all.getFirst().texts().propertyNames()) {
+        assertEquals(
+            Template.slots(all.getFirst().text(name)), Template.slots(words.text(name)), name);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CODE", "LETTER"})
+  void twoRegistrarsMessagesDifferAndSayThatBothCodesAreNeeded(Kind kind) throws IOException {
+    Definition two = manifest.definition().with(Term.REGISTRARS, 2);
+    assertFalse(words(messages(manifest.definition(), kind, ""), "", "").body().contains("two"));
+    Messages builtIn = messages(two, kind, "");
+    assertNotEquals(words(builtIn, "", "1").subject(), words(builtIn, "", "2").subject());
+    assertHolds("You need two codes", words(builtIn, "", "1").body());
+    assertHolds("both of your codes", words(messages(two, Kind.REMINDER, ""), "", "").body());
+
+    template("fr.txt", "Subject: Votre code\n\nBonjour,\n\n{{link}}");
+    template("en.txt", "Subject: Part {{registrar}}\n\n{{link}}");
+    Words french = words(messages(two, kind, ""), "fr", "2");
+    assertEquals("[2 sur 2] Votre code", french.subject());
+    assertHolds("Bonjour,\n\nIl vous faut deux codes", french.body());
+    assertEquals("<link>\n", words(messages(two, kind, ""), "en", "2").body());
+  }
+}

@@ -1,0 +1,172 @@
+package org.quorate.organiser.mail;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.organiser.mail.Mailing.Resend;
+import org.quorate.organiser.mail.Messages.Kind;
+
+/** Servers that refuse, limit and hang up, and an election that changes during a mailing. */
+@Timeout(120)
+class RelayTroubleTest extends MailFixture {
+  private ScriptedRelay relay;
+  private MailServer.Login login;
+  private Duration patience = Duration.ofMinutes(1);
+
+  @BeforeEach
+  void start() throws IOException {
+    relay = new ScriptedRelay();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    relay.close();
+  }
+
+  private String send() throws IOException {
+    MailServer server = new MailServer(relay.address(), "vote@example.org", null, login);
+    return run(new Mailing(merge(Kind.CODE), server, settings(1e6, 1, Resend.NONE, patience)));
+  }
+
+  private void assertAllArriveOnce() throws IOException {
+    assertHolds("0 failed", send());
+    assertEquals(MEMBERS, relay.taken.size());
+    assertEquals(MEMBERS, Set.copyOf(relay.taken).size());
+    assertFalse(Files.exists(dir.resolve("failed.csv")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"554 5.7.1 Relay access denied", "550 5.1.1 rejected", "550 no"})
+  void aRelayThatRefusesEverythingStopsTheRunAndGetsTheBlame(String answer) throws IOException {
+    relay.onRecipient = _ -> answer;
+    String report = send();
+    assertHolds("20 messages in a row failed", report);
+    assertTrue(relay.recipients.get() <= 22, report);
+    for (String each : List.of(report, send(), send())) {
+      assertHolds("The server is taking no mail", each);
+      assertFalse(each.contains("correct it"), each);
+    }
+    relay.onRecipient = _ -> "250 ok";
+    assertAllArriveOnce();
+  }
+
+  @Test
+  void badAddressesInARowDoNotKeepLaterRunsFromTheRest() throws IOException {
+    relay.onRecipient = to -> to.matches("m2[5-9]@.*") ? "250 ok" : "550 5.1.1 no such user";
+    send();
+    String report = send();
+    assertHolds("5 sent, 0 sent before, 25 failed", report);
+    assertHolds("correct it in", report);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"451 4.7.1 slow down", "421 4.7.0 too fast", "450 4.2.1 too fast"})
+  void aLimitOnTheRateDelaysMessagesAndLosesNone(String answer) throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    relay.onRecipient = _ -> asked.incrementAndGet() / 10 == 1 ? answer : "250 ok";
+    assertAllArriveOnce();
+  }
+
+  @Test
+  void aServerThatTakesOneAttemptInSixGetsEveryMessage() throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    relay.onRecipient = _ -> asked.incrementAndGet() % 6 == 0 ? "250 ok" : "451 slow down";
+    assertAllArriveOnce();
+  }
+
+  @Test
+  void aServerThatAllowsOneConnectionGetsEveryMessage() throws IOException {
+    relay.maxConnections = 1;
+    assertAllArriveOnce();
+  }
+
+  @Test
+  void a421AndAResetAfterTheDotLeaveNoDoubt() throws IOException {
+    Set<String> seen = ConcurrentHashMap.newKeySet();
+    relay.onDot = to -> seen.add(to) ? "421 4.3.2 shutting down" : "250 ok";
+    assertAllArriveOnce();
+  }
+
+  @Test
+  void aQuotaThatOutlastsThePatienceStopsTheRunAndAFullMailboxDoesNot() throws IOException {
+    patience = Duration.ofMillis(50);
+    relay.onRecipient = _ -> "454 quota";
+    assertHolds("Stopped with 30 to go: the server has taken nothing", send());
+    patience = Duration.ofMinutes(1);
+    relay.onRecipient = to -> to.startsWith("m3@") ? "452 4.2.2 mailbox full" : "250 ok";
+    assertHolds("29 sent, 0 sent before, 1 failed", send());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMailingEndsWhenVotingDoes(boolean closedEarly) throws IOException {
+    Instant deadline = closedEarly ? voting.deadline() : Instant.now();
+    VotingState over = new VotingState(deadline, closedEarly, new BitSet(), new BitSet());
+    relay.onDot =
+        _ -> {
+          voting = over;
+          return "250 ok";
+        };
+    String why = closedEarly ? "has closed" : "has passed";
+    assertHolds(why, send());
+    assertTrue(relay.taken.size() <= 3, relay.taken::toString);
+    assertHolds(why, assertThrows(IllegalStateException.class, this::send).getMessage());
+  }
+
+  @Test
+  void aTokenIsReadAgainForEachConnection() throws IOException {
+    Path token = Files.writeString(dir.resolve("token"), "ya29.old\r\n");
+    login = new MailServer.Login("vote@example.org", token, true);
+    Set<String> logins = ConcurrentHashMap.newKeySet();
+    relay.maxConnections = 1;
+    relay.onLogin =
+        line -> {
+          logins.add(new String(Base64.getDecoder().decode(line.split("XOAUTH2 ", 2)[1]), UTF_8));
+          return "235 ok";
+        };
+    Path renewed = Files.writeString(dir.resolve("renewed"), "ya29.new");
+    relay.onDot = _ -> renew(renewed, token) ? "421 4.7.0 token expired" : "250 ok";
+    assertAllArriveOnce();
+    assertEquals(
+        Set.of(
+            "user=vote@example.org\1auth=Bearer ya29.old\1\1",
+            "user=vote@example.org\1auth=Bearer ya29.new\1\1"),
+        logins);
+
+    Files.writeString(token, "{\"access_token\": \"ya29.secret\"}");
+    String complaint = assertThrows(IOException.class, this::send).getMessage();
+    assertHolds("the access token alone", complaint);
+    assertFalse(complaint.contains("ya29"));
+  }
+
+  private static boolean renew(Path renewed, Path token) {
+    try {
+      return Files.exists(renewed)
+          && Files.exists(Files.move(renewed, token, StandardCopyOption.ATOMIC_MOVE));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package org.quorate.organiser.mail;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+
+/** An SMTP server whose answers a test decides. After a 421 it resets the connection. */
+final class ScriptedRelay implements AutoCloseable {
+  final List<String> taken = new CopyOnWriteArrayList<>();
+  final AtomicInteger recipients = new AtomicInteger();
+  volatile int maxConnections = Integer.MAX_VALUE;
+  volatile UnaryOperator<String> onLogin = _ -> "235 ok";
+  volatile UnaryOperator<String> onRecipient = _ -> "250 ok";
+  volatile UnaryOperator<String> onDot = _ -> "250 ok";
+
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final AtomicInteger open = new AtomicInteger();
+
+  ScriptedRelay() throws IOException {
+    Thread.startVirtualThread(this::listen);
+  }
+
+  URI address() {
+    return URI.create("smtp://127.0.0.1:" + listener.getLocalPort());
+  }
+
+  private void listen() {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        Thread.startVirtualThread(() -> serve(socket));
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private void serve(Socket socket) {
+    try (socket) {
+      var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+      say(socket, open.incrementAndGet() > maxConnections ? "421 4.7.0 too many" : "220 hello");
+      String to = "";
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        switch (line.substring(0, 4)) {
+          case "EHLO" -> say(socket, "250-hello\r\n250 AUTH PLAIN LOGIN XOAUTH2");
+          case "AUTH" -> say(socket, onLogin.apply(line));
+          case "RCPT" -> {
+            recipients.incrementAndGet();
+            to = line.replaceAll(".*<|>.*", "");
+            say(socket, onRecipient.apply(to));
+          }
+          case "DATA" -> {
+            say(socket, "354 go on");
+            if (in.lines().anyMatch("."::equals)) {
+              String answer = onDot.apply(to);
+              if (answer.startsWith("250")) {
+                taken.add(to);
+              }
+              say(socket, answer);
+            }
+          }
+          default -> say(socket, "250 ok");
+        }
+      }
+    } catch (IOException | UncheckedIOException hungUp) {
+      // Either side may end a connection.
+    } finally {
+      open.decrementAndGet();
+    }
+  }
+
+  private static void say(Socket socket, String answer) throws IOException {
+    socket.getOutputStream().write((answer + "\r\n").getBytes(ISO_8859_1));
+    if (answer.startsWith("421")) {
+      socket.setSoLinger(true, 0);
+      socket.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}
