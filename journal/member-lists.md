@@ -58,5 +58,31 @@ The byte-order mark stays, because without it Excel garbles every accented name.
 
 ## Workbooks
 
-We chose fastexcel-reader, which streams, over Apache POI, which is many times its size; POI was not tried. A cell holds 41 where the sheet shows `0041`, so the
-zeros of a cell's format are applied. 200,000 rows are checked in 1.8 s.
+A cell holds 41 where the sheet shows `0041`, so the id depends on the cell's format. Release 0.3.0 read workbooks with fastexcel-reader and knew one
+shape of format. Of eight usual formats it misread six. It left `_x000D_` in cells, so one member counted twice, and it refused workbooks that other programs
+write, with ISO dates or no styles.
+
+| reader | the eight formats | escapes | ISO dates, no styles | 500,000 rows |
+|---|---|---|---|---|
+| fastexcel-reader 0.20.2 | gives no formatted text | left in | refused | 3.1 s for all of `roll check` |
+| Apache POI, through excel-streaming-reader 5.1.2; 19 MB of jars | read `"M-"0000` and `\M\-0000` as dates | left in | read | 7.8 s for reading alone |
+| Our own, on the Aalto XML parser that fastexcel used | right | decoded | read | see below |
+
+We expected POI to settle it, and it was both wrong and slower. Its second formatter, `CellFormat`, got the five formats that we gave it right, but would
+cure only the formats. So `organiser.xlsx` walks the XML itself. It applies only what makes an id: digit places, fixed text and conditions. What depends on the
+reader's country is left out. Every format that hides a number shows it all the same.
+
+
+
+## Members on another sheet, or past the last row
+
+An export that outgrows a sheet goes on in a second one, often with no header, or is cut. 0.3.0 looked for a header, so it warned and dropped the rest.
+
+| option | verdict |
+|---|---|
+| Join the sheets | A sheet of former members would get codes |
+| Refuse every workbook with two sheets | Most have a sheet of notes, and `--sheet` would become a habit that hides a real continuation |
+| Refuse if another sheet has an address, or something like an id, in a row | Chosen. A wrong guess costs `--sheet` |
+
+A hidden sheet is never chosen: in one sample it was a stale export, and the only sheet with a usual heading. A list that ends exactly on row 65,536 or 1,048,576
+is refused, also as CSV, since that is how a cut file gets saved.

@@ -35,3 +35,15 @@ The coordinator can announce a new definition at any time, so nothing may be des
 ## What went wrong
 
 Files are written once, and a repeat must have the same hash. That locked out an authority that restarted after sending its table, because a table's signature is randomised. The test of a coordinator that swaps files found it by accident.
+
+## Two registrars
+
+0.3.0 left two registrars to the steps by files, so the safer set-up was the harder one. The coordinator now carries their commitments and halves like any other file, and
+`join` runs the same three steps. It needs no trust: each registrar notes the other's commitment beside her secret before she shows her half. A coordinator that plays the
+other registrar to one of them gets a roll that the second refuses, so both must end with the published id. Only registrar 1 sends the roll. Registrar 2 keeps the one that she
+computed, and the tables' signatures must match it.
+
+## An old version as a downgrade
+
+Version 1 must still be read, so 0.3.0 also signed it. An organiser could bring back its leaks with a definition of that version. A set-up that 0.2.0 began and did not sign cannot be told from
+such a one, so both are refused. No code exists before the signatures, so defining it again loses nothing.

@@ -51,7 +51,7 @@ final class ElectionCommand {
     Path dir;
 
     SetUp open() throws IOException {
-      return SetUp.open(dir, Progress.to(System.err));
+      return SetUp.open(dir, Progress.to(System.err)).requireCurrentVersion();
     }
   }
 

@@ -1,27 +1,22 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.Directory;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.Progress;
 import org.quorate.net.Network;
 import org.quorate.organiser.Amender;
 import org.quorate.organiser.Amender.Action;
 import org.quorate.organiser.HelpDesk;
 import org.quorate.organiser.Holder;
 import org.quorate.organiser.Links;
-import org.quorate.organiser.MemberList;
 import org.quorate.organiser.NewCodesFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +26,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code roll} commands for when the codes are out. */
 final class HelpDeskCommands {
   private static final String AGAIN =
-      "%nIf it is interrupted, run it again: it makes no second code.";
+      "%nIf it is interrupted, run it again: she never has two good codes.";
 
   private static final int AWAITS_SECOND = 3;
 
@@ -81,11 +76,7 @@ final class HelpDeskCommands {
         description = "A member list of all those to amend, in place of one id.")
     private @Nullable Path list;
 
-    @Option(
-        names = "--encoding",
-        paramLabel = "NAME",
-        description = "The list's encoding, such as windows-1252. Default: UTF-8.")
-    private Charset encoding = UTF_8;
+    @Mixin private RollCommand.ListFormat format;
 
     @Option(
         names = "--request",
@@ -93,26 +84,26 @@ final class HelpDeskCommands {
         description = "With two registrars: the file that the first writes, and the second signs.")
     private @Nullable Path request;
 
-    Amender amender(HelpDesk desk, Action action, boolean allowLikeIds) {
-      return new Amender(desk, action, allowLikeIds, request);
+    Amender amender(HelpDesk desk, Action action, boolean anotherPerson) {
+      return new Amender(desk, action, anotherPerson, request);
     }
 
     boolean isList() {
       return list != null;
     }
 
-    List<Holder> members(String name, String email) throws IOException {
+    List<Holder> members(String name, String email, Map<String, String> cells) throws IOException {
       if (id != null && list == null) {
-        return List.of(Holder.named(id, name, email));
+        return List.of(Holder.named(id, name, email).with(cells));
       }
       if (id != null || list == null) {
         throw new IllegalArgumentException("give either a member's id or --list FILE.");
       }
-      MemberList rows = new MemberList(list, encoding, "", "", "", Set.of());
-      var _ = rows.check(Progress.NONE);
-      List<Holder> members = new ArrayList<>();
-      rows.forEach("Reading the list", Progress.NONE, row -> members.add(Holder.of(row)));
-      return members;
+      if (!name.isEmpty() || !email.isEmpty() || !cells.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--name, --email and --column are for one member. Put them in the list.");
+      }
+      return Holder.allIn(format.of(list));
     }
 
     int report(String done, Amender.Report report) {
@@ -150,16 +141,22 @@ final class HelpDeskCommands {
     @Option(names = "--email", paramLabel = "ADDRESS", description = "Her address, likewise.")
     private String email = "";
 
+    @Option(
+        names = "--column",
+        paramLabel = "HEADING=TEXT",
+        description = "Her cell in another of the list's columns, such as Street or Language.")
+    private Map<String, String> cells = new LinkedHashMap<>();
+
     Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
       Links links = new Links(site, desk.board().manifest().definition().wordings());
       if (out != null) {
         ElectionFolder.requireOutside(folder.dir, out);
-        return amender.run(members(name, email), NewCodesFile.at(out, links));
+        return amender.run(members(name, email, cells), NewCodesFile.at(out, links));
       }
       if (isList()) {
         throw new IllegalArgumentException("with --list, name the file for the codes with --out.");
       }
-      return amender.run(members(name, email), codes -> print(codes, links));
+      return amender.run(members(name, email, cells), codes -> print(codes, links));
     }
 
     private static void print(List<Amender.NewCode> codes, Links links) throws IOException {
@@ -202,7 +199,7 @@ final class HelpDeskCommands {
     @Option(
         names = "--another-person",
         description =
-            "Add her although a member has a like id, as 7 is like 007, or the secret is an old copy.")
+            "Add her although a member has her name and address or a like id, as 7 is like 007, or the secret is an old copy.")
     private boolean anotherPerson;
 
     @Override
@@ -222,7 +219,7 @@ final class HelpDeskCommands {
     @Override
     int run(HelpDesk desk) throws IOException {
       Amender amender = amender(desk, Action.REVOKE, false);
-      return report("Codes revoked", amender.run(members("", ""), _ -> {}));
+      return report("Codes revoked", amender.run(members("", "", Map.of()), _ -> {}));
     }
   }
 
@@ -253,18 +250,23 @@ final class HelpDeskCommands {
 
   @Command(
       name = "lookup",
-      description = "Registrar: say whether a member has voted, by her id alone.",
+      description =
+          "Registrar: find a member by id, name or address, and say whether she has voted.",
       footer = {
-        "%nExample:",
-        "  quorate roll lookup 0042 --election election --secret roll.secret"
+        "%nExamples:",
+        "  quorate roll lookup 0042 --election election --secret roll.secret",
+        "  quorate roll lookup smith pear lane --election election --secret roll.secret"
       })
   static final class LookUp extends Desk {
-    @Parameters(paramLabel = "ID", description = "The member's id.")
-    private String id;
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "WORDS",
+        description = "Her id, her e-mail address, or words of her name and postal address.")
+    private List<String> words;
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      System.out.println(desk.lookUp(Holder.named(id, "", "").id()));
+      desk.lookUp(String.join(" ", words)).forEach(System.out::println);
       return 0;
     }
   }

@@ -64,8 +64,11 @@ final class JoinCommand implements Callable<Integer> {
       RollCommand.report(list.check(operator.progress()));
       manifest = Participant.joinAsRegistrar(invitation, folder.dir, list, secret, operator);
       next =
-          "Back up %s and %1$s.ids. Once the voting page is up, run `quorate roll issue`."
-              .formatted(secret);
+          ("Back up %s and %1$s.ids%s. `quorate keys passphrase %1$s` encrypts the secret.%n"
+                  + "Once the voting page is up, run `quorate roll issue`.")
+              .formatted(
+                  secret,
+                  manifest.definition().registrars() == 2 ? ", and " + secret + ".other" : "");
     } else {
       if (keys == null || members != null || secret != null) {
         throw new IllegalArgumentException(

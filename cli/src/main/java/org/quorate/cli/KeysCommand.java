@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.election.Card;
 import org.quorate.election.KeyFile;
 import org.quorate.election.Keyring;
 import org.quorate.election.Passphrase;
 import org.quorate.organiser.Backup;
+import org.quorate.organiser.RegisterLines;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -75,7 +78,8 @@ final class KeysCommand {
 
   @Command(
       name = "passphrase",
-      description = "Encrypt a key file with a passphrase, change it, or remove it.",
+      description =
+          "Encrypt a key file or a registrar's secret with a passphrase, change it, or remove it.",
       footer = {
         "%nCommands then ask for it at the terminal, or read the first line of the file that",
         "QUORATE_PASSPHRASE_FILE names. QUORATE_NEW_PASSPHRASE_FILE does that for a new one.",
@@ -83,10 +87,16 @@ final class KeysCommand {
         "  quorate keys passphrase north.key"
       })
   void passphrase(
-      @Parameters(paramLabel = "FILE", description = "The key file.") Path file,
+      @Parameters(paramLabel = "FILE", description = "The key file, or the registrar's secret.")
+          Path file,
       @Option(names = "--remove", description = "Store it unencrypted.") boolean remove)
       throws IOException {
-    KeyFile.relock(file, Keyring.read(file), remove ? null : Passphrase.choose());
+    Supplier<@Nullable String> passphrase = () -> remove ? null : Passphrase.choose();
+    if (RegisterLines.isRegister(file)) {
+      RegisterLines.relock(file, passphrase);
+    } else {
+      KeyFile.relock(file, passphrase);
+    }
     System.out.printf(
         "%s is now %s. Its backups are as they were.%n",
         file, remove ? "unencrypted" : "encrypted");

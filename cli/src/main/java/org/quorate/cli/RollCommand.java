@@ -133,7 +133,7 @@ final class RollCommand {
       return;
     }
     System.out.printf(
-        "Keep %s private until `quorate roll issue`.%nSend %s to every authority, for `quorate election table`.%n",
+        "Keep %s private: `quorate keys passphrase` can encrypt it.%nSend %s to every authority, for `quorate election table`.%n",
         options.secret, options.folder.dir);
   }
 
@@ -166,7 +166,7 @@ final class RollCommand {
         out);
     System.out.printf(
         Files.exists(options.secret)
-            ? "%s now holds only the spare codes and who is where in the roll. Keep it private, for `quorate roll replace`, and overwrite its older backups.%n"
+            ? "%s now holds only the spare codes, the list, and who is where in the roll. Keep it private, for `quorate roll replace`, and overwrite its older backups.%n"
             : "%s is erased.%n",
         options.secret);
   }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +58,35 @@ class PassphraseTest {
     run(0, "\ufeffcafe\u0301 au lait, merci\r\n", "another long phrase", "keys passphrase key");
     run(0, "another long phrase", "", "keys passphrase key --remove");
     run(0, "", "", check);
+  }
+
+  @Test
+  void aRegistrarsSecretStaysLockedFromTheRollToTheHelpDesk() throws Exception {
+    String first = "the first long phrase";
+    String second = "the second long phrase";
+    String files = " --election election --secret secret ";
+    Path secret = dir.resolve("secret");
+    SmallElection small = new SmallElection(dir, "");
+    try {
+      small.command(0, "roll", "publish", small.members, "--secret", secret);
+      run(0, "", first, "keys passphrase secret");
+      assertFalse(Files.readString(secret).contains("seed"));
+      small.signAndStart();
+      small.startLate();
+      run(0, first, "", "roll issue members.csv" + files + SITE + " --out codes.csv");
+      assertHolds(
+          "QUORATE_PASSPHRASE_FILE", small.command(1, "roll", "waiting", "--secret", secret));
+      String code = codesIn(run(0, first, "", "roll replace 02" + files + SITE)).getFirst();
+      assertFalse(Files.readString(secret).contains("@example.org"));
+      run(0, first, second, "keys passphrase secret");
+      assertHolds("passphrase is wrong", run(1, first, "", "keys passphrase secret --remove"));
+      run(0, second, "", "keys passphrase secret --remove");
+      assertHolds("-".repeat(32), Files.readString(secret));
+      assertHolds("the latest", small.command(0, "roll", "lookup", "Bo", "--secret", secret));
+      small.vote(0, code);
+    } finally {
+      small.close();
+    }
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
@@ -67,22 +66,13 @@ class TwoRegistrarsTest {
   private List<String> issue(int registrar) throws IOException {
     Path out = dir.resolve("codes-" + registrar);
     roll(0, registrar, "issue", list(registrar), SITE, "--out", out);
+    assertHolds("\"link\",\"registrar\"\r\n", Files.readString(out));
+    assertHolds(",\"" + registrar + "\"\r\n", Files.readString(out));
     return codesIn(Files.readString(out));
   }
 
   @Test
   void aMemberNeedsBothCodesAndAnAmendmentBothRegistrars() throws Exception {
-    assertHolds(
-        "set up by files",
-        Cli.run(
-            1,
-            "election",
-            "coordinate",
-            dir.resolve("election.toml"),
-            "--election",
-            dir.resolve("other"),
-            "--address",
-            "127.0.0.1:11400"));
     assertHolds("--registrar 1", roll(1, 1, "publish", small.members));
     assertHolds("commitment-2", publish(0, 1));
     assertFalse(Files.exists(small.election.resolve("registrars/half-1")));

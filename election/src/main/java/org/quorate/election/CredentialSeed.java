@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.quorate.base.PendingFile;
+import org.quorate.base.SecretDraft;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -20,7 +20,7 @@ import org.quorate.tlog.Sha256;
  * exists anywhere until the manifest is signed, and erasing it erases them all.
  */
 public final class CredentialSeed {
-  private static final String KIND = "credential-seed";
+  static final String KIND = "credential-seed";
   private static final int SEED_BYTES = 32;
   private static final int CREDENTIAL_BYTES = 16;
   private static final byte[] CREDENTIAL = "quorate/1/registrar/credential".getBytes(US_ASCII);
@@ -45,7 +45,8 @@ public final class CredentialSeed {
     CredentialSeed seed =
         HexFields.read(
             file,
-            fields -> {
+            stored -> {
+              HexFields fields = KeyFile.unlocked(file, stored);
               if (!Arrays.equals(fields.expect(KIND).get("definition"), definition.hash())) {
                 throw new IllegalArgumentException("it was made for another election's definition");
               }
@@ -71,7 +72,7 @@ public final class CredentialSeed {
   }
 
   /** Commits another file in place of a seed's, and overwrites the seed's blocks. */
-  public static void replace(Path file, PendingFile successor) throws IOException {
+  public static void replace(Path file, SecretDraft successor) throws IOException {
     HexFields.scrub(file, successor::commit);
   }
 

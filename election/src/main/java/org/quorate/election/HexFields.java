@@ -13,7 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.quorate.base.PendingFile;
+import org.quorate.base.SecretDraft;
 import org.quorate.tlog.Sha256;
 
 /**
@@ -113,25 +113,25 @@ public final class HexFields {
 
   /** Writes a file that only its owner can read. It never replaces one. */
   public void writeSecret(Path file) throws IOException {
-    try (PendingFile pending = PendingFile.openSecret(file)) {
-      pending.write(0, encode());
-      pending.commitNew();
-    }
+    SecretDraft.create(file, encode());
   }
 
   /**
    * Overwrites a secret file's blocks with zeros, after {@code unlink} has removed or replaced its
    * name. Solid-state disks, snapshots and backups may still hold the old bytes.
    */
-  static void scrub(Path file, Unlink unlink) throws IOException {
+  public static void scrub(Path file, Unlink unlink) throws IOException {
     try (FileChannel old = FileChannel.open(file, StandardOpenOption.WRITE)) {
       unlink.run();
-      old.write(ByteBuffer.allocate((int) Math.min(old.size(), MAX_BYTES)), 0);
+      ByteBuffer zeros = ByteBuffer.allocate(1 << 16);
+      for (long at = 0; at < old.size(); ) {
+        at += old.write(zeros.clear().limit((int) Math.min(zeros.capacity(), old.size() - at)), at);
+      }
       old.force(true);
     }
   }
 
-  interface Unlink {
+  public interface Unlink {
     void run() throws IOException;
   }
 

@@ -1,26 +1,16 @@
 package org.quorate.election;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
-import java.text.Normalizer;
 import java.util.Set;
 import java.util.function.Function;
-import javax.crypto.BadPaddingException;
+import java.util.function.Supplier;
 import javax.crypto.Cipher;
-import javax.crypto.IllegalBlockSizeException;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
-import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
-import org.bouncycastle.crypto.params.Argon2Parameters;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.PendingFile;
+import org.quorate.base.SecretDraft;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -29,15 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class KeyFile {
   private static final String LOCKED = "locked-keys";
-  private static final int SALT_BYTES = 16;
-
-  /**
-   * RFC 9106's choice for little memory. The file does not name them, so it cannot ask for more.
-   */
-  private static final int MEMORY_KIB = 64 << 10;
-
-  private static final int PASSES = 3;
-  private static final int LANES = 4;
 
   /** File systems of memory sticks and discs, where a file cannot be made private. */
   private static final Set<String> WITHOUT_MODES =
@@ -75,34 +56,47 @@ public final class KeyFile {
     locked(keys.fields(), passphrase).writeSecret(file);
   }
 
-  /** Locks the file with another passphrase, or with none, and overwrites its old blocks. */
-  public static void relock(Path file, Keyring keys, @Nullable String passphrase)
-      throws IOException {
-    Path real = file.toRealPath();
-    try (PendingFile pending = PendingFile.openSecret(real)) {
-      pending.write(0, locked(keys.fields(), passphrase).encode());
-      HexFields.scrub(real, pending::commit);
+  /**
+   * Locks a key file or a registrar's seed with another passphrase, or with none, and overwrites
+   * its old blocks.
+   */
+  public static void relock(Path file, Supplier<@Nullable String> passphrase) throws IOException {
+    HexFields plain = read(file, fields -> fields);
+    if (!plain.kind().equals(CredentialSeed.KIND)) {
+      var _ = Keyring.read(file);
     }
+    rewrite(file, locked(plain, passphrase.get()));
   }
 
   /** Puts other keys in the file, which stays as locked as it was. */
   static void replace(Path file, Keyring keys) throws IOException {
-    boolean locked = HexFields.read(file, HexFields::kind).equals(LOCKED);
-    relock(file, keys, locked ? Passphrase.of(file) : null);
+    rewrite(file, locked(keys.fields(), passphraseOf(file)));
+  }
+
+  /** The passphrase that the user gives for this file, or null if it has none. */
+  public static @Nullable String passphraseOf(Path file) throws IOException {
+    return HexFields.read(file, HexFields::kind).equals(LOCKED) ? Passphrase.of(file) : null;
+  }
+
+  private static void rewrite(Path file, HexFields fields) throws IOException {
+    Path real = file.toRealPath();
+    try (SecretDraft draft = SecretDraft.open(real)) {
+      draft.stream().write(fields.encode());
+      HexFields.scrub(real, draft::commit);
+    }
   }
 
   private static HexFields locked(HexFields plain, @Nullable String passphrase) {
     if (passphrase == null) {
       return plain;
     }
-    byte[] salt = new byte[SALT_BYTES];
-    new SecureRandom().nextBytes(salt);
+    byte[] salt = PassphraseKey.newSalt();
     return new HexFields(LOCKED)
         .put("salt", salt)
         .put("sealed", crypt(Cipher.ENCRYPT_MODE, passphrase, salt, plain.encode()));
   }
 
-  private static HexFields unlocked(Path file, HexFields fields) {
+  static HexFields unlocked(Path file, HexFields fields) {
     return fields.kind().equals(LOCKED)
         ? HexFields.decode(
             crypt(
@@ -111,25 +105,8 @@ public final class KeyFile {
   }
 
   private static byte[] crypt(int mode, String passphrase, byte[] salt, byte[] input) {
-    Argon2BytesGenerator argon = new Argon2BytesGenerator();
-    argon.init(
-        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
-            .withMemoryAsKB(MEMORY_KIB)
-            .withIterations(PASSES)
-            .withParallelism(LANES)
-            .withSalt(salt)
-            .build());
-    byte[] key = new byte[32];
-    argon.generateBytes(Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8), key);
-    try {
-      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-      // Each salt gives a new key, which is used once, so the nonce can be zero.
-      cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(128, new byte[12]));
-      return cipher.doFinal(input);
-    } catch (BadPaddingException | IllegalBlockSizeException e) {
-      throw new IllegalArgumentException("the passphrase is wrong.", e);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has AES-GCM", e);
-    }
+    // Each salt gives a new key, which is used once, so the nonce can be zero.
+    return new PassphraseKey(passphrase, salt)
+        .crypt(mode, new byte[PassphraseKey.NONCE_BYTES], input);
   }
 }

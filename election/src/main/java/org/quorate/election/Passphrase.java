@@ -18,7 +18,7 @@ public final class Passphrase {
 
   private Passphrase() {}
 
-  static String of(Path keys) {
+  public static String of(Path keys) {
     String file = System.getenv(CURRENT);
     return file != null
         ? read(file)

@@ -20,6 +20,9 @@ import org.quorate.tlog.Sha256;
  * could choose a half that cancels the first.
  */
 public final class RollHalves {
+  /** Where in the election's folder the two exchange their files. */
+  public static final String FOLDER = "registrars/";
+
   private static final String COMMITMENT = "registrar-commitment";
   private static final byte[] HEADER = "quorate-roll-half/1\n".getBytes(US_ASCII);
   private static final int KEY = ColumnFile.ENTRY_BYTES;
@@ -39,6 +42,18 @@ public final class RollHalves {
     this.self = self;
     this.other = 3 - self;
     this.noted = noteBeside(secret);
+  }
+
+  public static String commitmentName(int registrar) {
+    return FOLDER + "commitment-" + registrar;
+  }
+
+  public static String halfName(int registrar) {
+    return FOLDER + "half-" + registrar;
+  }
+
+  public static long halfBytes(Definition definition) {
+    return HEADER.length + (long) definition.rollSize() * KEY;
   }
 
   /** The private file that holds the other registrar's commitment. */
@@ -178,10 +193,10 @@ public final class RollHalves {
   }
 
   private Path commitment(int registrar) {
-    return dir.resolve("registrars/commitment-" + registrar);
+    return dir.resolve(commitmentName(registrar));
   }
 
   private Path half(int registrar) {
-    return dir.resolve("registrars/half-" + registrar);
+    return dir.resolve(halfName(registrar));
   }
 }

@@ -86,6 +86,18 @@ public final class SetUp {
     return definition;
   }
 
+  /** An old version lets an election that was signed finish. Nobody may begin another with it. */
+  public SetUp requireCurrentVersion() {
+    if (definition.version() < Definition.VERSION && !isFinished()) {
+      throw new IllegalArgumentException(
+          ("this definition is of version %d, which protects ballots less well than version %d."
+                  + " Nothing was signed. Ask the organiser to define the election again with this"
+                  + " release of Quorate.")
+              .formatted(definition.version(), Definition.VERSION));
+    }
+    return this;
+  }
+
   /** Writes the roll of the credentials that follow from this seed. */
   public void publishRoll(CredentialSeed seed) throws IOException {
     publishRoll((from, to) -> Roll.keys(definition, seed.credentials(from, to)));

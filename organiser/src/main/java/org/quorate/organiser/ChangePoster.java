@@ -15,11 +15,22 @@ import java.util.function.Function;
 import org.quorate.client.reading.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.Register.Change;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Definition;
 
 /** Posts the changes that an {@link Amender} has begun, and journals what became of each. */
 record ChangePoster(HelpDesk desk) {
   /** As many as a replica takes unverified from a new connection. */
   private static final int POSTS_AT_ONCE = 32;
+
+  /** Half of the revocations without a new code that a replica lets be on their way. */
+  private static final int REVOCATIONS_AT_ONCE = 16;
+
+  static String limit(Definition definition) {
+    return ("the board lets the registrar take at most %d members off the roll, so that she cannot"
+            + " expose the ballots of the rest.")
+        .formatted(Amendment.revocationLimit(definition));
+  }
 
   /** Why the log can no longer revoke her code, if it cannot. */
   static Optional<String> bar(Holder holder, CredentialStates states) {
@@ -50,13 +61,18 @@ record ChangePoster(HelpDesk desk) {
     }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
+    List<Change> overLimit = new ArrayList<>();
+    boolean revoking = changes.stream().anyMatch(change -> change.activate() == Amendment.NONE);
     try (ExecutorService pool =
-        Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
+        Executors.newFixedThreadPool(
+            revoking ? REVOCATIONS_AT_ONCE : POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
       Iterator<Change> each = changes.iterator();
       for (Future<Boolean> answer : pool.invokeAll(posts)) {
         Change change = each.next();
         if (answer.state() == Future.State.SUCCESS) {
           (answer.resultNow() ? logged : refused).add(change);
+        } else if (answer.exceptionNow() instanceof AmendmentPost.LimitReached) {
+          overLimit.add(change);
         }
       }
     } catch (InterruptedException e) {
@@ -66,7 +82,15 @@ record ChangePoster(HelpDesk desk) {
     register.logged(logged);
     register.erase(logged.stream().map(change -> change.holder().index()).toList());
     register.refused(refused);
-    if (logged.size() + refused.size() < changes.size()) {
+    register.refused(overLimit);
+    for (Change change : overLimit) {
+      refusals.add(
+          "%s keeps her code: %s"
+              .formatted(
+                  DisplayText.quoted(change.holder().id()),
+                  limit(desk.board().manifest().definition())));
+    }
+    if (logged.size() + refused.size() + overLimit.size() < changes.size()) {
       throw new IOException(
           "the board did not answer in time, and may yet take the change. Run the same command"
               + " again: it finishes this one, and makes no second code.");

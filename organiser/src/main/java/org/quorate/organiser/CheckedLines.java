@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,11 +26,26 @@ final class CheckedLines {
 
   private CheckedLines() {}
 
-  /** A tab or line break inside a field becomes a space. */
-  static byte[] encode(String kind, List<String> fields) {
+  /** A line without its check. A tab or line break inside a field becomes a space. */
+  static byte[] body(String kind, List<String> fields) {
     StringBuilder text = new StringBuilder(kind).append('\t');
     fields.forEach(field -> text.append(field.replace('\t', ' ').replace('\n', ' ')).append('\t'));
-    byte[] body = text.toString().getBytes(UTF_8);
+    return text.toString().getBytes(UTF_8);
+  }
+
+  /** For a field that must keep its line breaks, as a postal address must. */
+  static String escape(String field) {
+    return field.replace("%", "%25").replace("\n", "%0A");
+  }
+
+  static List<String> unescape(List<String> fields) {
+    List<String> plain = new ArrayList<>(fields);
+    plain.replaceAll(field -> field.replace("%0A", "\n").replace("%25", "%"));
+    return plain;
+  }
+
+  static byte[] encode(String kind, List<String> fields) {
+    byte[] body = body(kind, fields);
     ByteBuffer line = ByteBuffer.allocate(body.length + CHECK_CHARS + 1);
     return line.put(body).put(check(body, 0, body.length)).put((byte) '\n').array();
   }

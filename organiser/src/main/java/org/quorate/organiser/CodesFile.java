@@ -2,47 +2,53 @@ package org.quorate.organiser;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
-/** Writes the mail-merge file: five columns with fixed names, and then the rest of the list's. */
+/** Writes the mail-merge file: columns with fixed names, and then the rest of the list's. */
 final class CodesFile {
-  private static final List<String> FIXED = List.of("member_id", "name", "email", "code", "link");
+  /** The keys of the fixed headings. */
+  static final List<String> OWN_KEYS =
+      List.of("memberid", "name", "email", "code", "link", "registrar");
+
+  static final int CODE_COLUMN = 3;
 
   private final Csv out;
-  private final int[] others;
   private final Links links;
+  private final int registrar;
 
-  /** A column with neither a heading nor any of the {@code filled} cells is left out. */
-  CodesFile(OutputStream stream, Header header, BitSet filled, Links links) throws IOException {
-    others =
-        header.otherColumns().filter(c -> filled.get(c) || !header.row.get(c).isEmpty()).toArray();
+  /** {@code registrar} is 1 or 2 of two, or 0 for the only one. */
+  CodesFile(OutputStream stream, List<String> others, Links links, int registrar)
+      throws IOException {
     this.links = links;
-    List<String> headings = new ArrayList<>(FIXED);
-    Set<String> taken = new HashSet<>(FIXED.stream().map(Headings::key).toList());
-    for (int column : others) {
-      String heading =
-          header.row.get(column).isEmpty() ? "column " + (column + 1) : header.row.get(column);
-      String unique = heading;
-      for (int n = 2; !taken.add(Headings.key(unique)); n++) {
-        unique = heading + " " + n;
-      }
-      headings.add(unique);
+    this.registrar = registrar;
+    List<String> headings = new ArrayList<>(List.of("member_id", "name", "email", "code", "link"));
+    if (registrar > 0) {
+      headings.add("registrar");
     }
+    headings.addAll(others);
     out = new Csv(stream, headings.toArray(String[]::new));
   }
 
-  void add(Member member, String code) throws IOException {
-    String email = addressCell(member.email());
+  /** Whether this file starts as a file of codes does. */
+  static boolean isOne(Path file) throws IOException {
+    try {
+      return MemberList.of(file).headings().indexOf("code") == CODE_COLUMN;
+    } catch (IllegalArgumentException anotherKindOfFile) {
+      return false;
+    }
+  }
+
+  void add(Holder holder, String code, List<String> others) throws IOException {
+    String link = links.to(code, holder.language());
     List<String> cells =
         new ArrayList<>(
-            List.of(member.id(), member.name(), email, code, links.to(code, member.language())));
-    for (int column : others) {
-      cells.add(member.cells.get(column));
+            List.of(holder.id(), holder.name(), addressCell(holder.email()), code, link));
+    if (registrar > 0) {
+      cells.add(String.valueOf(registrar));
     }
+    cells.addAll(others);
     out.row(cells.toArray());
   }
 

@@ -166,7 +166,7 @@ final class Header {
   }
 
   private int first(List<Pattern> meaning) {
-    return best(meaning).stream().findFirst().orElse(-1);
+    return Headings.surest(meaning, row.texts());
   }
 
   private int only(List<Integer> columns, String option) {

@@ -4,6 +4,7 @@ import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * What the headings of a member list usually mean. Each list of patterns has the surest first, and
@@ -32,6 +33,11 @@ public final class Headings {
   static final List<Pattern> LANGUAGE =
       patterns("(preferred)?language|lang|locale|langue|sprache|idioma|lingua|taal|iaith");
 
+  static final List<Pattern> STREET =
+      patterns(
+          "(postal|mailing|home|street|post)?(address|addr|adresse|adres|anschrift|street|strasse|straße"
+              + "|rue|direccion|calle|cyfeiriad|indirizzo|straat)(postale)?(line)?1?");
+
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{N}]");
 
   private Headings() {}
@@ -49,6 +55,16 @@ public final class Headings {
   static boolean means(List<Pattern> meaning, String text) {
     String key = key(text);
     return meaning.stream().anyMatch(pattern -> pattern.matcher(key).matches());
+  }
+
+  /** The first of these headings that has the surest pattern of this meaning, or -1. */
+  static int surest(List<Pattern> meaning, List<String> headings) {
+    List<String> keys = headings.stream().map(Headings::key).toList();
+    return meaning.stream()
+        .flatMapToInt(
+            p -> IntStream.range(0, keys.size()).filter(i -> p.matcher(keys.get(i)).matches()))
+        .findFirst()
+        .orElse(-1);
   }
 
   private static List<Pattern> patterns(String... regexes) {

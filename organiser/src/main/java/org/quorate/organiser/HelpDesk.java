@@ -5,10 +5,11 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
-import org.quorate.base.PendingFile;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
@@ -44,7 +45,7 @@ public record HelpDesk(
   /** The same, in a new private file that a spreadsheet can open. */
   public int saveWaiting(Path out) throws IOException {
     ElectionFolder.requireOutside(election, out);
-    try (PendingFile file = PendingFile.openSecret(out)) {
+    try (SecretDraft file = SecretDraft.open(out)) {
       int count = writeWaiting(file.stream(), true);
       file.commitNew();
       return count;
@@ -52,13 +53,15 @@ public record HelpDesk(
   }
 
   private int writeWaiting(OutputStream out, boolean marked) throws IOException {
-    try (Register register = open(List.of())) {
+    try (Register register = open(_ -> false)) {
       CredentialStates states = catchUp(register);
       Csv csv = new Csv(out, marked, "member_id", "name", "email", "language");
       int[] count = {0};
       register.forEachMember(
           holder -> {
-            if (!states.voted().get(holder.index()) && !states.revoked().get(holder.index())) {
+            if (holder.hasCode()
+                && !states.voted().get(holder.index())
+                && !states.revoked().get(holder.index())) {
               csv.row(
                   holder.id(),
                   holder.name(),
@@ -72,32 +75,66 @@ public record HelpDesk(
     }
   }
 
-  /** Says in a sentence where a member stands. */
-  public String lookUp(String id) throws IOException {
-    try (Register register = open(List.of(id))) {
+  /** Says in a sentence each where the member with this id stands, or all who match these words. */
+  public List<String> lookUp(String query) throws IOException {
+    Holder asked = Holder.named(query, "", "");
+    try (Register register = openFor(List.of(asked))) {
       CredentialStates states = catchUp(register);
-      Holder holder = require(register, id);
-      String who =
-          DisplayText.quoted(id)
-              + (holder.name().isEmpty() ? "" : ", " + DisplayText.quoted(holder.name()) + ",");
-      if (!holder.hasCode() || states.revoked().get(holder.index())) {
-        return who + " has no code: it was revoked.";
+      Problems found = new Problems();
+      if (register.find(asked.id()).isEmpty()
+          && register.likeness().withLikeId(asked.id()).isEmpty()) {
+        MemberSearch search = new MemberSearch(query);
+        register.forEachMember(
+            holder -> {
+              if (search.test(holder)) {
+                found.add(standing(holder, register, states));
+              }
+            });
       }
-      if (states.voted().get(holder.index())) {
-        return who + " has voted.";
-      }
-      if (register.unsent(holder.index()).isPresent()) {
-        return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
-      }
-      boolean spare = holder.index() >= board.manifest().definition().members();
-      return who
-          + (states.closed() ? " did not vote." : " has not voted.")
-          + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
+      return found.isEmpty()
+          ? List.of(standing(require(register, asked.id()), register, states))
+          : found.lines();
     }
   }
 
-  Register open(Collection<String> ids) throws IOException {
-    return Register.open(secret, board.manifest(), ids);
+  private String standing(Holder holder, Register register, CredentialStates states) {
+    List<String> known =
+        Stream.of(holder.id(), holder.name(), holder.email(), holder.details().street())
+            .filter(text -> !text.isEmpty())
+            .map(text -> DisplayText.quoted(text.replace("\r", "").replace("\n", ", ")))
+            .toList();
+    String who = String.join(", ", known) + (known.size() > 1 ? "," : "");
+    if (!holder.hasCode() || states.revoked().get(holder.index())) {
+      return who + " has no code: it was revoked.";
+    }
+    if (states.voted().get(holder.index())) {
+      return who + " has voted.";
+    }
+    if (register.isHeld(holder.index())) {
+      return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
+    }
+    if (register.unsent(holder.index()).isPresent()) {
+      return who
+          + " has a new code that was perhaps never handed out. `quorate roll add` prints it, and"
+          + " `quorate roll replace` revokes it for another.";
+    }
+    boolean spare = holder.index() >= board.manifest().definition().members();
+    return who
+        + (states.closed() ? " did not vote." : " has not voted.")
+        + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
+  }
+
+  private Register open(Predicate<Holder> wanted) throws IOException {
+    return Register.open(secret, board.manifest(), wanted);
+  }
+
+  /** Opens the register with these members in memory, and all who resemble them. */
+  Register openFor(List<Holder> members) throws IOException {
+    Likeness asked = new Likeness(members.stream());
+    return open(
+        other ->
+            asked.withLikeId(other.id()).isPresent()
+                || asked.withNameAndAddressOf(other).isPresent());
   }
 
   static Holder require(Register register, String id) {
@@ -105,7 +142,7 @@ public record HelpDesk(
         .find(id)
         .orElseThrow(
             () -> {
-              Holder like = register.byLikeness().get(Repeats.idKey(id));
+              Holder like = register.likeness().withLikeId(id).orElse(null);
               return new IllegalArgumentException(
                   "there is no member %s.%s"
                       .formatted(

@@ -4,18 +4,37 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.quorate.base.PendingFile;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.Progress;
 
 /** A mail-merge file of the codes from {@code roll replace} or {@code roll add}. */
 public record NewCodesFile(Path out, Links links) implements Amender.Delivery {
   /** Fails before anything is amended if the file could not be made. */
   public static NewCodesFile at(Path out, Links links) throws IOException {
-    if (Files.exists(out)) {
+    SecretDraft.open(out).close();
+    return new NewCodesFile(out, links);
+  }
+
+  @Override
+  public Optional<Earlier> earlier() throws IOException {
+    if (!Files.exists(out)) {
+      return Optional.empty();
+    }
+    if (!CodesFile.isOne(out)) {
       throw new FileAlreadyExistsException(out.toString());
     }
-    PendingFile.openSecret(out).close();
-    return new NewCodesFile(out, links);
+    Set<String> codes = new HashSet<>();
+    MemberList.of(out)
+        .forEach(
+            "Reading " + out, Progress.NONE, row -> codes.add(row.cell(CodesFile.CODE_COLUMN)));
+    return Optional.of(new Earlier(out, codes));
   }
 
   @Override
@@ -23,17 +42,26 @@ public record NewCodesFile(Path out, Links links) implements Amender.Delivery {
     if (codes.isEmpty()) {
       return;
     }
-    try (PendingFile file = PendingFile.openSecret(out)) {
-      Csv csv = new Csv(file.stream(), "member_id", "name", "email", "code", "link", "language");
+    Map<String, String> all = new LinkedHashMap<>();
+    for (List<String> own :
+        codes.stream().map(c -> c.holder().details().headings()).distinct().toList()) {
+      own.forEach(heading -> all.putIfAbsent(Headings.key(heading), heading));
+    }
+    List<String> headings = new ArrayList<>(all.values());
+    int language = Headings.surest(Headings.LANGUAGE, headings);
+    if (language < 0 && codes.stream().anyMatch(c -> !c.holder().language().isEmpty())) {
+      language = headings.size();
+      headings.add("language");
+    }
+    try (SecretDraft file = SecretDraft.open(out)) {
+      CodesFile csv = new CodesFile(file.stream(), headings, links, codes.getFirst().registrar());
       for (Amender.NewCode fresh : codes) {
         Holder holder = fresh.holder();
-        csv.row(
-            holder.id(),
-            holder.name(),
-            CodesFile.addressCell(holder.email()),
-            fresh.code(),
-            links.to(fresh.code(), holder.language()),
-            holder.language());
+        List<String> cells = new ArrayList<>(headings.stream().map(holder.details()::get).toList());
+        if (language >= 0) {
+          cells.set(language, holder.language());
+        }
+        csv.add(holder, fresh.code(), cells);
       }
       csv.flush();
       file.commitNew();

@@ -16,7 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.quorate.base.PendingFile;
+import org.quorate.base.SecretDraft;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.Progress;
 import org.quorate.tlog.Sha256;
@@ -34,7 +34,7 @@ record PublishedIds(Path file) {
   }
 
   void write(MemberList list, Progress progress) throws IOException {
-    try (PendingFile pending = PendingFile.openSecret(file)) {
+    try (SecretDraft pending = SecretDraft.open(file)) {
       Writer out = new BufferedWriter(new OutputStreamWriter(pending.stream(), UTF_8));
       out.write(FIRST_LINE + "\n");
       list.forEach("Noting the ids", progress, member -> out.write(member.id() + "\n"));

@@ -1,19 +1,13 @@
 package org.quorate.organiser;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -22,11 +16,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
-import org.quorate.election.KeyFile;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
@@ -34,11 +28,15 @@ import org.quorate.protocol.Manifest;
 
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
- * member's place in the roll, and a journal of amendments. No sent code follows from it. It is
- * locked while open, and every change is on disk when its method returns.
+ * member's row and place in the roll, and a journal of amendments. No sent code follows from it. It
+ * is locked while open, and every change is on disk when its method returns.
  */
 final class Register implements AutoCloseable {
-  private static final String KIND = "quorate-register/1";
+  private static final String KIND = RegisterLines.PLAIN + "2";
+
+  /** The same, with none of the list's other columns. */
+  private static final String KIND_1 = RegisterLines.PLAIN + "1";
+
   private static final HexFormat HEX = HexFormat.of();
 
   /** Written over a spare's secret, in place. */
@@ -60,68 +58,75 @@ final class Register implements AutoCloseable {
   private final Path path;
   private final FileChannel file;
   private final Manifest manifest;
-  private final Set<String> wantedKeys = new HashSet<>();
+  private final RegisterLines stored;
+  private final Predicate<Holder> wanted;
   private final Map<Integer, Spare> unsent = new TreeMap<>();
   private final Set<Integer> promised = new HashSet<>();
   private final Map<String, Change> pending = new LinkedHashMap<>();
 
-  /** The members that were asked for, any with a like id, and all that the journal names. */
+  /** The spares that the log has activated, and that no command has begun to hand out. */
+  private final Set<Integer> held = new HashSet<>();
+
+  /** The members that were asked for, and all that the journal names. */
   private final Map<String, Holder> known = new LinkedHashMap<>();
 
   private @Nullable Credential key;
+  private List<String> headings = List.of();
+  private final BitSet revoked = new BitSet();
+  private int revocations;
   private long lines;
   private int members;
   private long end;
 
-  private Register(Path path, FileChannel file, Manifest manifest) {
+  private Register(Path path, FileChannel file, Manifest manifest, Predicate<Holder> wanted) {
+    this.stored = new RegisterLines(path);
+    this.wanted = wanted;
     this.path = path;
     this.file = file;
     this.manifest = manifest;
   }
 
   /** Writes all that comes before the members. {@code registrar} counts from 1. */
-  static void writeHead(OutputStream out, Manifest manifest, CredentialSeed seed, int registrar)
+  static void writeHead(
+      OutputStream out,
+      RegisterLines stored,
+      Manifest manifest,
+      CredentialSeed seed,
+      int registrar,
+      List<String> headings)
       throws IOException {
     Definition definition = manifest.definition();
     Credential key = seed.credential(definition.registrarIndex(registrar));
-    out.write(
-        CheckedLines.encode(
-            KIND,
-            List.of(manifest.idHex(), String.valueOf(key.member()), HEX.formatHex(key.secret()))));
+    List<String> head =
+        new ArrayList<>(
+            List.of(manifest.idHex(), String.valueOf(key.member()), HEX.formatHex(key.secret())));
+    headings.forEach(heading -> head.add(CheckedLines.escape(heading)));
+    out.write(stored.encode(KIND, head));
     int first = definition.members();
     for (Credential spare :
         seed.credentials(IntStream.range(first, first + definition.spares()).toArray())) {
-      out.write(spareLine(spare.member(), HEX.formatHex(spare.secret())));
+      out.write(spareLine(stored, spare.member(), HEX.formatHex(spare.secret())));
     }
   }
 
-  static void writeMember(OutputStream out, Holder holder) throws IOException {
-    out.write(CheckedLines.encode("member", holder.fields()));
+  static byte[] memberLine(RegisterLines stored, Holder holder) {
+    return stored.encode("member", holder.fields(false));
   }
 
-  private static byte[] spareLine(int index, String secret) {
-    return CheckedLines.encode("spare", List.of(String.valueOf(index), secret));
+  private static byte[] spareLine(RegisterLines stored, int index, String secret) {
+    return stored.encode("spare", List.of(String.valueOf(index), secret));
   }
 
-  static boolean isRegister(Path path) throws IOException {
-    try (InputStream in = Files.newInputStream(path)) {
-      return new String(in.readNBytes(KIND.length()), US_ASCII).equals(KIND);
-    }
-  }
-
-  /** Waits for any other command that has it open, and reads what it holds about these ids. */
-  static Register open(Path path, Manifest manifest, Collection<String> ids) throws IOException {
-    if (!isRegister(path)) {
+  /** Waits for any other command that has it open, and keeps the wanted members in memory. */
+  static Register open(Path path, Manifest manifest, Predicate<Holder> wanted) throws IOException {
+    if (!RegisterLines.isRegister(path)) {
       throw new IllegalArgumentException(
           path + " is not the file that `quorate roll issue` leaves. Issue the codes first.");
     }
-    KeyFile.requirePrivate(path, "the registrar's secret");
-    FileChannel file = FileChannel.open(path, READ, WRITE);
+    FileChannel file = RegisterLines.openAlone(path);
     try {
-      file.lock();
-      Register register = new Register(path, file, manifest);
-      ids.forEach(id -> register.wantedKeys.add(Repeats.idKey(id)));
-      register.end = CheckedLines.read(file, register::take);
+      Register register = new Register(path, file, manifest, wanted);
+      register.end = register.stored.read(file, register::take);
       if (register.members != manifest.definition().members()) {
         throw register.damaged();
       }
@@ -143,11 +148,12 @@ final class Register implements AutoCloseable {
     }
     List<String> fields = line.subList(1, line.size());
     switch (line.getFirst()) {
-      case KIND -> {
+      case KIND, KIND_1 -> {
         if (!fields.getFirst().equals(manifest.idHex())) {
           throw new IllegalArgumentException(path + " belongs to another election.");
         }
         key = Credential.of(manifest, Integer.parseInt(fields.get(1)), HEX.parseHex(fields.get(2)));
+        headings = CheckedLines.unescape(fields.subList(3, fields.size()));
       }
       case "spare" -> {
         if (!fields.get(1).equals(SENT)) {
@@ -157,26 +163,43 @@ final class Register implements AutoCloseable {
       }
       case "member" -> {
         members++;
-        if (!wantedKeys.isEmpty() && wantedKeys.contains(Repeats.idKey(fields.get(1)))) {
-          known.put(fields.get(1), Holder.read(fields));
+        Holder holder = Holder.read(fields, headings);
+        if (wanted.test(holder)) {
+          known.put(holder.id(), holder);
         }
       }
+      case String later when lines == 1 ->
+          throw new IllegalArgumentException(
+              "%s has the format %s. Use a newer Quorate."
+                  .formatted(path, DisplayText.quoted(later)));
       default -> apply(line.getFirst(), fields);
     }
   }
 
   private void apply(String kind, List<String> fields) {
-    Change change = new Change(Holder.read(fields), Integer.parseInt(fields.getLast()));
+    Change change =
+        new Change(
+            Holder.read(fields.subList(0, fields.size() - 1)), Integer.parseInt(fields.getLast()));
     String id = change.holder().id();
     switch (kind) {
       case "begun" -> {
         pending.put(id, change);
         promised.add(change.activate());
       }
-      case "logged" -> {
+      // Format 1 has "logged" alone, after which the code may have been handed out.
+      case "held", "logged" -> {
         pending.remove(id);
         known.put(id, change.holder().at(change.activate()));
+        if (change.holder().hasCode()) {
+          revoked.set(change.holder().index());
+        }
+        if (change.activate() == Amendment.NONE) {
+          revocations++;
+        } else if (kind.equals("held")) {
+          held.add(change.activate());
+        }
       }
+      case "handing" -> held.remove(change.activate());
       case "refused" -> {
         pending.remove(id);
         promised.remove(change.activate());
@@ -203,16 +226,17 @@ final class Register implements AutoCloseable {
     return Optional.ofNullable(known.get(id));
   }
 
-  /**
-   * By {@link Repeats#idKey}, members who hold a code, among them all that resemble those asked
-   * for.
-   */
-  Map<String, Holder> byLikeness() {
-    Map<String, Holder> like = new HashMap<>();
-    known.values().stream()
-        .filter(Holder::hasCode)
-        .forEach(holder -> like.put(Repeats.idKey(holder.id()), holder));
-    return like;
+  /** Those asked for and those in the journal who hold a code, or are about to. */
+  Likeness likeness() {
+    return new Likeness(
+        Stream.concat(
+            known.values().stream().filter(Holder::hasCode),
+            pending.values().stream().map(Change::holder)));
+  }
+
+  /** Someone who is not in the file, with an empty cell for each of the list's columns. */
+  Holder newcomer(String id) {
+    return new Holder(Amendment.NONE, id, "", "", "", Details.blank(headings));
   }
 
   /** By member id, the changes that were begun and whose fate has not been recorded. */
@@ -237,7 +261,28 @@ final class Register implements AutoCloseable {
   }
 
   void logged(List<Change> changes) throws IOException {
-    append("logged", changes);
+    append("held", changes);
+  }
+
+  /** Call it before these members' new codes leave. From then on someone may know them. */
+  void handing(List<Holder> members) throws IOException {
+    append("handing", members.stream().map(m -> new Change(m, m.index())).toList());
+  }
+
+  /** Whether this is a new code that is certain never to have left the file. */
+  boolean isHeld(int index) {
+    return held.contains(index);
+  }
+
+  /** The indexes whose revocation it has seen logged. */
+  BitSet revoked() {
+    return (BitSet) revoked.clone();
+  }
+
+  /** The revocations without a new code that it has begun or seen logged. */
+  long revocations() {
+    return revocations
+        + pending.values().stream().filter(c -> c.activate() == Amendment.NONE).count();
   }
 
   void refused(List<Change> changes) throws IOException {
@@ -250,9 +295,9 @@ final class Register implements AutoCloseable {
     }
     file.truncate(end);
     for (Change change : changes) {
-      List<String> fields = new ArrayList<>(change.holder().fields());
+      List<String> fields = new ArrayList<>(change.holder().fields(true));
       fields.add(String.valueOf(change.activate()));
-      end += write(end, CheckedLines.encode(kind, fields));
+      end += write(end, stored.encode(kind, fields));
       apply(kind, fields);
     }
     file.force(true);
@@ -263,7 +308,7 @@ final class Register implements AutoCloseable {
     for (int index : indexes) {
       Spare spare = unsent.remove(index);
       if (spare != null) {
-        write(spare.offset(), spareLine(index, SENT));
+        write(spare.offset(), spareLine(stored, index, SENT));
       }
     }
     file.force(true);
@@ -276,25 +321,20 @@ final class Register implements AutoCloseable {
     return bytes.length;
   }
 
-  /** Visits everyone who holds a code now: the list's members in its order, then those added. */
+  /** Visits everyone as she stands now: the list's members in its order, then those added. */
   void forEachMember(Visitor visitor) throws IOException {
     Map<String, Holder> left = new LinkedHashMap<>(known);
-    Visitor ifHasCode =
-        holder -> {
-          if (holder.hasCode()) {
-            visitor.visit(holder);
-          }
-        };
-    CheckedLines.read(
+    stored.read(
         file,
         (_, line) -> {
           if (!line.isEmpty() && line.getFirst().equals("member")) {
             Holder changed = left.remove(line.get(2));
-            ifHasCode.visit(changed != null ? changed : Holder.read(line.subList(1, line.size())));
+            visitor.visit(
+                changed != null ? changed : Holder.read(line.subList(1, line.size()), headings));
           }
         });
     for (Holder added : left.values()) {
-      ifHasCode.visit(added);
+      visitor.visit(added);
     }
   }
 

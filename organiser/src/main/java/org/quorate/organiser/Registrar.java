@@ -12,9 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.quorate.base.PendingFile;
+import org.quorate.base.SecretDraft;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.KeyFile;
 import org.quorate.election.Progress;
 import org.quorate.election.RollHalves;
 import org.quorate.election.SetUp;
@@ -91,7 +92,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   public MemberList.Checked issueCodes(URI site, Path out) throws IOException {
     Links.requireSafe(site);
     ElectionFolder.requireOutside(election, out);
-    if (Files.exists(out)) {
+    if (Files.exists(out) && !CodesFile.isOne(out)) {
       throw new FileAlreadyExistsException(out.toString());
     }
     SetUp setUp = SetUp.open(election, progress);
@@ -121,18 +122,33 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     int[] places = Arrays.stream(rows).map(row -> rollOrder[row]).toArray();
     Path real = secret.toRealPath();
     boolean amendable = manifest.definition().registrars() > 0;
-    try (PendingFile file = PendingFile.openSecret(out);
-        PendingFile successor = PendingFile.openSecret(real)) {
+    try (SecretDraft file = SecretDraft.open(out);
+        SecretDraft successor = SecretDraft.open(real)) {
       Links links = new Links(site, manifest.definition().wordings());
-      CodesFile codes = new CodesFile(file.stream(), list.header(), checked.filledColumns(), links);
+      Details.Columns columns =
+          Details.Columns.of(list.header(), checked.filledColumns(), List.of());
+      boolean two = manifest.definition().registrars() == 2;
+      CodesFile codes = new CodesFile(file.stream(), columns.headings(), links, two ? number : 0);
       OutputStream register = new BufferedOutputStream(successor.stream());
+      RegisterLines stored = RegisterLines.begin(secret, register, KeyFile.passphraseOf(secret));
       if (amendable) {
-        Register.writeHead(register, manifest, seed, number);
+        Register.writeHead(register, stored, manifest, seed, number, columns.headings());
       }
-      Issue issue = new Issue(seed, manifest, places, codes, register);
-      list.forEach("Writing the codes", progress, issue::add);
+      Issue issue =
+          new Issue(
+              seed,
+              manifest,
+              places,
+              (holder, code) -> {
+                codes.add(holder, code, holder.details().cells());
+                register.write(Register.memberLine(stored, holder));
+              });
+      list.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
       issue.finish(checked.digest());
-      file.commitNew();
+      codes.flush();
+      register.flush();
+      // A run that died after this step left the very same file, and the seed.
+      file.commitAgain();
       if (amendable) {
         CredentialSeed.replace(real, successor);
       } else {
@@ -150,7 +166,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
           secret
               + " does not exist. Name the secret that `quorate roll publish` made, or its backup. If the codes were issued already, it was erased then: use that file of codes.");
     }
-    if (Register.isRegister(secret)) {
+    if (RegisterLines.isRegister(secret)) {
       throw new IllegalStateException(
           "the codes were issued already, and cannot be made again: use that file of codes. For a"
               + " member who has lost hers, use `quorate roll replace`.");
@@ -163,26 +179,23 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     private final CredentialSeed seed;
     private final Manifest manifest;
     private final int[] places;
-    private final CodesFile out;
-    private final OutputStream register;
+    private final Output out;
     private final MessageDigest digest = Sha256.digest();
-    private final List<Member> waiting = new ArrayList<>();
+    private final List<Holder> waiting = new ArrayList<>();
     private int written;
 
-    Issue(
-        CredentialSeed seed,
-        Manifest manifest,
-        int[] places,
-        CodesFile out,
-        OutputStream register) {
-      this.register = register;
+    interface Output {
+      void write(Holder holder, String code) throws IOException;
+    }
+
+    Issue(CredentialSeed seed, Manifest manifest, int[] places, Output out) {
       this.seed = seed;
       this.manifest = manifest;
       this.places = places;
       this.out = out;
     }
 
-    void add(Member member) throws IOException {
+    void add(Holder member) throws IOException {
       MemberList.addTo(digest, member.id());
       waiting.add(member);
       if (waiting.size() == ROWS_AT_ONCE) {
@@ -196,16 +209,13 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
         throw new IllegalStateException("the list changed while it was read. Try again.");
       }
       write();
-      out.flush();
-      register.flush();
     }
 
     private void write() throws IOException {
       List<Credential> credentials =
           seed.credentials(Arrays.copyOfRange(places, written, written + waiting.size()));
       for (int i = 0; i < waiting.size(); i++) {
-        out.add(waiting.get(i), credentials.get(i).code(manifest));
-        Register.writeMember(register, Holder.of(waiting.get(i)).at(places[written + i]));
+        out.write(waiting.get(i).at(places[written + i]), credentials.get(i).code(manifest));
       }
       written += waiting.size();
       waiting.clear();

@@ -124,8 +124,8 @@ class RegistrarTest {
 
     registrar.issueCodes(SITE, codes);
     Manifest manifest = ElectionFolder.open(registrar.election()).manifest();
-    assertRefusedWhileShared(() -> Register.open(registrar.secret(), manifest, List.of()).close());
-    Register.open(registrar.secret(), manifest, List.of()).close();
+    assertRefusedWhileShared(() -> Register.open(registrar.secret(), manifest, _ -> false).close());
+    Register.open(registrar.secret(), manifest, _ -> false).close();
   }
 
   private void assertRefusedWhileShared(Executable use) throws IOException {

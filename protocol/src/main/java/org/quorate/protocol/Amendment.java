@@ -39,6 +39,13 @@ public record Amendment(int revoke, int activate) {
     }
   }
 
+  /**
+   * How many revocations without a new code an honest replica acks. The log's rule has no limit.
+   */
+  public static int revocationLimit(Definition definition) {
+    return Math.max(definition.spares(), definition.members() / 10);
+  }
+
   /** Reads an amendment, and checks that every registrar signed it for this election. */
   public static Amendment decode(Manifest manifest, PublicFiles files, byte[] entry) {
     Definition definition = manifest.definition();

@@ -16,11 +16,25 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
   /** One replica gets this long, before all are asked. */
   private static final Duration FIRST_TRY = Duration.ofSeconds(1);
 
+  /** The replicas have logged as many revocations without a new code as they ever take. */
+  public static final class LimitReached extends IllegalStateException {
+    LimitReached() {
+      super("the board takes no more revocations without a new code");
+    }
+  }
+
+  private enum Answer {
+    LOGGED,
+    KEPT_OUT,
+    OVER_LIMIT
+  }
+
   /**
    * Returns true on a receipt, and false once f + 1 replicas say that the log keeps it out for
    * good.
    *
    * @throws IOException if neither comes in time; it may still be logged
+   * @throws LimitReached if that is why they keep it out
    */
   public boolean send(Duration patience) throws IOException {
     Definition definition = board.manifest().definition();
@@ -29,11 +43,14 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
       return true;
     }
     int needed = definition.faults() + 1;
-    List<Boolean> answers = board.ask(post, this::isLogged, needed, patience);
-    if (!answers.contains(true) && answers.size() < needed) {
+    List<Answer> answers = board.ask(post, this::read, needed, patience);
+    if (!answers.contains(Answer.LOGGED) && answers.size() < needed) {
       throw new IOException("the board did not answer within " + patience.toSeconds() + " s");
     }
-    return answers.contains(true);
+    if (answers.stream().allMatch(Answer.OVER_LIMIT::equals)) {
+      throw new LimitReached();
+    }
+    return answers.contains(Answer.LOGGED);
   }
 
   private boolean isLoggedAtOnce(Definition definition, Request post) {
@@ -41,14 +58,19 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
     int replicas = definition.replicas().size();
     Endpoint worker = Endpoints.worker(definition, 1 + any % replicas, any / replicas);
     try {
-      return isLogged(board.network().send(worker, post, FIRST_TRY).join());
+      return read(board.network().send(worker, post, FIRST_TRY).join()) == Answer.LOGGED;
     } catch (CompletionException | IllegalArgumentException e) {
       return false;
     }
   }
 
-  private boolean isLogged(Response reply) {
+  private Answer read(Response reply) {
+    if (reply.status() == 403) {
+      return Answer.OVER_LIMIT;
+    }
     return reply.status() != 409
-        && Receipt.verify(reply.body(), entry, board.manifest().policy()).index() > 0;
+            && Receipt.verify(reply.body(), entry, board.manifest().policy()).index() > 0
+        ? Answer.LOGGED
+        : Answer.KEPT_OUT;
   }
 }

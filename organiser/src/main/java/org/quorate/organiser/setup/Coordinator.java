@@ -22,6 +22,7 @@ import org.quorate.base.PendingFile;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.HexFields;
+import org.quorate.election.RollHalves;
 import org.quorate.election.SetUp;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -194,7 +195,7 @@ public final class Coordinator {
       if (!seat.role().equals(Invitation.REGISTRAR)) {
         setUpState.join(seat, Card.decode(request.body()));
       }
-      return Response.json(setUpState.status());
+      return Response.json(setUpState.status(seat.number()));
     }
     CoordinatorFiles coordinatorFiles = setUpState.coordinatorFiles().orElse(null);
     if (coordinatorFiles != null && post && route.equals(SetUpApi.DONE + coordinatorFiles.hash())) {
@@ -209,10 +210,13 @@ public final class Coordinator {
     }
     long number = Long.parseLong(path.group(3));
     String name = path.group(4);
+    if (name.startsWith(RollHalves.FOLDER) && !seat.role().equals(Invitation.REGISTRAR)) {
+      return Response.text(403, "that file is for the registrars.");
+    }
     if (!post) {
       return Response.ok(coordinatorFiles.read(name, number));
     }
-    if (!SetUpState.filesOf(seat).contains(name)) {
+    if (!setUpState.filesOf(seat).contains(name)) {
       return Response.text(403, "that file is not yours to send.");
     }
     if (path.group(1).equals(SetUpApi.COMMIT)) {

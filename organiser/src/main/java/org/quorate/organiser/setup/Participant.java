@@ -126,13 +126,14 @@ public final class Participant {
     Manifest manifest;
     try {
       client.download(hash, dir, SetUpApi.DEFINITION, Entry.MAX_BYTES);
-      SetUp setUp = SetUp.open(dir, operator.progress());
+      SetUp setUp = SetUp.open(dir, operator.progress()).requireCurrentVersion();
       if (!DefinitionSummary.fingerprint(setUp.definition()).equals(hash)) {
         throw new IllegalArgumentException(
             "the coordinator sent another definition than it named.");
       }
-      confirm(setUp.definition(), hash, dir);
-      manifest = exchange(client, hash, dir, setUp);
+      int registrar = setUp.definition().registrars() == 2 ? client.status().number() : 0;
+      confirm(setUp.definition(), hash, dir, registrar);
+      manifest = exchange(client, hash, dir, setUp, registrar);
     } catch (IllegalArgumentException e) {
       // A wrong file must not outlast the run, or a right one could never take its place.
       PathUtils.deleteDirectory(Files.createDirectories(dir));
@@ -145,11 +146,15 @@ public final class Participant {
     return manifest;
   }
 
-  private void confirm(Definition definition, String hash, Path dir) throws IOException {
+  private void confirm(Definition definition, String hash, Path dir, int registrar)
+      throws IOException {
     if (hash.equals(confirmed)) {
       return;
     }
-    String who = keys == null ? "the registrar" : Backup.checkAgainst(keys, dir);
+    String who =
+        keys != null
+            ? Backup.checkAgainst(keys, dir)
+            : registrar == 0 ? "the registrar" : "registrar " + registrar + " of 2";
     operator.say(DefinitionSummary.of(definition, Instant.now()) + "\nDefinition " + hash);
     if (keys instanceof AuthorityKeyring) {
       DefinitionSummary.reuseWarning(SigningRecord.others(secret, definition))
@@ -165,15 +170,31 @@ public final class Participant {
     confirmed = hash;
   }
 
-  private Manifest exchange(CoordinatorClient client, String hash, Path dir, SetUp setUp)
+  private Manifest exchange(
+      CoordinatorClient client, String hash, Path dir, SetUp setUp, int registrar)
       throws IOException, InterruptedException, Stale {
     if (setUp.isFinished()) {
       return setUp.assemble();
     }
     Definition definition = setUp.definition();
     if (members != null) {
-      new Registrar(members, dir, pendingSecret(hash), operator.progress()).publishRoll();
-      client.upload(hash, dir, SetUpApi.ROLL);
+      Registrar own = new Registrar(members, dir, pendingSecret(hash), operator.progress());
+      own.publishRoll(registrar);
+      // Each of two shows her half only once she has noted the other's commitment.
+      for (int step = 0; step < SetUpApi.halves(definition, registrar).size(); step++) {
+        client.upload(hash, dir, SetUpApi.halves(definition, registrar).get(step));
+        fetch(
+            client,
+            hash,
+            dir,
+            definition,
+            List.of(SetUpApi.halves(definition, 3 - registrar).get(step)));
+        own.publishRoll(registrar);
+      }
+      // The second keeps the roll that she made, so she accepts only tables that are for that one.
+      if (registrar < 2) {
+        client.upload(hash, dir, SetUpApi.ROLL);
+      }
     }
     fetch(client, hash, dir, definition, List.of(SetUpApi.ROLL));
     if (keys instanceof AuthorityKeyring authority) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.RollHalves;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Entry;
 
@@ -33,10 +34,11 @@ final class SetUpApi {
    * How far the set-up has come.
    *
    * @param definition its hash, or empty until every card is in
+   * @param number that of the party who asked, within its role
    * @param files those that the coordinator holds for it
    * @param waiting in words, whom everyone is waiting for
    */
-  record Status(String definition, List<String> files, String waiting) {
+  record Status(String definition, int number, List<String> files, String waiting) {
     Status {
       if (definition == null
           || files == null
@@ -57,6 +59,13 @@ final class SetUpApi {
     return "signatures/manifest-" + authority;
   }
 
+  /** What one of two registrars sends to the other, in this order. */
+  static List<String> halves(Definition d, int registrar) {
+    return d.registrars() == 2
+        ? List.of(RollHalves.commitmentName(registrar), RollHalves.halfName(registrar))
+        : List.of();
+  }
+
   static List<String> tables(Definition d) {
     return IntStream.rangeClosed(1, d.authorities().size())
         .mapToObj(SetUpApi::table)
@@ -69,12 +78,16 @@ final class SetUpApi {
   }
 
   static List<String> allFiles(Definition d) {
-    return Stream.of(List.of(DEFINITION, ROLL), tables(d), signatures(d))
+    return Stream.of(
+            List.of(DEFINITION, ROLL), halves(d, 1), halves(d, 2), tables(d), signatures(d))
         .flatMap(List::stream)
         .toList();
   }
 
   static long maxBytes(Definition d, String file) {
+    if (file.equals(RollHalves.halfName(1)) || file.equals(RollHalves.halfName(2))) {
+      return RollHalves.halfBytes(d);
+    }
     return file.equals(ROLL) || file.startsWith("tables/")
         ? ElectionFolder.columnBytes(d)
         : Entry.MAX_BYTES;

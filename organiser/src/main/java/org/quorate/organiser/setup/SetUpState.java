@@ -38,6 +38,10 @@ final class SetUpState {
 
   private final Path file;
   private final String text;
+
+  /** The definition, with stand-ins for the cards that are to come. */
+  private final Definition sketch;
+
   private final Path state;
   private final Consumer<String> say;
   private final InvitedParties seats;
@@ -51,11 +55,7 @@ final class SetUpState {
     this.state = state;
     this.say = say;
     text = ElectionFile.text(file);
-    Definition sketch = ElectionFile.read(file, text, standIns, new byte[SALT_BYTES]);
-    if (sketch.registrars() == 2) {
-      throw new IllegalArgumentException(
-          "an election with two registrars is set up by files. Begin with `quorate election define`.");
-    }
+    sketch = ElectionFile.read(file, text, standIns, new byte[SALT_BYTES]);
     List<Seat> wanted = new ArrayList<>();
     for (int j = 1; j <= sketch.authorities().size(); j++) {
       Definition.Authority a = sketch.authority(j);
@@ -70,7 +70,14 @@ final class SetUpState {
     if (standIns.stoodInFor(OFFICER, 1)) {
       wanted.add(Seat.open(OFFICER, 1, "", ""));
     }
-    wanted.add(Seat.open(REGISTRAR, 1, "", ""));
+    if (sketch.registrars() == 2) {
+      // The address is how a renamed seat is found, so neither may pass for the other or for a sole
+      // one.
+      wanted.add(Seat.open(REGISTRAR, 1, "1", "first"));
+      wanted.add(Seat.open(REGISTRAR, 2, "2", "second"));
+    } else {
+      wanted.add(Seat.open(REGISTRAR, 1, "", ""));
+    }
     seats = new InvitedParties(state.resolve("seats.json"), wanted, reset);
     Path earlier = state.resolve(seats.definition());
     if (!seats.definition().isEmpty() && Files.exists(earlier) && allJoined()) {
@@ -165,10 +172,13 @@ final class SetUpState {
   }
 
   /** The files that this party alone may write. */
-  static List<String> filesOf(Seat seat) {
+  List<String> filesOf(Seat seat) {
     List<String> files = new ArrayList<>();
     if (seat.role().equals(REGISTRAR)) {
-      files.add(SetUpApi.ROLL);
+      files.addAll(SetUpApi.halves(sketch, seat.number()));
+      if (seat.number() == 1) {
+        files.add(SetUpApi.ROLL);
+      }
     } else if (seat.role().equals(AUTHORITY)) {
       files.addAll(SetUpApi.table(seat.number()));
       files.add(SetUpApi.signature(seat.number()));
@@ -177,14 +187,27 @@ final class SetUpState {
   }
 
   /** Its {@code waiting} is empty once every party has the finished election. */
-  synchronized Status status() {
+  Status status() {
+    return status(0);
+  }
+
+  /** The same, for the party with this number. */
+  synchronized Status status(int number) {
     String hash = coordinatorFiles == null ? "" : coordinatorFiles.hash();
     List<String> files = coordinatorFiles == null ? List.of() : coordinatorFiles.files();
     Map<String, Predicate<Seat>> steps = new LinkedHashMap<>();
     steps.put("to join", SetUpState::lacksCard);
+    for (int part = 0; part < SetUpApi.halves(sketch, 1).size(); part++) {
+      int step = part;
+      steps.put(
+          step == 0 ? "to confirm and commit to a half of the roll" : "to send a half of the roll",
+          s ->
+              s.role().equals(REGISTRAR)
+                  && !files.contains(SetUpApi.halves(sketch, s.number()).get(step)));
+    }
     steps.put(
         "to confirm and send the roll",
-        s -> s.role().equals(REGISTRAR) && !files.contains(SetUpApi.ROLL));
+        s -> filesOf(s).contains(SetUpApi.ROLL) && !files.contains(SetUpApi.ROLL));
     steps.put(
         "to confirm and send a table",
         s -> s.role().equals(AUTHORITY) && !files.containsAll(SetUpApi.table(s.number())));
@@ -194,9 +217,9 @@ final class SetUpState {
       String late =
           seats.all().stream().filter(step.getValue()).map(Seat::who).collect(joining(", "));
       if (!late.isEmpty()) {
-        return new Status(hash, files, "Waiting for these " + step.getKey() + ": " + late);
+        return new Status(hash, number, files, "Waiting for these " + step.getKey() + ": " + late);
       }
     }
-    return new Status(hash, files, "");
+    return new Status(hash, number, files, "");
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.organiser.setup;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -32,7 +33,12 @@ import org.quorate.organiser.ElectionFile;
 import org.quorate.organiser.MemberList;
 import org.quorate.organiser.Registrar;
 import org.quorate.organiser.StandIns;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Roll;
+import org.quorate.protocol.Terms;
 
 @Timeout(180)
 class CoordinatorTest {
@@ -144,7 +150,7 @@ class CoordinatorTest {
     Path secret = dir.resolve(party + "/secret");
     return run.start(
         () ->
-            party.equals("registrar")
+            party.startsWith("registrar")
                 ? Participant.joinAsRegistrar(invitation, folder, members, secret, run)
                 : Participant.join(invitation, folder, secret, run));
   }
@@ -264,6 +270,49 @@ class CoordinatorTest {
   }
 
   @Test
+  void twoRegistrarsMakeTheRollTogetherAndEachIssuesHerHalf() throws Exception {
+    Run coordinator = coordinate("registrars = 2\n" + FILE);
+    List<Run> parties = joinAll(PARTIES.subList(0, 4));
+    Run first = join("registrar 1").awaitSaying("as registrar 1 of 2?");
+    coordinator.awaitSaying("commit to a half of the roll: registrar 2\n");
+    assertFalse(Files.exists(coordinatorFiles().resolve("registrars/half-1")));
+    first.stop();
+    members = MemberList.of(Files.writeString(dir.resolve("other.csv"), "member_id\n3\n2\n1\n"));
+    parties.add(join("registrar 2"));
+    coordinator.awaitSaying("send a half of the roll: registrar 1\n");
+    parties.add(join("registrar 1"));
+    for (Run party : parties) {
+      assertEquals(party.result.get().idHex(), coordinator.result.get().idHex());
+    }
+
+    ElectionFolder folder = ElectionFolder.openAndCheck(dir.resolve("election"));
+    List<Credential> halves = new ArrayList<>();
+    for (String registrar : List.of("registrar 1", "registrar 2")) {
+      Path own = dir.resolve(registrar);
+      new Registrar(members, own.resolve("election"), own.resolve("secret"), Progress.NONE)
+          .issueCodes(URI.create("https://vote.example.org/"), own.resolve("codes.csv"));
+      String code = Files.readAllLines(own.resolve("codes.csv")).get(1).split("\"", -1)[7];
+      halves.add(Credential.parse(folder.manifest(), code));
+    }
+    assertEquals(halves.getFirst().member(), halves.getLast().member());
+    List<MemberKey> keys = MemberKey.derive(folder.manifest(), halves);
+    assertArrayEquals(
+        folder.rollKey(halves.getFirst().member()),
+        Roll.sum(keys.getFirst().publicKey(), keys.getLast().publicKey(), false));
+  }
+
+  @Test
+  void aSecondRegistrarWithOtherMembersShowsNoHalf() throws Exception {
+    Run coordinator = coordinate("registrars = 2\n" + FILE);
+    joinAll(PARTIES.subList(0, 4));
+    join("registrar 1");
+    coordinator.awaitSaying("commit to a half of the roll: registrar 2\n");
+    members = MemberList.of(Files.writeString(dir.resolve("other.csv"), "member_id\n1\n2\n4\n"));
+    join("registrar 2").assertFails("other members' ids");
+    assertFalse(Files.exists(coordinatorFiles().resolve("registrars/half-2")));
+  }
+
+  @Test
   void aCoordinatorThatSwapsTheDefinitionOrATableGetsNoSignature() throws Exception {
     Run coordinator = coordinate(FILE);
     List<Run> parties = joinAll(PARTIES.subList(0, 4));
@@ -285,6 +334,9 @@ class CoordinatorTest {
     Files.write(definition, ElectionFile.read(dir, FILE, new StandIns(), new byte[32]).encode());
     join("authority North").assertFails("another definition");
     assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
+
+    Files.write(definition, Definition.decode(real).with(1, Terms.NONE).encode());
+    join("authority North").assertFails("version 1");
 
     Files.write(definition, real);
     assertEquals("Anual meeting", join("authority North").result.get().definition().title());
