@@ -25,6 +25,33 @@ are now cut at the widest gaps between their differences, and the few combinatio
 A search for the next record could land inside a body, where a ballot may hold bytes that look like one. So a record whose length is
 sound is stepped over whole, and only a bad length starts a search.
 
+## Damage in every copy
+
+Release 0.3.0 spliced only stretches. We had reasoned that bundles were safe because they are pieced together entry by entry, and that batches
+and commits are small and young. All three guesses failed once the same thing was damaged at a different place on each of four replicas:
+
+| damage | what followed | why |
+|---|---|---|
+| One sector of a bundle | 212 of 256 ballots lost | A zeroed length hides every later entry of its copy. |
+| One bit of a batch | A ballot lost, and `/health` back at 200 | A record that failed its checksum was forgotten, or cut as a torn tail. Health counted only the unfilled bundle's batches, and tolerated four late bundles. |
+| One bit of a commit | The board stopped, and so did `mirror --saved` | The same forgetting. In the last commit, after a crash, the board went on without the ballot. |
+
+`CopyMerger` now serves all four kinds. The options were:
+
+- **Splicing alone**, as for stretches. It doubles its tries with each damaged place, so it stops at six.
+- **A vote alone.** It mends any number of places, but two survivors always tie, and so do three honest copies and a liar who sides with the damage.
+- **Error-correcting codes in each file.** They would need no peer, but change every format, cost on each write, and do nothing for files already written.
+
+So it votes first and splices pairs second. The hard part was lining the copies up, since segments and chains differ between replicas, and the
+frame that says where a record lies may itself be damaged. Each kind is found by something inside it that the asker already knows: a batch by any quarter of its digest,
+a block by its round. We first meant to find a block by its parent's hash, going forwards. But then nothing vouches for the first of two damaged
+blocks, and the genesis is all zeros, like a lost sector. Going backwards from a finalization, every step has a trusted hash.
+
+A torn tail and a damaged last record look alike, so neither is thrown away. A finished segment is not cut at all. `chain` must be cut before it can grow, so its tail
+moves to `chain-tails`. A finalization found there counts if its signatures hold, which keeps the replica unready until it has that block again.
+
+Health now has one more rule, with no tolerance: a search of every replica that fails makes the worker `damaged`.
+
 ## The roll and the tables
 
 A block of 64 entries was hashed once and trusted afterwards. The first idea was "check again before blaming anyone", but blame has many
@@ -48,4 +75,6 @@ another name, which `restore` and `mirror --saved` read and no voter does.
 
 - A scrub reads through the page cache, since direct reads need a JDK-internal option. It finds a bad sector only after the page has been dropped.
 - A stretch that is damaged at the same bytes in every replica, and whose blocks are gone, needs a restore.
+- A copy whose damage covers the bytes that it is found by takes no part in the vote.
+- `journal` is not merged. A block that was never committed anywhere has no receipt, but if it is finalized and damaged in every journal, the board waits for a restore.
 - Key files are checked when read, and not scrubbed.

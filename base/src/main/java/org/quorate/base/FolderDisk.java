@@ -41,6 +41,14 @@ public final class FolderDisk implements Disk {
     }
   }
 
+  /** Reads a whole file, as {@link File#readWhatIsLeft} does. */
+  public static byte[] readWhatIsLeft(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      int size = Math.toIntExact(channel.size());
+      return new ChannelFile(path, channel, size).readWhatIsLeft(0, size);
+    }
+  }
+
   private static UncheckedIOException failure(String verb, Path path, IOException cause) {
     return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
   }

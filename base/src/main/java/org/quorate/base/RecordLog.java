@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,30 +18,67 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file of checksummed records. The first is a title that names the format's version and the
- * owner. Damage costs only the records that it touches: reading steps over it, and opening cuts off
- * nothing but a tail in which no record is whole. One thread writes; any may read.
+ * owner. Damage costs only the records that it touches: reading steps over it, and {@link #remains}
+ * gives what is left of them. One thread writes; any may read.
  */
 public final class RecordLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RecordLog.class);
 
   /** The length, the length's checksum and the body's checksum. */
-  private static final int FRAME_BYTES = 12;
+  public static final int FRAME_BYTES = 12;
 
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
   private final Disk.File file;
-  private volatile boolean damaged;
+
+  /** Where each known run of bytes that are in no whole record begins, and where it ends. */
+  private final NavigableMap<Long, Long> gaps = new ConcurrentSkipListMap<>();
+
+  private volatile boolean closed;
 
   private RecordLog(Disk.File file) {
     this.file = file;
   }
 
-  /** Opens or creates the file, hands each whole record and its offset to the reader, and syncs. */
+  /**
+   * Opens or creates the file, hands each whole record and its offset to the reader, and syncs. A
+   * tail in which no record is whole is cut off, so that more can be appended.
+   */
   public static RecordLog open(
       Disk disk, String name, String title, ObjLongConsumer<byte[]> reader) {
-    RecordLog log = new RecordLog(disk.open(name));
+    return open(disk, name, title, reader, _ -> {});
+  }
+
+  /** The same for a file whose tail may be a damaged record that matters. It is saved first. */
+  public static RecordLog open(
+      Disk disk,
+      String name,
+      String title,
+      ObjLongConsumer<byte[]> reader,
+      Consumer<byte[]> saveTail) {
+    return prepare(
+        disk.open(name),
+        log -> {
+          long wholeThrough = log.replay(name, title, reader);
+          log.cutTail(name, wholeThrough, saveTail);
+          if (wholeThrough == 0) {
+            log.append(title.getBytes(UTF_8));
+          }
+        });
+  }
+
+  /** The same for a file that is never written again. Its tail stays, among the remains. */
+  public static RecordLog openFinished(
+      Disk disk, String name, String title, ObjLongConsumer<byte[]> reader) {
+    return prepare(disk.open(name), log -> log.replay(name, title, reader));
+  }
+
+  private static RecordLog prepare(Disk.File file, Consumer<RecordLog> steps) {
+    RecordLog log = new RecordLog(file);
     try {
-      log.replay(name, title.getBytes(UTF_8), reader);
+      steps.accept(log);
+      // What a killed process wrote may be readable and not yet durable.
+      file.sync();
       return log;
     } catch (RuntimeException e) {
       log.close();
@@ -54,32 +94,34 @@ public final class RecordLog implements AutoCloseable {
     return new RecordLog(disk.open(name));
   }
 
-  private void replay(String name, byte[] title, ObjLongConsumer<byte[]> reader) {
+  /** Returns the end of the last whole record. */
+  private long replay(String name, String title, ObjLongConsumer<byte[]> reader) {
     Cursor cursor = cursor(0);
     long wholeThrough = 0;
     for (byte[] record; (record = cursor.next()) != null; wholeThrough = cursor.offset) {
-      damaged = cursor.passedDamage;
       if (cursor.start > 0) {
         reader.accept(record, cursor.start);
-      } else if (!Arrays.equals(record, title)) {
+      } else if (!Arrays.equals(record, title.getBytes(UTF_8))) {
         throw new UncheckedIOException(
             new IOException(
                 "the file '%s' belongs to another election, replica or version;".formatted(name)
                     + " start with the right data folder or an empty one"));
       }
     }
-    if (damaged) {
+    if (gaps.lowerKey(wholeThrough) != null) {
       LOG.warn("'{}' is damaged. Every whole record in it is kept.", name);
     }
-    if (wholeThrough < file.size()) {
-      LOG.warn("Cut a torn tail of {} bytes from '{}'", file.size() - wholeThrough, name);
-      file.truncate(wholeThrough);
+    return wholeThrough;
+  }
+
+  private void cutTail(String name, long from, Consumer<byte[]> saveTail) {
+    if (from < size()) {
+      // A tail that cannot be read just now may be whole, so this read must not pass over errors.
+      saveTail.accept(file.read(from, Math.toIntExact(size() - from)));
+      LOG.warn("Cut a torn tail of {} bytes from '{}'", size() - from, name);
+      file.truncate(from);
+      gaps.remove(from);
     }
-    if (wholeThrough == 0) {
-      append(title);
-    }
-    // What a killed process wrote may be readable and not yet durable.
-    file.sync();
   }
 
   public long size() {
@@ -109,18 +151,25 @@ public final class RecordLog implements AutoCloseable {
 
   /** Returns the record at an offset, or null if it is no longer whole or cannot be read. */
   public byte @Nullable [] read(long offset) {
-    return new Cursor(offset, 0).tryRecord();
+    byte[] record = new Cursor(offset, 0).record();
+    if (record == null) {
+      var _ = cursor(offset).next(); // It notes the gap.
+    }
+    return record;
   }
 
   /** Returns what now stands where a record of this length was written, or null if nothing does. */
   public byte @Nullable [] readUnchecked(long offset, int length) {
-    try {
-      return offset + FRAME_BYTES + length <= size()
-          ? file.read(offset + FRAME_BYTES, length)
-          : null;
-    } catch (UncheckedIOException unreadable) {
-      return null;
-    }
+    return offset + FRAME_BYTES + length <= size()
+        ? file.readWhatIsLeft(offset + FRAME_BYTES, length)
+        : null;
+  }
+
+  /** The bytes of each damaged place that opening, reading or {@link #scrub} has met. */
+  public List<byte[]> remains() {
+    List<byte[]> remains = new ArrayList<>();
+    gaps.forEach((from, to) -> remains.add(file.readWhatIsLeft(from, Math.toIntExact(to - from))));
+    return remains;
   }
 
   /** Reads the records from an offset to the file's present end. */
@@ -131,20 +180,19 @@ public final class RecordLog implements AutoCloseable {
   /** Reads the whole file again, and notes any damage. */
   public void scrub() {
     Cursor cursor = cursor(0);
-    while (!damaged && cursor.offset < cursor.end) {
-      if (cursor.tryRecord() == null) {
-        damaged = true;
-      }
+    while (cursor.next() != null) {
+      // The cursor notes each gap.
     }
   }
 
-  /** Tells whether opening or {@link #scrub} has met bytes that are in no whole record. */
+  /** Tells whether there are any {@link #remains}. */
   public boolean isDamaged() {
-    return damaged;
+    return !gaps.isEmpty();
   }
 
   @Override
   public void close() {
+    closed = true;
     file.close();
   }
 
@@ -183,17 +231,21 @@ public final class RecordLog implements AutoCloseable {
 
     /** Returns the next whole record, past any damage, or null at the end. */
     public byte @Nullable [] next() {
-      while (end - offset >= FRAME_BYTES) {
-        byte[] record = record();
-        if (record != null) {
-          return record;
-        }
+      long from = offset;
+      byte[] record = record();
+      while (record == null && end - offset >= FRAME_BYTES && !closed) {
         // A sound length steps over a bad body, in which anything may look like a record.
         int length = length();
-        passedDamage = true;
         offset += length < 0 ? 1 : FRAME_BYTES + (long) length;
+        record = record();
       }
-      return null;
+      long to = record == null ? end : start;
+      if (from < to && !closed) {
+        passedDamage = true;
+        gaps.put(from, to);
+      }
+      offset = record == null ? end : offset;
+      return record;
     }
 
     /** The offset of the record that {@link #next} returned last. */
@@ -206,17 +258,9 @@ public final class RecordLog implements AutoCloseable {
       return passedDamage;
     }
 
-    private byte @Nullable [] tryRecord() {
-      try {
-        return end - offset >= FRAME_BYTES ? record() : null;
-      } catch (UncheckedIOException unreadable) {
-        return null;
-      }
-    }
-
     /** Takes the record that starts right here, if it is whole. */
     private byte @Nullable [] record() {
-      int length = length();
+      int length = end - offset < FRAME_BYTES ? -1 : length();
       if (length < 0 || length > end - offset - FRAME_BYTES) {
         return null;
       }
@@ -239,10 +283,10 @@ public final class RecordLog implements AutoCloseable {
     private byte[] read(long at, int length) {
       if (at < bufferedFrom || at + length > bufferedFrom + buffered.length) {
         if (length > Math.max(readAhead, FRAME_BYTES)) {
-          return file.read(at, length);
+          return file.readWhatIsLeft(at, length);
         }
         bufferedFrom = at;
-        buffered = file.read(at, (int) Math.min(end - at, Math.max(length, readAhead)));
+        buffered = file.readWhatIsLeft(at, (int) Math.min(end - at, Math.max(length, readAhead)));
       }
       int from = (int) (at - bufferedFrom);
       return Arrays.copyOfRange(buffered, from, from + length);

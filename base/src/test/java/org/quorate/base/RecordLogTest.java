@@ -9,10 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -94,6 +97,63 @@ class RecordLogTest {
           assertArrayEquals(hit ? null : RECORDS.get(i).getBytes(UTF_8), log.read(starts.get(i)));
         }
       }
+    }
+  }
+
+  @Test
+  void whatIsLeftOfADamagedRecordIsKeptWhereverItLies() throws IOException {
+    for (int i = 0; i < RECORDS.size(); i++) {
+      for (long offset = starts.get(i); offset < ends.get(i); offset++) {
+        byte[] damaged = flipped((int) offset);
+        Object[] left = {
+          Arrays.copyOfRange(damaged, starts.get(i).intValue(), ends.get(i).intValue())
+        };
+        Files.write(file, damaged);
+        try (RecordLog log = RecordLog.openFinished(disk, "log", "title/1", (_, _) -> {})) {
+          assertArrayEquals(left, log.remains().toArray());
+        }
+        List<byte[]> kept = new ArrayList<>();
+        try (RecordLog log = RecordLog.open(disk, "log", "title/1", (_, _) -> {}, kept::add)) {
+          kept.addAll(log.remains());
+        }
+        assertArrayEquals(left, kept.toArray());
+      }
+    }
+  }
+
+  @Test
+  void aPageThatTheDeviceCannotReadCostsOnlyTheRecordsOnIt() {
+    List<byte[]> records = Collections.nCopies(12, new byte[1012]);
+    records.forEach(record -> Arrays.fill(record, (byte) 7));
+    RecordLog.rewrite(disk, "log", "title/1", records).close();
+    List<Long> offsets = new ArrayList<>();
+    RecordLog.open(new BadSecondPage(disk), "log", "title/1", (_, at) -> offsets.add(at / 1024))
+        .close();
+    assertEquals(List.of(0L, 1L, 2L, 8L, 9L, 10L, 11L), offsets);
+  }
+
+  private record BadSecondPage(Disk real) implements Disk {
+    @Override
+    public File open(String name) {
+      File file = real.open(name);
+      InvocationHandler handler =
+          (proxy, method, arguments) -> {
+            if (method.getName().equals("read")
+                && (long) arguments[0] < 2 * PAGE_BYTES
+                && (long) arguments[0] + (int) arguments[1] > PAGE_BYTES) {
+              throw new UncheckedIOException(new IOException("Input/output error"));
+            }
+            return method.isDefault()
+                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                : method.invoke(file, arguments);
+          };
+      return (File)
+          Proxy.newProxyInstance(File.class.getClassLoader(), new Class<?>[] {File.class}, handler);
+    }
+
+    @Override
+    public void replace(String name, byte[] contents) {
+      real.replace(name, contents);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -11,6 +12,8 @@ public final class Block implements Message {
   public static final int MAX_PAYLOAD_BYTES = 512 << 10;
 
   private static final int OVERHEAD_BYTES = 52;
+
+  public static final int MAX_BYTES = OVERHEAD_BYTES + MAX_PAYLOAD_BYTES;
 
   private final long round;
   private final BlockId parent;
@@ -45,9 +48,18 @@ public final class Block implements Message {
     if (id == null) {
       ByteWriter out = new ByteWriter();
       write(out);
-      id = new BlockId(round, Digest.hash("quorate/block/1", out.bytes()));
+      id = new BlockId(round, digestOf(out.bytes()));
     }
     return id;
+  }
+
+  public static Digest digestOf(byte[] encoded) {
+    return Digest.hash("quorate/block/1", encoded);
+  }
+
+  /** The length that an encoded block claims, from its first bytes. */
+  public static int lengthAt(ByteBuffer start) {
+    return OVERHEAD_BYTES + start.getInt(OVERHEAD_BYTES - Integer.BYTES);
   }
 
   public int encodedBytes() {
@@ -60,7 +72,7 @@ public final class Block implements Message {
     out.countedBytes(payload);
   }
 
-  static Block read(ByteReader in) {
+  public static Block read(ByteReader in) {
     return new Block(in.u64(), BlockId.read(in), in.countedBytes(MAX_PAYLOAD_BYTES));
   }
 

@@ -7,6 +7,9 @@ import org.quorate.base.ByteWriter;
 /** A quorum of like votes: a notarization, a nullification or a finalization. */
 public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<ReplicaSignature> signatures)
     implements Message {
+  /** The longest encoding: a statement, a count, and a signature of every replica. */
+  public static final int MAX_BYTES = 45 + Membership.MAX_SIZE * (1 + Signatures.BYTES);
+
   public QuorumCertificate {
     Vote.checkSubject(kind, subject);
     signatures = List.copyOf(signatures);
@@ -16,7 +19,7 @@ public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<ReplicaSig
     return subject.round();
   }
 
-  boolean verifies(Membership members, Signatures checker) {
+  public boolean verifies(Membership members, Signatures checker) {
     if (!members.isQuorum(signatures.stream().map(ReplicaSignature::replica).toList())) {
       return false;
     }
@@ -34,7 +37,7 @@ public record QuorumCertificate(Vote.Kind kind, BlockId subject, List<ReplicaSig
         .countedList(signatures, (signed, to) -> to.u8(signed.replica()).raw(signed.signature()));
   }
 
-  static QuorumCertificate read(ByteReader in) {
+  public static QuorumCertificate read(ByteReader in) {
     return new QuorumCertificate(
         Vote.Kind.read(in),
         BlockId.read(in),

@@ -3,6 +3,9 @@ package org.quorate.replica.sequencer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -18,11 +21,14 @@ import org.quorate.consensus.QuorumCertificate;
  * recent commits whole, with their finalizations. Older ones survive only as {@link Stretch}es.
  *
  * <p>Either file may have gaps. Whatever lies beyond a gap waits on disk, and is taken up by {@link
- * #advance} once peers have filled the gap. One thread writes; any may call {@link #batches} and
- * {@link #scrub}.
+ * #advance} once peers have filled the gap, or {@link ChainMender} has. One thread writes; any may
+ * call {@link #batches} and {@link #scrub}.
  */
 final class ChainStore implements AutoCloseable {
   private static final String NAME = "chain";
+
+  /** Keeps what was cut from the chain's end, which may be a commit that is damaged everywhere. */
+  private static final String TAILS = "chain-tails";
 
   /** A record of 0.2.0 starts with a round instead, and so with a zero. */
   private static final int VERSION = 2;
@@ -38,6 +44,11 @@ final class ChainStore implements AutoCloseable {
   private final int stretchesAtStart;
   private final KeptEntries kept;
   private final RecentCommits recent = new RecentCommits();
+  private final ChainMender mender;
+
+  /** By round, finalizations that outlived the commits which held them. */
+  private final NavigableMap<Long, QuorumCertificate> vouched = new TreeMap<>();
+
   private volatile RecordLog log;
   private long syncedThrough;
   private long compactAt;
@@ -63,19 +74,40 @@ final class ChainStore implements AutoCloseable {
     stretches = new StretchFile(disk, owner);
     stretchesAtStart = stretches.count();
     kept = new KeptEntries(stretches);
+    List<byte[]> remains = new ArrayList<>();
     try {
       takeStretches(Long.MAX_VALUE);
-      log = RecordLog.open(disk, NAME, title, this::replay);
+      log = openChain(owner, remains);
     } catch (RuntimeException e) {
       stretches.close();
       throw e;
     }
+    remains.addAll(log.remains());
+    mender = new ChainMender(remains);
     syncedThrough = log.size();
     if (firstWaiting > 0) {
       rest = log.cursor(firstWaiting);
       takeWaiting(Long.MAX_VALUE);
     }
     sync();
+  }
+
+  /** Adds to the remains every tail that this start or an earlier one has cut off. */
+  private RecordLog openChain(String owner, List<byte[]> remains) {
+    try (RecordLog tails =
+        RecordLog.open(
+            disk, TAILS, "quorate/chain-tails/1 " + owner, (tail, _) -> remains.add(tail))) {
+      return RecordLog.open(
+          disk,
+          NAME,
+          title,
+          this::replay,
+          tail -> {
+            tails.append(tail);
+            tails.sync();
+            remains.add(tail);
+          });
+    }
   }
 
   private void replay(byte[] record, long offset) {
@@ -114,6 +146,15 @@ final class ChainStore implements AutoCloseable {
     return stretches;
   }
 
+  ChainMender mender() {
+    return mender;
+  }
+
+  /** Takes a checked finalization, whose block is to be mended if nobody has it whole. */
+  void vouch(QuorumCertificate finalization) {
+    vouched.put(finalization.round(), finalization);
+  }
+
   /** Applies a commit to the ledger and writes it. It is durable after {@link #sync}. */
   void append(History commit) {
     if (!take(commit)) {
@@ -128,7 +169,34 @@ final class ChainStore implements AutoCloseable {
     long limit = ledger.size() + ENTRIES_PER_ADVANCE;
     takeStretches(limit);
     takeWaiting(limit);
+    while (ledger.size() < limit && takeMended()) {
+      takeWaiting(limit);
+    }
     return !committed.equals(before);
+  }
+
+  /** Commits the blocks up to the nearest finalization beyond the gap, if all are mended. */
+  private boolean takeMended() {
+    vouched.headMap(committed.round(), true).clear();
+    History beyond = waiting;
+    if (!vouched.isEmpty() && (beyond == null || vouched.firstKey() <= parentOf(beyond).round())) {
+      beyond = new History(List.of(), vouched.firstEntry().getValue());
+    }
+    List<Block> blocks =
+        new ArrayList<>(mender.between(committed, beyond == null ? committed : parentOf(beyond)));
+    if (beyond == null || blocks.isEmpty()) {
+      return false;
+    }
+    blocks.addAll(beyond.blocks());
+    append(new History(blocks, beyond.finalization()));
+    return true;
+  }
+
+  /** The block that must be committed before these blocks, or this finalization, can be. */
+  private static BlockId parentOf(History commit) {
+    return commit.blocks().isEmpty()
+        ? Objects.requireNonNull(commit.finalization()).subject()
+        : commit.blocks().getFirst().parent();
   }
 
   private void takeStretches(long limit) {

@@ -243,7 +243,7 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private void exchangeStretches(Outbox to) throws InterruptedException {
-    StretchExchange exchange = new StretchExchange(self, members, core.stretches());
+    StretchExchange exchange = new StretchExchange(self, members, core.stretches(), core.mender());
     long wakeAt = 0;
     while (!stretchInbox.isClosed()) {
       for (Inbox.Letter letter : stretchInbox.takeAll(wakeAt - now())) {

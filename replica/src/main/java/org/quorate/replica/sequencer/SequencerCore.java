@@ -94,7 +94,12 @@ final class SequencerCore implements AutoCloseable {
     heads.committed(ledger.head());
     // Consensus is not ready while it holds a finalization whose block it has not committed.
     List<QuorumCertificate> onceReached =
-        Stream.of(mark.mark(), chain.highestStored()).filter(Objects::nonNull).toList();
+        Stream.concat(
+                Stream.of(mark.mark(), chain.highestStored()).filter(Objects::nonNull),
+                chain.mender().finalizations().stream()
+                    .filter(found -> found.verifies(config.members(), config.signatures())))
+            .toList();
+    onceReached.forEach(chain::vouch);
     journalled.addAll(onceReached);
     simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
     simplex.skipTo(chain.committed(), chain.lastCommit());
@@ -183,6 +188,10 @@ final class SequencerCore implements AutoCloseable {
 
   StretchFile stretches() {
     return chain.stretches();
+  }
+
+  ChainMender mender() {
+    return chain.mender();
   }
 
   /** Tells whether peers may hold settled history that this replica lacks. Any thread may ask. */

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,7 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.CopyMerger;
+import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Timing;
@@ -17,10 +21,11 @@ import org.quorate.replica.sequencer.StretchMessage.Kind;
 /**
  * Moves settled history between sequencers. A replica that is far behind takes the stretches on
  * whose digests f + 1 peers agree, so an honest one committed them. A replica with a damaged
- * stretch still knows its digest, and any one good copy will do, or one that is damaged elsewhere.
+ * stretch still knows its digest, and any one good copy will do, or copies that are damaged
+ * elsewhere. It also carries the copies that {@link ChainMender} needs.
  *
- * <p>It is deterministic, and shares only the {@link StretchFile} with {@link SequencerCore}. So it
- * runs on a thread of its own, where no vote waits for its reads.
+ * <p>It is deterministic, and shares only the {@link StretchFile} and the mender with {@link
+ * SequencerCore}. So it runs on a thread of its own, where no vote waits for its reads.
  */
 final class StretchExchange {
   /** An answer stops growing at this size. */
@@ -43,6 +48,11 @@ final class StretchExchange {
   private final Map<Integer, StretchMessage> digestsAsked = new TreeMap<>();
   private final Map<Integer, StretchMessage> stretchesAsked = new TreeMap<>();
   private final long[] nextAnswerAt;
+  private final ChainMender mender;
+  private final Map<Integer, Long> roundsAsked = new TreeMap<>();
+
+  /** For each stretch that is damaged here, the damaged copies that peers have sent. */
+  private final Map<Integer, Map<Integer, byte[]>> damagedCopies = new HashMap<>();
 
   /** Each peer's latest digests. */
   private final Map<Integer, StretchMessage> claims = new TreeMap<>();
@@ -55,11 +65,13 @@ final class StretchExchange {
   private long timeout = LEAST_TIMEOUT_MS;
   private long lookAt = Timing.NEVER;
   private long repairAt = -Timing.NEVER;
+  private long mendAt = -Timing.NEVER;
 
-  StretchExchange(int self, Membership members, StretchFile file) {
+  StretchExchange(int self, Membership members, StretchFile file, ChainMender mender) {
     this.others = members.others(self);
     this.faults = members.faults();
     this.file = file;
+    this.mender = mender;
     nextAnswerAt = new long[members.size() + 1];
     Arrays.fill(nextAnswerAt, -Timing.NEVER);
   }
@@ -70,6 +82,9 @@ final class StretchExchange {
       case ASK_STRETCHES -> stretchesAsked.put(from, message);
       case DIGESTS -> claims.put(from, message);
       case STRETCHES -> take(from, message, now);
+      case ASK_BLOCK_REMAINS ->
+          roundsAsked.put(from, ByteBuffer.wrap(message.parts().getFirst()).getLong());
+      case BLOCK_REMAINS -> mender.offer(from, message.parts());
     }
   }
 
@@ -81,6 +96,10 @@ final class StretchExchange {
    */
   long step(long now, boolean behind, Outbox outbox) {
     long answerAt = answer(now, outbox);
+    if (now >= mendAt) {
+      mendAt = now + LOOK_MS;
+      mendBlocks(outbox);
+    }
     next = file.firstAbsent(next);
     if (awaiting && now >= askedAt + timeout) {
       timeout = Math.min(2 * timeout, MOST_TIMEOUT_MS);
@@ -97,6 +116,24 @@ final class StretchExchange {
       Arrays.stream(others).forEach(peer -> outbox.send(peer, question));
     }
     return Math.min(answerAt, now + LOOK_MS);
+  }
+
+  private void mendBlocks(Outbox outbox) {
+    roundsAsked.forEach(
+        (peer, round) -> {
+          List<byte[]> copies = mender.copiesOf(round);
+          if (!copies.isEmpty()) {
+            outbox.send(peer, new StretchMessage(Kind.BLOCK_REMAINS, 0, 0, copies).encode());
+          }
+        });
+    roundsAsked.clear();
+    mender.mend();
+    BlockId wanted = mender.wanted();
+    if (wanted != null) {
+      byte[] round = ByteBuffer.allocate(Long.BYTES).putLong(wanted.round()).array();
+      byte[] question = new StretchMessage(Kind.ASK_BLOCK_REMAINS, 0, 0, List.of(round)).encode();
+      Arrays.stream(others).forEach(peer -> outbox.send(peer, question));
+    }
   }
 
   private long answer(long now, Outbox outbox) {
@@ -173,14 +210,12 @@ final class StretchExchange {
       Digest known = file.digest(number);
       byte[] remains = awaiting && from == others[source] ? file.remains(number) : null;
       byte[] stretch =
-          remains == null || known == null
-              ? part
-              : CopyMerger.of(part, remains, whole -> StretchFile.digestOf(whole).equals(known))
-                  .orElse(part);
+          remains == null || known == null ? part : merge(number, remains, from, part, known);
       if (!Objects.equals(StretchFile.digestOf(stretch), known != null ? known : agreed(number))) {
         break;
       }
       file.add(stretch);
+      damagedCopies.remove(number);
       taken++;
     }
     if (taken > 0) {
@@ -199,6 +234,14 @@ final class StretchExchange {
         count = Math.min(2 * count, StretchMessage.MAX_COUNT);
       }
     }
+  }
+
+  /** Returns the stretch if this copy completes it, and otherwise the copy. */
+  private byte[] merge(int number, byte[] own, int from, byte[] copy, Digest known) {
+    Map<Integer, byte[]> theirs = damagedCopies.computeIfAbsent(number, _ -> new TreeMap<>());
+    theirs.put(from, copy);
+    List<byte[]> copies = Stream.concat(Stream.of(own), theirs.values().stream()).toList();
+    return CopyMerger.of(copies, whole -> StretchFile.digestOf(whole).equals(known)).orElse(copy);
   }
 
   private void moveOn() {

@@ -23,7 +23,10 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
     ASK_DIGESTS,
     DIGESTS,
     ASK_STRETCHES,
-    STRETCHES
+    STRETCHES,
+    /** Its one part is the round of a block that may be damaged everywhere. */
+    ASK_BLOCK_REMAINS,
+    BLOCK_REMAINS
   }
 
   private static final List<Kind> BY_CODE = List.of(Kind.values());
@@ -33,6 +36,9 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
     Require.that(
         kind != Kind.DIGESTS || parts.stream().allMatch(part -> part.length == Digest.BYTES),
         "a digest has 32 bytes");
+    Require.that(
+        kind != Kind.ASK_BLOCK_REMAINS || (parts.size() == 1 && parts.get(0).length == Long.BYTES),
+        "a block is named by its round");
   }
 
   public byte[] encode() {

@@ -122,6 +122,38 @@ final class BatchFetcher {
     return found;
   }
 
+  /** Asks every worker, this one too, for what is left of batches that none has whole. Blocks. */
+  Map<Digest, Batch> mend(Collection<Source> wanted, Duration patience) {
+    List<Digest> digests = wanted.stream().map(Source::digest).toList();
+    Request question =
+        Request.post(
+            PeerProtocol.REMAINS, PeerProtocol.join(digests.stream().map(Digest::bytes).toList()));
+    List<Endpoint> holders = new ArrayList<>();
+    for (int replica = 1; replica <= peers.count(); replica++) {
+      for (int lane = 0; lane < peers.workerCount(replica); lane++) {
+        holders.add(peers.worker(replica, lane, 0));
+      }
+    }
+    List<List<byte[]>> answers = new ArrayList<>();
+    for (byte[] answer : askAll(holders, question, patience)) {
+      try {
+        answers.add(PeerProtocol.split(ByteBuffer.wrap(answer), digests.size()));
+      } catch (IllegalArgumentException malformed) {
+        // The other copies may be enough.
+      }
+    }
+    return BatchRemains.mend(digests, answers);
+  }
+
+  /** Asks them all at once, and returns their answers as {@link #await} does. */
+  List<byte[]> askAll(List<Endpoint> holders, Request request, Duration patience) {
+    List<CompletableFuture<Response>> answers =
+        holders.stream().map(holder -> ask(holder, request)).toList();
+    return IntStream.range(0, holders.size())
+        .mapToObj(i -> await(holders.get(i), answers.get(i), patience))
+        .toList();
+  }
+
   CompletableFuture<Response> ask(Endpoint holder, Request request) {
     return peers.send(holder, request.untilStalled(), SILENCE);
   }

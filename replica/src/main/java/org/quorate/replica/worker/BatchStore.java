@@ -93,7 +93,8 @@ final class BatchStore implements Closeable {
       Segment segment =
           new Segment(
               name,
-              RecordLog.open(disk, name, TITLE, (record, at) -> found.put(digestIn(record), at)));
+              RecordLog.openFinished(
+                  disk, name, TITLE, (record, at) -> found.put(digestIn(record), at)));
       full.addFirst(segment);
       found.forEach((digest, at) -> places.putIfAbsent(digest, new Place(segment, at)));
     }
@@ -101,7 +102,8 @@ final class BatchStore implements Closeable {
       FirstFormatSegment.read(
           folder.resolve(name),
           records -> {
-            append(records);
+            // An earlier start may have ended before it had copied them all.
+            append(records.stream().filter(record -> !has(digestIn(record))).toList());
             rotateIfLarge();
           });
       Files.delete(folder.resolve(name));
@@ -150,7 +152,7 @@ final class BatchStore implements Closeable {
     return places.containsKey(digest);
   }
 
-  /** The batch's bytes, if its checksum holds. One that has rotted is forgotten. */
+  /** The batch's bytes, if its checksum holds. One that has rotted joins the remains. */
   byte @Nullable [] get(Digest digest) {
     Place place = places.get(digest);
     byte[] record = place == null ? null : place.segment().log().read(place.offset());
@@ -161,6 +163,16 @@ final class BatchStore implements Closeable {
       LOG.warn("a batch in {} is damaged, and will be fetched again", place.segment().name());
     }
     return null;
+  }
+
+  /** What is left of these batches, as {@link BatchRemains#find} gives it. */
+  List<byte[]> remains(List<Digest> digests) {
+    return BatchRemains.find(
+        digests, segments().stream().flatMap(one -> one.log().remains().stream()).toList());
+  }
+
+  private List<Segment> segments() {
+    return Stream.concat(Stream.of(current), full.stream()).toList();
   }
 
   /** Starts a new segment if it is time, without holding up {@link #put}. For one thread. */
@@ -181,12 +193,13 @@ final class BatchStore implements Closeable {
 
   /**
    * Deletes a full segment, after moving the batches that are still needed to the current one. If
-   * those are most of it, it stays as it is, and the result is false.
+   * those are most of it, or this finds the first damage in it, it stays, and the result is false.
    *
    * @param settled no batch that was {@link #logged} below this position is needed
    * @param needed judges the others
    */
   boolean retire(Segment segment, long settled, Predicate<Batch> needed) throws IOException {
+    boolean wasDamaged = segment.log().isDamaged();
     List<byte[]> keep = new ArrayList<>();
     for (Place place : places.values()) {
       if (place.segment().equals(segment) && place.loggedBelow() > settled) {
@@ -196,7 +209,8 @@ final class BatchStore implements Closeable {
         }
       }
     }
-    if (keep.stream().mapToLong(record -> record.length).sum() > SEGMENT_BYTES / 2) {
+    if (segment.log().isDamaged() != wasDamaged
+        || keep.stream().mapToLong(record -> record.length).sum() > SEGMENT_BYTES / 2) {
       return false;
     }
     append(keep);
@@ -209,7 +223,7 @@ final class BatchStore implements Closeable {
 
   /** Reads one segment again, and forgets what is damaged. Tells whether there was one. */
   boolean scrub(int piece) {
-    List<Segment> all = Stream.concat(Stream.of(current), full.stream()).toList();
+    List<Segment> all = segments();
     if (piece >= all.size()) {
       return false;
     }

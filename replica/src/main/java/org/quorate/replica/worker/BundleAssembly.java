@@ -1,15 +1,20 @@
 package org.quorate.replica.worker;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.CopyMerger;
 import org.quorate.consensus.Digest;
 import org.quorate.replica.worker.EntrySources.Source;
 import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.Tile;
 
@@ -75,6 +80,41 @@ final class BundleAssembly {
     if (fresh && isComplete() && EntryBundle.encodedBytes(held) == bytes.length) {
       intact = bytes;
     }
+  }
+
+  /**
+   * Takes what can be mended from copies of the whole bundle. Damage to a length hides the rest of
+   * its own copy, but each right entry shows where the next begins in all of them.
+   */
+  void offerDamagedBundles(List<byte[]> files) {
+    int offset = 0;
+    for (long position = bundle() * Tile.WIDTH; position < to(); position++) {
+      int start = offset;
+      List<ByteBuffer> copies =
+          files.stream()
+              .filter(file -> file.length > start)
+              .map(file -> ByteBuffer.wrap(file).position(start).slice())
+              .toList();
+      byte[] entry = position < from ? null : entries[(int) (position - from)];
+      if (entry == null) {
+        entry = mend(copies, log.tree().leaf(position)).orElse(null);
+      }
+      if (entry == null) {
+        return;
+      }
+      offer(position, entry);
+      offset += Short.BYTES + entry.length;
+    }
+  }
+
+  private static Optional<byte[]> mend(List<ByteBuffer> copies, Hash leaf) {
+    UnaryOperator<byte[]> entryIn =
+        framed -> Arrays.copyOfRange(framed, Short.BYTES, framed.length);
+    return CopyMerger.ofFramed(
+            copies,
+            frame -> Short.BYTES + frame.getChar(0),
+            framed -> Merkle.leaf(entryIn.apply(framed)).equals(leaf))
+        .map(entryIn);
   }
 
   /** Takes everything from a full bundle that is known to be right. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.quorate.base.Checksum;
+import org.quorate.base.FolderDisk;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.SignedHead;
@@ -47,14 +48,14 @@ final class BundleFiles {
     return Files.exists(path(bundle));
   }
 
-  /** The file's bytes, unchecked; none if it is absent or unreadable. */
+  /** The file's bytes, unchecked; none if it is absent. */
   byte[] read(long bundle) {
     return read(path(bundle), EntryBundle.MAX_BYTES);
   }
 
   private static byte[] read(Path file, int maxBytes) {
     try {
-      return Files.size(file) <= maxBytes ? Files.readAllBytes(file) : new byte[0];
+      return Files.size(file) <= maxBytes ? FolderDisk.readWhatIsLeft(file) : new byte[0];
     } catch (IOException absent) {
       return new byte[0];
     }

@@ -51,6 +51,9 @@ final class Bundler {
   /** Those of them that other replicas have been asked for, or are about to be. */
   private final Set<Long> late = ConcurrentHashMap.newKeySet();
 
+  /** Those of them that a search of every replica has failed to complete. */
+  private final Set<Long> unfound = ConcurrentHashMap.newKeySet();
+
   private volatile long examined;
   private long sizeAtLastTail;
   private long tailAt = System.nanoTime();
@@ -81,7 +84,8 @@ final class Bundler {
     long full = size / Tile.WIDTH;
     for (long bundle = examined; bundle < full; bundle++) {
       if (finder.owns(bundle) && !files.has(bundle)) {
-        wanted.put(bundle, full - bundle > RECENT_BUNDLES ? now : now + WAIT_NANOS);
+        boolean expected = full - bundle <= RECENT_BUNDLES && missingBatches == 0;
+        wanted.put(bundle, expected ? now + WAIT_NANOS : now);
       }
     }
     examined = full;
@@ -92,7 +96,7 @@ final class Bundler {
       sizeAtLastTail = size;
       tailAt = System.nanoTime() + WAIT_NANOS;
     }
-    if (!caughtUp && target <= size && settledBelow() >= target - target % Tile.WIDTH) {
+    if (!caughtUp && target <= size && settledBelow() >= Math.min(target, full * Tile.WIDTH)) {
       caughtUp = missingInTail(target).isEmpty();
     }
   }
@@ -150,6 +154,9 @@ final class Bundler {
       finder.damaged().remove(bundle);
       wanted.remove(bundle);
       late.remove(bundle);
+      unfound.remove(bundle);
+    } else if (askOthers) {
+      unfound.add(bundle);
     }
   }
 
@@ -157,10 +164,17 @@ final class Bundler {
     Collection<Source> missing = missingInTail(to);
     if (!missing.isEmpty()) {
       Map<Digest, Batch> found = finder.fetcher().fetch(missing, window.patience());
-      store.put(
-          missing.stream().map(one -> found.get(one.digest())).filter(Objects::nonNull).toList());
+      store.put(among(missing, found));
+      missing = missingInTail(to);
+    }
+    if (!missing.isEmpty()) {
+      store.put(among(missing, finder.fetcher().mend(missing, window.patience())));
     }
     missingBatches = missingInTail(to).size();
+  }
+
+  private static List<Batch> among(Collection<Source> wanted, Map<Digest, Batch> found) {
+    return wanted.stream().map(one -> found.get(one.digest())).filter(Objects::nonNull).toList();
   }
 
   /** The batches of this worker's lanes, up to a position in the last bundle, that it lacks. */
@@ -181,10 +195,15 @@ final class Bundler {
     return late.size() + missingBatches;
   }
 
-  /** Not ready from a start until all that was missing is stored, nor with a large gap later. */
+  /**
+   * Not ready from a start until all that was missing is stored, nor with a large gap later, nor
+   * while any ballot is nowhere to be found.
+   */
   Health health() {
-    if (finder.damaged().stream().anyMatch(late::contains)) {
-      return Health.damaged("stored ballots are damaged, and no peer has sent them yet");
+    if (finder.damaged().stream().anyMatch(late::contains)
+        || !unfound.isEmpty()
+        || missingBatches > 0) {
+      return Health.damaged("stored ballots are damaged or missing, and no peer has sent them yet");
     }
     return caughtUp && late.size() <= TOLERATED
         ? Health.READY

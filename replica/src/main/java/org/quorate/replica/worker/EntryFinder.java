@@ -126,7 +126,21 @@ final class EntryFinder {
     if (!bundlesFirst) {
       askOtherOwners(found, patience);
     }
+    if (!found.isComplete() && isFull(found.bundle())) {
+      mendBundle(found, patience);
+    }
+    if (!found.isComplete()) {
+      offer(found, fetcher.mend(found.missingBatches(), patience));
+    }
     return found;
+  }
+
+  private void mendBundle(BundleAssembly found, Duration patience) {
+    long first = found.bundle() * Tile.WIDTH;
+    List<Endpoint> owners =
+        IntStream.rangeClosed(1, peers.count()).mapToObj(one -> owner(one, found)).toList();
+    Request whole = Request.get(PeerProtocol.ENTRIES + first + "/" + (first + Tile.WIDTH));
+    found.offerDamagedBundles(fetcher.askAll(owners, whole, patience));
   }
 
   private static void offer(BundleAssembly found, Map<Digest, Batch> batches) {

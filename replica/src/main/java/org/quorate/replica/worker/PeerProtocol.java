@@ -24,6 +24,9 @@ public final class PeerProtocol {
   /** Worker to worker: a list of digests; the answer lists those batches that it holds. */
   public static final String FETCH = "/peer/1/fetch";
 
+  /** Worker to worker: a list of digests; the answer is their {@link BatchRemains}, in order. */
+  static final String REMAINS = "/peer/1/remains";
+
   /** Worker to worker, followed by {@code from/to}: those entries of a stored bundle, unchecked. */
   static final String ENTRIES = "/peer/1/entries/";
 

@@ -3,8 +3,10 @@ package org.quorate.replica.worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import org.quorate.net.Endpoint;
@@ -28,6 +30,8 @@ final class SegmentRetirer {
   /** For each full segment, how far the replica must have settled for a look at it to pay. */
   private final Map<String, Long> dueAt = new HashMap<>();
 
+  private final Set<String> damaged = new HashSet<>();
+
   SegmentRetirer(
       PeerPorts peers, int worker, LogIndex log, BatchStore store, LongSupplier settled) {
     this.peers = peers;
@@ -42,6 +46,12 @@ final class SegmentRetirer {
     long size = log.tree().size();
     List<BatchStore.Segment> full = store.fullSegments();
     full.forEach(segment -> dueAt.putIfAbsent(segment.name(), size - size % Tile.WIDTH));
+    for (BatchStore.Segment segment : full) {
+      // Its remains may be all that is left of any entry that the log has by now.
+      if (segment.log().isDamaged() && damaged.add(segment.name())) {
+        dueAt.put(segment.name(), size);
+      }
+    }
     if (dueAt.values().stream().allMatch(due -> due > settledHere.getAsLong())) {
       return;
     }

@@ -193,6 +193,7 @@ final class WorkerStore implements Closeable {
   void routePeers(Routes routes) {
     routes
         .post(PeerProtocol.FETCH, this::heldBatches)
+        .post(PeerProtocol.REMAINS, this::remainsOfBatches)
         .get(PeerProtocol.ENTRIES, this::heldEntries)
         .get(
             PeerProtocol.SETTLED,
@@ -200,14 +201,13 @@ final class WorkerStore implements Closeable {
   }
 
   private CompletableFuture<Response> heldBatches(Request request) {
-    List<byte[]> digests =
-        PeerProtocol.split(ByteBuffer.wrap(request.body()), PeerProtocol.MAX_FETCH);
+    List<Digest> digests = digestsIn(request);
     return forPeers.run(
         () -> {
           List<byte[]> held = new ArrayList<>();
           int bytes = 0;
           for (int i = 0; i < digests.size() && bytes < MAX_FETCH_BYTES; i++) {
-            byte[] batch = batches.get(Digest.of(digests.get(i)));
+            byte[] batch = batches.get(digests.get(i));
             if (batch != null) {
               held.add(batch);
               bytes += batch.length;
@@ -215,6 +215,17 @@ final class WorkerStore implements Closeable {
           }
           return Response.ok(PeerProtocol.join(held));
         });
+  }
+
+  private CompletableFuture<Response> remainsOfBatches(Request request) {
+    List<Digest> digests = digestsIn(request);
+    return forPeers.run(() -> Response.ok(PeerProtocol.join(batches.remains(digests))));
+  }
+
+  private static List<Digest> digestsIn(Request request) {
+    return PeerProtocol.split(ByteBuffer.wrap(request.body()), PeerProtocol.MAX_FETCH).stream()
+        .map(Digest::of)
+        .toList();
   }
 
   /** Reads {@code from/to} at the end of a path. */

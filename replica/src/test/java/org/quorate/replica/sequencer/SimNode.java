@@ -108,7 +108,7 @@ final class SimNode {
             JOURNAL_BYTES);
     try {
       core = new SequencerCore(setup, disk);
-      stretches = new StretchExchange(replica, world.members, core.stretches());
+      stretches = new StretchExchange(replica, world.members, core.stretches(), core.mender());
     } catch (SimDisk.Failure e) {
       failed();
       return;

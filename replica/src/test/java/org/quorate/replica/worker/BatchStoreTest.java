@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,8 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Checksum;
 import org.quorate.consensus.Digest;
 
 class BatchStoreTest {
@@ -66,6 +70,25 @@ class BatchStoreTest {
     try (BatchStore store = new BatchStore(folder)) {
       store.indexEarlierRuns();
       assertArrayEquals(batches.get(7).encode(), store.get(undecided));
+    }
+  }
+
+  @Test
+  void aConversionThatIsTriedAgainCopiesNoBatchTwice() throws IOException {
+    Batch batch = batch(0);
+    byte[] record = new ByteWriter().raw(batch.digest().bytes()).raw(batch.encode()).bytes();
+    ByteBuffer old = ByteBuffer.allocate(12 + record.length).put("QBT1".getBytes(US_ASCII));
+    old.putInt(batch.encode().length).putInt(Checksum.of(record)).put(record);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      // As a start that ended before it could delete the old file.
+      Files.write(folder.resolve("batches-000001"), old.array());
+      try (BatchStore store = new BatchStore(folder)) {
+        store.indexEarlierRuns();
+        assertArrayEquals(batch.encode(), store.get(batch.digest()));
+      }
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      assertEquals(1, files.mapToLong(file -> file.toFile().length()).sum() / record.length);
     }
   }
 
