@@ -17,6 +17,7 @@ import org.quorate.lab.drill.report.Timeline.Span;
  * answer than the run's best rate serves in a second. The rates leave out time with no quorum and
  * time after the close, and are null if no 5 s with a backlog remain.
  *
+ * @param bestPerS the most receipts a second that the run kept up, which stands for its capacity
  * @param largest the most who waited at once
  * @param lowestReceiptsPerS in any 5 s with a backlog throughout
  * @param lowestAtS when those 5 s began
@@ -26,6 +27,7 @@ import org.quorate.lab.drill.report.Timeline.Span;
  * @param shareInOrder of them, those answered within twice their wait in strict order plus 5 s
  */
 public record Backlog(
+    double bestPerS,
     int largest,
     @Nullable Double lowestReceiptsPerS,
     @Nullable Integer lowestAtS,
@@ -67,6 +69,7 @@ public record Backlog(
             .filter(i -> !line.get(i).isLost() && line.get(i).waitMs() <= 2L * strict[i] + SLACK_MS)
             .count();
     return new Backlog(
+        Reports.round(bestPerS),
         IntStream.of(waiting).max().orElse(0),
         lowest.map(Map.Entry::getValue).orElse(null),
         lowest.map(Map.Entry::getKey).orElse(null),

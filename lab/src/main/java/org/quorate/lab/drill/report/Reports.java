@@ -38,6 +38,9 @@ public final class Reports {
   /** The peak rate is the best mean over this many seconds, which smooths out chance. */
   private static final int PEAK_WINDOW_S = 5;
 
+  /** A shorter time would take for capacity the burst of receipts that follows a stall. */
+  private static final int CAPACITY_WINDOW_S = 20;
+
   private Reports() {}
 
   public static Report make(
@@ -80,12 +83,13 @@ public final class Reports {
         record.excluded().stream().sorted().toList(),
         outcomes(seen.history()),
         round(receipts * 1000.0 / Math.max(1, lastMs)),
-        round(peakRate(seconds)),
+        round(bestRate(seconds, PEAK_WINDOW_S)),
         waits(voters, timeline),
         seen.faults().stream().map(fault -> effect(fault, voters)).toList(),
         FaultWindow.of(seen.faults(), voters, closeS),
         timeline.outages().stream().map(span -> outage(span, voters)).toList(),
-        Backlog.of(voters, seconds, peakRate(seconds), timeline.outages(), closeS),
+        Backlog.of(
+            voters, seconds, bestRate(seconds, CAPACITY_WINDOW_S), timeline.outages(), closeS),
         AfterClose.of(seen.history(), seen.closeOrderedMs(), record.memberAt()),
         connections(clientCounters),
         together(servers, receipts, warmed),
@@ -220,8 +224,8 @@ public final class Reports {
     return seconds;
   }
 
-  private static double peakRate(List<Second> seconds) {
-    int window = Math.min(PEAK_WINDOW_S, seconds.size());
+  private static double bestRate(List<Second> seconds, int overS) {
+    int window = Math.min(overS, seconds.size());
     double peak = 0;
     for (int s = 0; window > 0 && s + window <= seconds.size(); s++) {
       int sum = seconds.subList(s, s + window).stream().mapToInt(Second::receipts).sum();

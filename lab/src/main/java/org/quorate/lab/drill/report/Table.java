@@ -98,6 +98,7 @@ record Table(List<String> headings, List<List<String>> rows) {
     List<List<String>> rows = new ArrayList<>();
     Backlog backlog = report.backlog();
     rows.add(row("most waiting at once", "%d", backlog.largest()));
+    rows.add(row("receipts/s in the best 20 s", "%.0f", backlog.bestPerS()));
     if (backlog.lowestAtS() != null) {
       rows.add(row("receipts/s in a backlog, mean", "%.0f", backlog.meanReceiptsPerS()));
       rows.add(
@@ -107,7 +108,7 @@ record Table(List<String> headings, List<List<String>> rows) {
               backlog.lowestReceiptsPerS()));
     }
     rows.add(row("p99 to any answer", "%d ms", backlog.p99Ms()));
-    rows.add(row("  in strict order at the peak rate", "%d ms", backlog.strictP99Ms()));
+    rows.add(row("  in strict order at that best rate", "%d ms", backlog.strictP99Ms()));
     rows.add(
         row("answered within twice strict order plus 5 s", "%.2f%%", 100 * backlog.shareInOrder()));
     AfterClose close = report.afterClose();

@@ -72,20 +72,21 @@ class ReportsTest {
     assertEquals(30, windows.getLast().rest().count());
   }
 
-  /** 200 cast at once. Ten a second are served, but none from 5 s to 8 s, and one sleeps. */
+  /** 400 cast at once. Ten a second are served, but none from 5 s to 8 s, and one sleeps. */
   @Test
   void aBacklogIsMeasuredByItsWorstSecondsAndAgainstStrictOrder() {
     List<AttemptRecord> history =
-        IntStream.range(0, 200)
-            .mapToObj(i -> receipt(i, 0, i == 0 ? 30_000 : i * 100 + (i < 50 ? 50 : 3050)))
+        IntStream.range(0, 400)
+            .mapToObj(i -> receipt(i, 0, i == 0 ? 50_000 : i * 100 + (i < 50 ? 50 : 3050)))
             .toList();
     Backlog backlog = report(WORKLOAD.withFaults(List.of(), null), history).backlog();
-    assertEquals(200, backlog.largest());
+    assertEquals(10, backlog.bestPerS());
+    assertEquals(400, backlog.largest());
     assertEquals(4.0, backlog.lowestReceiptsPerS());
     assertEquals(3, backlog.lowestAtS());
-    assertEquals(22_850, backlog.p99Ms());
-    assertEquals(19_800, backlog.strictP99Ms());
-    assertEquals(0.995, backlog.shareInOrder());
+    assertEquals(42_650, backlog.p99Ms());
+    assertEquals(39_600, backlog.strictP99Ms());
+    assertEquals(0.9975, backlog.shareInOrder());
   }
 
   @Test
