@@ -5,8 +5,8 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * How many connections of one kind may be open. On a public port, a peer's stops counting once its
- * key is proven.
+ * How many connections of one kind may be open. At a port these are the strangers whose handshakes
+ * have been paid for. New sockets, which wait for that, have what room is left and a little more.
  */
 final class ConnectionLimit {
   /** An idle connection's heap is a small part of this, so that they cannot fill it. */
@@ -17,13 +17,17 @@ final class ConnectionLimit {
           ? unix.getMaxFileDescriptorCount()
           : 10_000;
 
-  /** Shared by the process's public ports. It leaves a fifth of the files for all else. */
+  /**
+   * Shared by the process's public ports. With new sockets, it leaves an eighth of the files for
+   * all else.
+   */
   static final ConnectionLimit PUBLIC =
       new ConnectionLimit(
           Math.min(FILES * 4 / 5, Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH));
 
   private final long most;
   private final AtomicInteger open = new AtomicInteger();
+  private final AtomicInteger fresh = new AtomicInteger();
 
   ConnectionLimit(long most) {
     this.most = most;
@@ -39,9 +43,9 @@ final class ConnectionLimit {
     return new ConnectionLimit(FILES * 9 / 10);
   }
 
-  /** It allows a few past the limit, since each of those closes an older one on its own loop. */
+  /** For a client's connection. */
   boolean tryOpen() {
-    if (open.incrementAndGet() <= most + most / 20 + 16) {
+    if (open.incrementAndGet() <= most) {
       return true;
     }
     closed();
@@ -50,6 +54,18 @@ final class ConnectionLimit {
 
   void closed() {
     open.decrementAndGet();
+  }
+
+  void countOpen(int change) {
+    if (change != 0) {
+      open.addAndGet(change);
+    }
+  }
+
+  void countNew(int change) {
+    if (change != 0) {
+      fresh.addAndGet(change);
+    }
   }
 
   int open() {
@@ -64,7 +80,22 @@ final class ConnectionLimit {
     return open.get() * 10L >= most * 9;
   }
 
-  double fill() {
-    return (double) open.get() / most;
+  /** From here idle connections are closed. The rest is for the ports and loops that have none. */
+  boolean isNearlyFull() {
+    return open.get() * 20L >= most * 19;
+  }
+
+  /** From here each new socket closes an older new one. */
+  boolean hasTooManyNew() {
+    return excess() > most / 16 + 16;
+  }
+
+  /** False only while the loops are behind with that. */
+  boolean mayAccept() {
+    return excess() < most / 12 + 64;
+  }
+
+  private long excess() {
+    return (long) open.get() + fresh.get() - most;
   }
 }

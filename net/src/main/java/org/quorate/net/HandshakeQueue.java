@@ -1,125 +1,129 @@
 package org.quorate.net;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.Promise;
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
 /**
- * Decides when one event loop pays for a stranger's TLS handshake. Those who are in come first: the
- * loop does a few handshakes and then serves its open connections, so a node that is cold or short
- * of CPU lets in only as many as it can serve. The others wait, at the cost of a socket each.
+ * Decides when one event loop pays for a TLS handshake. Handshakes get a share of the CPU, and the
+ * others wait at the cost of a socket each. The newest goes first, since she has not given up yet.
+ * So a burst is served whole, and in a lasting storm those who get in have not waited.
  */
 final class HandshakeQueue {
-  /** Handshakes between two looks at the open connections. */
-  private static final int PER_TURN = 8;
+  private static final double SHARE = 0.5;
+  private static final double CROWDED_SHARE = 0.25;
 
-  /** While the node says that it is crowded, one handshake starts this often. */
-  private static final Duration CROWDED_PAUSE = Duration.ofMillis(2);
+  /** The kernel counts a process's CPU time in steps of this length. */
+  private static final Duration PERIOD = Duration.ofMillis(10);
 
-  /** Once the first has waited this long, the newest goes first: she has not given up yet. */
-  private static final Duration LONG_QUEUE = Duration.ofMillis(200);
-
-  /** Nobody waits longer. She is refused, and no handshake has been paid for. */
-  private static final Duration LONGEST = Duration.ofSeconds(3);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final OperatingSystemMXBean PROCESS =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   static final LongAdder STARTED = new LongAdder();
   static final LongAdder SHED = new LongAdder();
 
-  private record Waiting(long since, Channel channel, Promise<Boolean> admitted) {}
-
   private final EventLoop loop;
+  private final int loops;
   private final BooleanSupplier crowded;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private int startedThisTurn;
-  private boolean scheduled;
+  private final long longest;
+  private final CpuShare cpu = new CpuShare();
+  private final EpollTcpInfo info = new EpollTcpInfo();
 
-  HandshakeQueue(EventLoop loop, BooleanSupplier crowded) {
+  /** When each hello came, oldest first. */
+  private final LinkedHashMap<Greeting, Long> waiting = new LinkedHashMap<>();
+
+  private boolean starting;
+  private boolean earning;
+
+  /** The port has that many loops. A hello that has waited for the longest time is closed. */
+  HandshakeQueue(EventLoop loop, int loops, BooleanSupplier crowded, Duration longest) {
     this.loop = loop;
+    this.loops = loops;
     this.crowded = crowded;
+    this.longest = longest.toNanos();
   }
 
-  /** Completes with true when the handshake may start, or with false if it never may. */
-  Future<Boolean> enter(Channel channel) {
-    if (!channel.isActive()) {
-      // Netty offers a refused hello once more as its connection closes.
-      return loop.newSucceededFuture(false);
+  static long threadCpu() {
+    return THREADS.getCurrentThreadCpuTime();
+  }
+
+  void enter(Greeting greeting) {
+    long waited = waitedInKernel(greeting.channel);
+    if (waited > longest) {
+      greeting.shed();
+      return;
     }
-    if (waiting.isEmpty() && startedThisTurn < PER_TURN && !crowded.getAsBoolean()) {
-      startedThisTurn++;
-      STARTED.increment();
-      return loop.newSucceededFuture(true);
+    waiting.put(greeting, System.nanoTime() - waited);
+    if (cpu.isLeft() && !starting) {
+      starting = EventLoops.run(loop, this::start);
     }
-    long waited = waitedInKernel(channel);
-    if (waited > LONGEST.toNanos()) {
-      SHED.increment();
-      return loop.newSucceededFuture(false);
-    }
-    Promise<Boolean> admitted = loop.newPromise();
-    channel.config().setAutoRead(false);
-    waiting.addLast(new Waiting(System.nanoTime() - waited, channel, admitted));
-    schedule();
-    return admitted;
+  }
+
+  /** Its connection has closed. */
+  void forget(Greeting greeting) {
+    waiting.remove(greeting);
   }
 
   /**
    * A process that was paused finds thousands of hellos, whose senders have long gone elsewhere.
    */
-  private static long waitedInKernel(Channel channel) {
-    return channel instanceof EpollSocketChannel socket
-        ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
-        : 0;
+  private long waitedInKernel(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return 0;
+    }
+    return TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo(info).lastDataRecv());
   }
 
-  /** A timer, even of no time, runs only after the loop has looked at its sockets. */
-  private void schedule() {
-    if (!scheduled && !waiting.isEmpty()) {
-      scheduled = true;
-      EventLoops.after(loop, crowded.getAsBoolean() ? CROWDED_PAUSE : Duration.ZERO, this::turn);
+  private void start() {
+    starting = false;
+    while (cpu.isLeft() && !waiting.isEmpty()) {
+      long before = threadCpu();
+      waiting.pollLastEntry().getKey().shakeHands();
+      spentSince(before);
     }
   }
 
-  private void turn() {
-    scheduled = false;
-    startedThisTurn = 0;
+  /** Charges a handshake's work, which began at that reading of {@link #threadCpu}. */
+  void spentSince(long before) {
+    cpu.spend(threadCpu() - before);
+    if (cpu.isLow() && !earning) {
+      earning = true;
+      beginPeriod(System.nanoTime(), PROCESS.getProcessCpuTime());
+    }
+  }
+
+  /** Periods run only while the credit is low, so that a quiet server sets few timers. */
+  private void beginPeriod(long began, long usedBefore) {
+    EventLoops.after(loop, PERIOD, () -> endPeriod(began, usedBefore));
+  }
+
+  private void endPeriod(long began, long usedBefore) {
     long now = System.nanoTime();
-    while (firstHasWaited(LONGEST, now)) {
-      refuse(waiting.removeFirst());
+    long used = PROCESS.getProcessCpuTime();
+    cpu.earn(
+        crowded.getAsBoolean() ? CROWDED_SHARE : SHARE,
+        now - began,
+        now - began - PERIOD.toNanos(),
+        (used - usedBefore) / loops);
+    for (Map.Entry<Greeting, Long> oldest;
+        (oldest = waiting.firstEntry()) != null && now - oldest.getValue() > longest; ) {
+      waiting.pollFirstEntry().getKey().shed();
     }
-    int allowed = crowded.getAsBoolean() ? 1 : PER_TURN;
-    while (startedThisTurn < allowed && !waiting.isEmpty()) {
-      Waiting next = firstHasWaited(LONG_QUEUE, now) ? waiting.removeLast() : waiting.removeFirst();
-      if (next.channel().isActive()) {
-        startedThisTurn++;
-        STARTED.increment();
-        next.channel().config().setAutoRead(true);
-        next.admitted().setSuccess(true);
-      } else {
-        refuse(next);
-      }
+    earning = cpu.isLow() || !waiting.isEmpty();
+    if (earning) {
+      beginPeriod(now, used);
     }
-    schedule();
-  }
-
-  private boolean firstHasWaited(Duration time, long now) {
-    return !waiting.isEmpty() && now - waiting.getFirst().since() > time.toNanos();
-  }
-
-  private static void refuse(Waiting one) {
-    SHED.increment();
-    one.admitted().setSuccess(false);
-  }
-
-  void close() {
-    while (!waiting.isEmpty()) {
-      refuse(waiting.removeFirst());
-    }
+    start();
   }
 }

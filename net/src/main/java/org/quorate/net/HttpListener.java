@@ -15,43 +15,62 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A bound port. It deals its connections out to all its event loops in turn. */
+/**
+ * A bound port. It empties the kernel's queue at each turn, and deals the connections out to its
+ * event loops. Those of known peers go on to the peer loops.
+ */
 final class HttpListener implements Listener {
   private static final int BACKLOG = 8192;
-  private static final int ACCEPTS_PER_TURN = 128;
   private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
-  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
+  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(5);
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
   private final ServerChannel socket = EventLoops.newServerSocket();
   private final ConnectionLimit limit;
   private final ServerKeys keys;
   private final List<PortLoop> loops;
+  private final List<PortLoop> peerLoops;
   private final AtomicBoolean closed = new AtomicBoolean();
   private int port;
 
   private HttpListener(
-      List<EventLoop> threads, ListenOptions options, Handler handler, ConnectionLimit limit) {
+      List<EventLoop> threads,
+      List<EventLoop> peerThreads,
+      ListenOptions options,
+      Handler handler,
+      ConnectionLimit limit) {
     this.limit = limit;
     keys = new ServerKeys(options);
     Exchanges exchanges = new Exchanges(options, handler);
-    loops = threads.stream().map(loop -> new PortLoop(loop, exchanges, keys, limit)).toList();
+    loops = serving(threads, exchanges);
+    peerLoops = peerThreads.equals(threads) ? loops : serving(peerThreads, exchanges);
+  }
+
+  private List<PortLoop> serving(List<EventLoop> threads, Exchanges exchanges) {
+    return threads.stream()
+        .map(loop -> new PortLoop(loop, threads.size(), exchanges, keys, limit))
+        .toList();
   }
 
   static HttpListener bind(
-      List<EventLoop> threads, ListenOptions options, Handler handler, ConnectionLimit limit) {
+      List<EventLoop> threads,
+      List<EventLoop> peerThreads,
+      ListenOptions options,
+      Handler handler,
+      ConnectionLimit limit) {
     InetSocketAddress local = local(options);
-    HttpListener listener = new HttpListener(threads, options, handler, limit);
+    HttpListener listener = new HttpListener(threads, peerThreads, options, handler, limit);
     ServerChannel socket = listener.socket;
     socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
     socket
         .config()
         .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG));
     socket.pipeline().addLast(listener.new Acceptor());
     threads.getFirst().register(socket).syncUninterruptibly();
     Throwable failure = socket.bind(local).awaitUninterruptibly().cause();
@@ -95,16 +114,31 @@ final class HttpListener implements Listener {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       Channel channel = (Channel) accepted;
-      if (!limit.tryOpen()) {
-        HandshakeQueue.SHED.increment();
+      limit.countNew(1);
+      next++;
+      PortLoop taker = loops.get(Math.floorMod(next, loops.size()));
+      PortLoop forPeers =
+          peerLoops.equals(loops) ? taker : peerLoops.get(Math.floorMod(next, peerLoops.size()));
+      if (!EventLoops.run(taker.loop, () -> taker.adopt(channel, forPeers))) {
+        limit.countNew(-1);
         context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
-        return;
       }
-      next = (next + 1) % loops.size();
-      PortLoop taker = loops.get(next);
-      if (!EventLoops.run(taker.loop, () -> taker.adopt(channel))) {
-        limit.closed();
-        context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
+      // It closes none itself, since it cannot tell a peer before its hello.
+      if (!limit.mayAccept()) {
+        pause();
+      }
+    }
+
+    private void pause() {
+      socket.config().setAutoRead(false);
+      EventLoops.after(socket.eventLoop(), ACCEPT_PAUSE, this::resume);
+    }
+
+    private void resume() {
+      if (limit.mayAccept()) {
+        socket.config().setAutoRead(true);
+      } else if (!closed.get()) {
+        pause();
       }
     }
 
@@ -115,8 +149,7 @@ final class HttpListener implements Listener {
         warned = true;
         LOG.warn("cannot accept a connection on port {}: {}", port, cause.getMessage());
       }
-      socket.config().setAutoRead(false);
-      EventLoops.after(socket.eventLoop(), ACCEPT_PAUSE, () -> socket.config().setAutoRead(true));
+      pause();
     }
   }
 
@@ -131,8 +164,9 @@ final class HttpListener implements Listener {
       return;
     }
     EventLoops.await(socket.close());
-    AtomicInteger left = new AtomicInteger(loops.size());
-    for (PortLoop each : loops) {
+    List<PortLoop> all = Stream.concat(loops.stream(), peerLoops.stream()).distinct().toList();
+    AtomicInteger left = new AtomicInteger(all.size());
+    for (PortLoop each : all) {
       Runnable close =
           () -> {
             each.close();

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The real network: HTTP/2 over pinned TLS, with one connection per event loop and server. */
 public final class HttpNetwork implements Network {
-  /** Cores for each thread that talks to peers: their messages are few and large. */
-  private static final int CORES_PER_PEER_LOOP = 4;
+  /** Cores for each thread that talks to peers: it must keep up when every core is busy. */
+  private static final int CORES_PER_PEER_LOOP = 2;
 
   private final EventLoops loops;
   private final @Nullable EventLoops publicLoops;
@@ -35,7 +35,8 @@ public final class HttpNetwork implements Network {
 
   /**
    * For a node, which proves its key to every server. Its public ports get a thread for each core.
-   * Its peer ports and its own requests have other threads, so that a crowd cannot hold them up.
+   * Its peers, at any port, and its own requests have other threads, so that a crowd cannot hold
+   * them up.
    */
   public static HttpNetwork node(TlsIdentity identity, int cores) {
     Dialer dialer = new Dialer(identity, InetAddress::getAllByName);
@@ -63,7 +64,7 @@ public final class HttpNetwork implements Network {
 
   Listener listen(ListenOptions options, Handler handler, ConnectionLimit limit) {
     EventLoops serving = options.peers() == null && publicLoops != null ? publicLoops : loops;
-    Listener listener = HttpListener.bind(serving.all(), options, handler, limit);
+    Listener listener = HttpListener.bind(serving.all(), loops.all(), options, handler, limit);
     listeners.add(listener);
     return listener;
   }

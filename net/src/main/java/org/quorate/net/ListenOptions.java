@@ -58,7 +58,10 @@ public record ListenOptions(
         local);
   }
 
-  /** On a public port, callers who prove these keys keep their connections, whatever the load. */
+  /**
+   * On a public port, callers who prove these keys keep their connections whatever the load, and
+   * are served by the threads for peers.
+   */
   public ListenOptions withKnownPeers(Set<Pin> pins) {
     return new ListenOptions(
         address,
@@ -71,7 +74,10 @@ public record ListenOptions(
         local);
   }
 
-  /** While this is true, strangers' handshakes wait. It is asked often, on event loops. */
+  /**
+   * While this is true, strangers' handshakes get a quarter of the CPU in place of half. It is
+   * asked often, on event loops.
+   */
   public ListenOptions withCrowding(BooleanSupplier busy) {
     return new ListenOptions(
         address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy, local);

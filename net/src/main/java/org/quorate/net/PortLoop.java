@@ -4,27 +4,39 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 
 /** The connections of one port that one event loop serves. Confined to that loop. */
 final class PortLoop {
-  /** Sooner than routers forget a connection, so that none is lost without a word. */
-  static final Duration IDLE = Duration.ofSeconds(20);
+  /** Long enough to read a ballot paper, and sooner than routers forget a connection. */
+  private static final Duration IDLE = Duration.ofMinutes(3);
 
-  /** The wait falls to this as the connections near their limit. Sessions do not depend on them. */
-  private static final Duration LEAST_IDLE = Duration.ofMillis(500);
+  /** A stranger's handshake waits no longer for its turn. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private static final Duration SWEEP_EVERY = Duration.ofMillis(250);
 
   /** A sweep that is this late shows a pause of the process. */
   private static final Duration STALL = Duration.ofSeconds(1);
 
-  /** How many of the least recently used connections are searched for an idle one to close. */
-  private static final int SEARCHED = 32;
+  /** Where a connection is in its life, which decides what may close it to make room. */
+  enum Stage {
+    /** No handshake has been paid for. */
+    NEW,
+    /** It has asked as a node does, and has not proved its key yet. */
+    NEW_NODE,
+    /** A stranger's, with its handshake or a request under way. */
+    BUSY,
+    IDLE,
+    PEER,
+    /** Closed, or on its way to another loop. */
+    GONE
+  }
 
   final EventLoop loop;
   final Exchanges exchanges;
@@ -33,79 +45,120 @@ final class PortLoop {
   private final HandshakeQueue ofStrangers;
   private final HandshakeQueue ofNodes;
 
-  /** Least recently used first. */
-  private final LinkedHashSet<ServerConnection> strangers = new LinkedHashSet<>();
+  /** Those at each stage, in the order in which they came to it. */
+  private final Map<Stage, SequencedSet<ServerConnection>> stages = new EnumMap<>(Stage.class);
 
-  private final Set<ServerConnection> peers = new HashSet<>();
+  private int count;
   private boolean sweeping;
   private long sweepDue;
   private long resumedAt = System.nanoTime() - STALL.toNanos();
   private boolean closed;
 
-  PortLoop(EventLoop loop, Exchanges exchanges, ServerKeys keys, ConnectionLimit limit) {
+  /** It is one of that many loops. */
+  PortLoop(EventLoop loop, int loops, Exchanges exchanges, ServerKeys keys, ConnectionLimit limit) {
     this.loop = loop;
     this.exchanges = exchanges;
     this.keys = keys;
     this.limit = limit;
-    ofStrangers = new HandshakeQueue(loop, exchanges.options.crowded());
-    ofNodes = new HandshakeQueue(loop, () -> false);
+    ofStrangers = new HandshakeQueue(loop, loops, exchanges.options.crowded(), LONGEST_WAIT);
+    ofNodes = new HandshakeQueue(loop, loops, () -> false, ServerConnection.LONGEST_SILENCE);
+    for (Stage stage : Stage.values()) {
+      stages.put(stage, new LinkedHashSet<>());
+    }
   }
 
-  /** Takes a new socket that the limit has counted. */
-  void adopt(Channel channel) {
+  private SequencedSet<ServerConnection> at(Stage stage) {
+    return Objects.requireNonNull(stages.get(stage));
+  }
+
+  /** Takes a socket that the limit counts as new. A known peer's goes on to {@code forPeers}. */
+  void adopt(Channel channel, PortLoop forPeers) {
     if (!loop.register(channel).isSuccess() || closed) {
-      limit.closed();
+      limit.countNew(-1);
       var _ = channel.close();
       return;
     }
-    if (limit.fill() > 1 && !strangers.isEmpty()) {
-      strangers.stream()
-          .limit(SEARCHED)
-          .filter(connection -> connection.open == 0)
-          .findFirst()
-          .orElse(strangers.getFirst())
-          .close();
+    if (limit.hasTooManyNew()) {
+      // Anyone can ask as a node does, but real nodes are few.
+      closeOldest(at(Stage.NEW_NODE).size() > at(Stage.NEW).size() ? Stage.NEW_NODE : Stage.NEW);
     }
-    ServerConnection connection = new ServerConnection(this, channel);
-    strangers.add(connection);
-    channel.closeFuture().addListener(_ -> forget(connection));
-    sweepLater();
+    move(new ServerConnection(this, forPeers, channel), Stage.NEW);
+    limit.countNew(-1);
+  }
+
+  /** Takes a peer's connection from another loop. */
+  void adoptPeer(ServerConnection connection) {
+    move(connection, Stage.PEER);
+    if (closed) {
+      connection.close();
+    }
   }
 
   /** Nodes have a queue of their own, so that a crowd of members does not keep them apart. */
-  HandshakeQueue handshakes(@Nullable String serverName) {
-    return Tls.PEER_NAME.equals(serverName) ? ofNodes : ofStrangers;
+  HandshakeQueue handshakes(ServerConnection connection, boolean node) {
+    if (node) {
+      move(connection, Stage.NEW_NODE);
+    }
+    return node ? ofNodes : ofStrangers;
   }
 
-  void used(ServerConnection connection) {
-    if (strangers.contains(connection)) {
-      strangers.addLast(connection);
+  /** Gives a stranger a place, an idle one's if need be. False if there is none. */
+  boolean admit(ServerConnection connection) {
+    if (limit.isNearlyFull()) {
+      closeOldest(Stage.IDLE);
+    }
+    if (limit.open() >= limit.most()) {
+      return false;
+    }
+    move(connection, Stage.BUSY);
+    return true;
+  }
+
+  private void closeOldest(Stage stage) {
+    if (!at(stage).isEmpty()) {
+      ServerConnection oldest = at(stage).getFirst();
+      move(oldest, Stage.GONE);
+      oldest.close();
     }
   }
 
-  void isPeer(ServerConnection connection) {
-    if (strangers.remove(connection)) {
-      limit.closed();
-      peers.add(connection);
+  void move(ServerConnection connection, Stage to) {
+    Stage from = connection.stage;
+    if (from == to) {
+      return;
     }
+    connection.stage = to;
+    if (from != Stage.GONE) {
+      at(from).remove(connection);
+      count--;
+    }
+    if (to != Stage.GONE) {
+      at(to).add(connection);
+      count++;
+      sweepLater();
+    }
+    limit.countNew(oneIfNew(to) - oneIfNew(from));
+    limit.countOpen(oneIfStranger(to) - oneIfStranger(from));
   }
 
-  private void forget(ServerConnection connection) {
-    connection.account.forget();
-    peers.remove(connection);
-    if (strangers.remove(connection)) {
-      limit.closed();
-    }
+  private static int oneIfNew(Stage stage) {
+    return stage == Stage.NEW || stage == Stage.NEW_NODE ? 1 : 0;
   }
 
-  private List<ServerConnection> all() {
-    List<ServerConnection> all = new ArrayList<>(strangers);
-    all.addAll(peers);
+  private static int oneIfStranger(Stage stage) {
+    return stage == Stage.BUSY || stage == Stage.IDLE ? 1 : 0;
+  }
+
+  private List<ServerConnection> allAt(Stage... some) {
+    List<ServerConnection> all = new ArrayList<>();
+    for (Stage stage : some) {
+      all.addAll(at(stage));
+    }
     return all;
   }
 
   private void sweepLater() {
-    if (!sweeping && !(strangers.isEmpty() && peers.isEmpty())) {
+    if (!sweeping && count > 0) {
       sweeping = true;
       sweepDue = System.nanoTime() + SWEEP_EVERY.toNanos();
       EventLoops.after(loop, SWEEP_EVERY, this::sweep);
@@ -121,25 +174,24 @@ final class PortLoop {
     return now - resumedAt < SWEEP_EVERY.toNanos();
   }
 
+  /** Of the idle ones, who are most, it looks at the oldest only. */
   private void sweep() {
     var _ = hasJustResumed();
     sweeping = false;
     sweepLater();
     long now = System.nanoTime();
-    long idle = idleNanos(limit.fill());
-    all().forEach(connection -> connection.sweep(now, idle));
-  }
-
-  /** All of {@link #IDLE} until half the limit is used, and the least from nine tenths. */
-  static long idleNanos(double fill) {
-    long nanos = (long) (IDLE.toNanos() * (0.9 - fill) / 0.4);
-    return Math.clamp(nanos, LEAST_IDLE.toNanos(), IDLE.toNanos());
+    allAt(Stage.NEW, Stage.NEW_NODE, Stage.BUSY, Stage.PEER).forEach(each -> each.sweep(now));
+    SequencedSet<ServerConnection> idle = at(Stage.IDLE);
+    while (!idle.isEmpty() && limit.isNearlyFull()) {
+      closeOldest(Stage.IDLE);
+    }
+    while (!idle.isEmpty() && idle.getFirst().silence(now) > IDLE.toNanos()) {
+      idle.getFirst().dismiss();
+    }
   }
 
   void close() {
     closed = true;
-    ofStrangers.close();
-    ofNodes.close();
-    all().forEach(ServerConnection::close);
+    allAt(Stage.values()).forEach(ServerConnection::close);
   }
 }

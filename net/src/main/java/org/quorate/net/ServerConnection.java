@@ -3,17 +3,20 @@ package org.quorate.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.concurrent.Future;
+import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.quorate.net.PortLoop.Stage;
 
 /** One accepted connection, from its TLS hello to its close. Confined to its event loop. */
 final class ServerConnection {
@@ -28,9 +31,6 @@ final class ServerConnection {
 
   /** After it is told to leave, a client has this long to read that and close. */
   private static final Duration LEAVING = Duration.ofSeconds(1);
-
-  /** Chromium's hello is under 2 KiB, with its ML-KEM key. */
-  private static final int MAX_HELLO_BYTES = 16 << 10;
 
   private static final AtomicLong IDS = new AtomicLong();
 
@@ -49,7 +49,12 @@ final class ServerConnection {
 
   final Channel channel;
   final Connections.Account account;
-  private final PortLoop port;
+  private final PortLoop forPeers;
+  private PortLoop port;
+
+  /** Only its loop changes this. */
+  Stage stage = Stage.GONE;
+
   private Caller caller = Caller.NONE;
   private @Nullable Protocol protocol;
   private boolean peer;
@@ -69,11 +74,18 @@ final class ServerConnection {
   int arriving;
   private int streaming;
 
-  ServerConnection(PortLoop port, Channel channel) {
+  ServerConnection(PortLoop port, PortLoop forPeers, Channel channel) {
+    this.forPeers = forPeers;
     this.port = port;
     this.channel = channel;
     account = port.exchanges.connections.open(channel);
-    channel.pipeline().addLast(new Hello(), new Established());
+    channel.pipeline().addLast(new Greeting(port, this), new Established());
+    channel.closeFuture().addListener(_ -> closed());
+  }
+
+  private void closed() {
+    account.forget();
+    port.move(this, Stage.GONE);
   }
 
   Exchanges exchanges() {
@@ -124,9 +136,13 @@ final class ServerConnection {
   void touch() {
     used = true;
     activeAt = System.nanoTime();
-    if (!peer) {
-      port.used(this);
+    if (stage == Stage.BUSY || stage == Stage.IDLE) {
+      port.move(this, open == 0 && !leaving ? Stage.IDLE : Stage.BUSY);
     }
+  }
+
+  long silence(long now) {
+    return now - activeAt;
   }
 
   void streaming(int change) {
@@ -153,15 +169,16 @@ final class ServerConnection {
     flushing = false;
     if (last != null && open == (last.isClosed() ? 0 : 1) && !leaving && protocol != null) {
       leaving = true;
+      touch();
       protocol.goAwayAfterAnswer();
     }
     last = null;
     channel.flush();
   }
 
-  /** Applies the time limits. A stranger with nothing under way may stay for {@code idleNanos}. */
-  void sweep(long now, long idleNanos) {
-    long silent = now - activeAt;
+  /** Applies the time limits. */
+  void sweep(long now) {
+    long silent = silence(now);
     if (arriving > 0 && protocol != null) {
       protocol.forEachExchange(exchange -> exchange.expire(now));
     }
@@ -171,11 +188,14 @@ final class ServerConnection {
             || silent > LONGEST_SILENCE.toNanos()
             || (streaming > 0 && now - wroteAt > WRITE_TIMEOUT.toNanos())) {
       close();
-    } else if (!leaving && !peer && used && open == 0 && silent > idleNanos && protocol != null) {
-      leaving = true;
-      activeAt = now;
-      protocol.goAway();
     }
+  }
+
+  /** Tells an idle client to leave, and gives it a moment to read that. */
+  void dismiss() {
+    leaving = true;
+    touch();
+    Objects.requireNonNull(protocol).goAway();
   }
 
   void close() {
@@ -186,42 +206,78 @@ final class ServerConnection {
     EventLoops.cut(channel);
   }
 
-  /** Reads the client's hello, and waits for its turn before any cryptography is done. */
-  private final class Hello extends AbstractSniHandler<Boolean> {
-    Hello() {
-      super(MAX_HELLO_BYTES, 0);
-    }
+  /** Starts HTTP once TLS is up, and ends the connection at any failure that comes this far. */
+  private final class Established extends ChannelInboundHandlerAdapter {
+    /** What a peer sends while its connection changes loops. */
+    private @Nullable List<Object> early;
 
     @Override
-    protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String name) {
-      return port.handshakes(name).enter(channel);
-    }
-
-    @Override
-    protected void onLookupComplete(
-        ChannelHandlerContext context, @Nullable String name, Future<Boolean> admitted) {
-      if (Boolean.TRUE.equals(admitted.getNow()) && channel.isActive()) {
-        SslHandler tls = port.keys.forName(name).newHandler(context.alloc());
-        tls.setHandshakeTimeoutMillis(0);
-        context.pipeline().replace(this, null, tls);
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+        throws SSLException {
+      if (!(event instanceof SslHandshakeCompletionEvent done && done.isSuccess())
+          || stage == Stage.GONE) {
+        return;
+      }
+      identify(context.pipeline().get(SslHandler.class).engine());
+      if (peer) {
+        moveToPeers(context);
+      } else if (stage == Stage.BUSY || port.admit(ServerConnection.this)) {
+        startHttp(context);
       } else {
         EventLoops.cut(channel);
       }
     }
-  }
 
-  /** Starts HTTP once TLS is up, and ends the connection at any failure that comes this far. */
-  private final class Established extends ChannelInboundHandlerAdapter {
+    private void startHttp(ChannelHandlerContext context) {
+      String agreed = context.pipeline().get(SslHandler.class).applicationProtocol();
+      protocol =
+          ApplicationProtocolNames.HTTP_2.equals(agreed)
+              ? Http2Server.install(context, ServerConnection.this)
+              : Http1Server.install(context, ServerConnection.this);
+    }
+
+    private void moveToPeers(ChannelHandlerContext context) {
+      if (forPeers.equals(port)) {
+        port.move(ServerConnection.this, Stage.PEER);
+        startHttp(context);
+        return;
+      }
+      List<Object> read = new ArrayList<>();
+      early = read;
+      port.move(ServerConnection.this, Stage.GONE);
+      // Netty lets go of a channel in a later task, so never in the middle of this read.
+      channel
+          .deregister()
+          .addListener(
+              _ ->
+                  EventLoops.run(
+                      port.loop,
+                      () ->
+                          forPeers.loop.register(channel).addListener(_ -> arrive(context, read))));
+    }
+
+    private void arrive(ChannelHandlerContext context, List<Object> read) {
+      early = null;
+      if (channel.isActive()) {
+        port = forPeers;
+        port.adoptPeer(ServerConnection.this);
+      }
+      if (!channel.isActive()) {
+        read.forEach(ReferenceCountUtil::release);
+        return;
+      }
+      startHttp(context);
+      ChannelHandlerContext tls = context.pipeline().context(SslHandler.class);
+      read.forEach(tls::fireChannelRead);
+      tls.fireChannelReadComplete();
+    }
+
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event)
-        throws SSLException {
-      if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
-        SslHandler tls = context.pipeline().get(SslHandler.class);
-        identify(tls.engine());
-        protocol =
-            ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol())
-                ? Http2Server.install(context, ServerConnection.this)
-                : Http1Server.install(context, ServerConnection.this);
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      if (early != null) {
+        early.add(bytes);
+      } else {
+        ReferenceCountUtil.release(bytes);
       }
     }
 
@@ -241,7 +297,6 @@ final class ServerConnection {
     if (pin != null && (options.peers() != null || options.knownPeers().contains(pin))) {
       peer = true;
       used = true;
-      port.isPeer(this);
     }
   }
 }

@@ -88,9 +88,7 @@ class ConnectionLifeTest {
   }
 
   @Test
-  void anIdleConnectionIsToldToLeaveAndSoonerWhenThereAreMany() throws Exception {
-    assertEquals(PortLoop.IDLE.toNanos(), PortLoop.idleNanos(0.4));
-    assertTrue(PortLoop.idleNanos(0.8) < PortLoop.IDLE.toNanos() / 3);
+  void anIdleConnectionIsToldToLeaveWhenThereIsNoRoom() throws Exception {
     try (RawHttp2 idle = new RawHttp2(at(server.listen(open, WHO, new ConnectionLimit(1))))) {
       idle.post(1, true);
       assertTrue(idle.readUntil(RawHttp2.HEADERS));
@@ -120,25 +118,6 @@ class ConnectionLifeTest {
           crossing.complete(client.send(to, GET, PATIENT));
         });
     assertEquals("2", crossing.join().join().text());
-  }
-
-  @Test
-  void whileANodeIsCrowdedHandshakesArePacedAndPeersGoFirst() {
-    AtomicInteger served = new AtomicInteger();
-    Endpoint to =
-        at(
-            server.listen(
-                open.withCrowding(() -> true),
-                _ -> Response.text(200, "" + served.incrementAndGet()).now()));
-    long start = System.nanoTime();
-    var crowd =
-        Stream.generate(() -> client.withOwnConnections().send(to, GET, PATIENT))
-            .limit(300)
-            .toList();
-    assertEquals(200, peer.send(to, GET, PATIENT).join().status());
-    crowd.forEach(call -> call.exceptionally(_ -> null).join());
-    assertTrue(served.get() > 1);
-    assertTrue(served.get() <= 2 + (System.nanoTime() - start) / 2_000_000, served + " served");
   }
 
   /** With one thread and no key, a network's timers and its port share a loop. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 class CrowdLimitTest {
   @Test
   void aCrowdAtItsLimitIsToldSoAndAClosedConnectionMakesRoom() throws Exception {
-    ConnectionLimit limit = new ConnectionLimit(0);
+    ConnectionLimit limit = new ConnectionLimit(16);
     int full = 0;
     while (limit.tryOpen()) {
       full++;

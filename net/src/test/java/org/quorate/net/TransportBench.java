@@ -5,9 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,25 +37,12 @@ final class TransportBench {
       serve();
       return;
     }
-    List<String> command =
-        new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(
-        List.of(
-            "-cp", System.getProperty("java.class.path"), TransportBench.class.getName(), "serve"));
-    Process server =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    try {
-      Endpoint to =
-          new Endpoint(server.inputReader().readLine(), new Pin(server.inputReader().readLine()));
-      new TransportBench(server.toHandle(), to).run();
-    } finally {
-      server.destroy();
+    try (BenchServer server = BenchServer.start(TransportBench.class)) {
+      new TransportBench(server.process().toHandle(), server.to()).run();
     }
   }
 
   private static void serve() {
-    TlsIdentity identity = TlsIdentity.generate();
     Routes routes =
         new Routes()
             .post("/echo", request -> Response.ok(request.body()).now())
@@ -70,10 +55,7 @@ final class TransportBench {
                           "" + ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
                       .now();
                 });
-    Listener listener =
-        HttpNetwork.node(identity, 1)
-            .listen(ListenOptions.open("127.0.0.1:0", identity, 1000), routes);
-    System.out.println("127.0.0.1:" + listener.port() + "\n" + identity.pin().hex());
+    BenchServer.serve(routes, false);
   }
 
   private void run() throws IOException {

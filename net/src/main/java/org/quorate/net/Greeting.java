@@ -1,0 +1,114 @@
+package org.quorate.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.AbstractSniHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a client's TLS hello, and waits for its turn before any cryptography is done. */
+final class Greeting extends AbstractSniHandler<Boolean> {
+  /** Chromium's hello is under 2 KiB, with its ML-KEM key. */
+  private static final int MAX_HELLO_BYTES = 16 << 10;
+
+  final Channel channel;
+  private final ServerConnection connection;
+  private final PortLoop port;
+  private final Promise<Boolean> admitted;
+  private @Nullable HandshakeQueue queue;
+  private boolean node;
+  private int received;
+
+  Greeting(PortLoop port, ServerConnection connection) {
+    super(MAX_HELLO_BYTES, 0);
+    this.port = port;
+    this.connection = connection;
+    channel = connection.channel;
+    admitted = port.loop.newPromise();
+  }
+
+  /** It reads on while it waits, so that it sees a client leave. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    received += ((ByteBuf) bytes).readableBytes();
+    super.channelRead(context, bytes);
+    if (received > 2 * MAX_HELLO_BYTES) {
+      EventLoops.cut(channel);
+    }
+  }
+
+  @Override
+  protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String name) {
+    // Netty offers a refused hello once more as its connection closes.
+    if (queue == null && channel.isActive()) {
+      node = Tls.PEER_NAME.equals(name);
+      queue = port.handshakes(connection, node);
+      queue.enter(this);
+    } else {
+      admitted.trySuccess(false);
+    }
+    return admitted;
+  }
+
+  /** Its turn has come. The server's half of the handshake is done before this returns. */
+  void shakeHands() {
+    if (channel.isActive() && (node || port.admit(connection))) {
+      HandshakeQueue.STARTED.increment();
+      admitted.trySuccess(true);
+    } else {
+      shed();
+    }
+  }
+
+  void shed() {
+    if (admitted.trySuccess(false)) {
+      HandshakeQueue.SHED.increment();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    if (queue != null) {
+      queue.forget(this);
+      shed();
+    }
+    super.channelInactive(context);
+  }
+
+  @Override
+  protected void onLookupComplete(
+      ChannelHandlerContext context, @Nullable String name, Future<Boolean> outcome) {
+    if (queue != null && Boolean.TRUE.equals(outcome.getNow())) {
+      SslHandler tls = port.keys.forName(name).newHandler(context.alloc());
+      tls.setHandshakeTimeoutMillis(0);
+      context.pipeline().addFirst(new Meter(queue, tls)).replace(this, null, tls);
+    } else {
+      EventLoops.cut(channel);
+    }
+  }
+
+  /** Charges the rest of the handshake, which is most of it if the client needs a second hello. */
+  private static final class Meter extends ChannelInboundHandlerAdapter {
+    private final HandshakeQueue queue;
+    private final SslHandler tls;
+
+    Meter(HandshakeQueue queue, SslHandler tls) {
+      this.queue = queue;
+      this.tls = tls;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      long before = HandshakeQueue.threadCpu();
+      context.fireChannelRead(bytes);
+      queue.spentSince(before);
+      if (tls.handshakeFuture().isSuccess()) {
+        context.pipeline().remove(this);
+      }
+    }
+  }
+}
