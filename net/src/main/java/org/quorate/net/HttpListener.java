@@ -57,6 +57,7 @@ final class HttpListener implements Listener {
   }
 
   static HttpListener bind(
+      EventLoop accepting,
       List<EventLoop> threads,
       List<EventLoop> peerThreads,
       ListenOptions options,
@@ -72,7 +73,7 @@ final class HttpListener implements Listener {
         .setRecvByteBufAllocator(
             new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG));
     socket.pipeline().addLast(listener.new Acceptor());
-    threads.getFirst().register(socket).syncUninterruptibly();
+    accepting.register(socket).syncUninterruptibly();
     Throwable failure = socket.bind(local).awaitUninterruptibly().cause();
     if (failure != null) {
       listener.close();

@@ -15,6 +15,10 @@ public final class HttpNetwork implements Network {
 
   private final EventLoops loops;
   private final @Nullable EventLoops publicLoops;
+
+  /** So that a busy loop does not leave the kernel's queue to fill. It starts when first used. */
+  private final EventLoops accepting = new EventLoops("net-accept", 1);
+
   private final Dialer dialer;
   private final ClientScope shared;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -64,7 +68,9 @@ public final class HttpNetwork implements Network {
 
   Listener listen(ListenOptions options, Handler handler, ConnectionLimit limit) {
     EventLoops serving = options.peers() == null && publicLoops != null ? publicLoops : loops;
-    Listener listener = HttpListener.bind(serving.all(), loops.all(), options, handler, limit);
+    Listener listener =
+        HttpListener.bind(
+            accepting.all().getFirst(), serving.all(), loops.all(), options, handler, limit);
     listeners.add(listener);
     return listener;
   }
@@ -93,6 +99,7 @@ public final class HttpNetwork implements Network {
     closed = true;
     listeners.forEach(Listener::close);
     shared.close();
+    EventLoops.await(accepting.shutDown());
     if (publicLoops != null) {
       EventLoops.await(publicLoops.shutDown());
     }

@@ -105,24 +105,29 @@ final class MemberBench {
                   / 1000,
               ManagementFactory.getPlatformMXBean(ThreadMXBean.class)
                   .getTotalThreadAllocatedBytes(),
-              threads
-                  .mapToLong(thread -> field(thread.resolve("status"), "voluntary_ctxt", 1))
-                  .sum(),
+              threads.mapToLong(MemberBench::wakeUps).sum(),
               field(Path.of("/proc/net/dev"), "lo:", 2));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static long field(Path file, String start, int column) {
-    try (Stream<String> lines = Files.lines(file)) {
-      return lines
-          .map(String::strip)
-          .filter(line -> line.startsWith(start))
-          .mapToLong(line -> Long.parseLong(line.split("\\s+", -1)[column]))
-          .sum();
+  private static long wakeUps(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).startsWith("net-")
+          ? field(thread.resolve("status"), "voluntary_ctxt", 1)
+          : 0;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // One of the compiler's threads has ended.
+      return 0;
     }
+  }
+
+  private static long field(Path file, String start, int column) throws IOException {
+    return Files.readAllLines(file).stream()
+        .map(String::strip)
+        .filter(line -> line.startsWith(start))
+        .mapToLong(line -> Long.parseLong(line.split("\\s+", -1)[column]))
+        .sum();
   }
 }
