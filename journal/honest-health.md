@@ -17,6 +17,17 @@ fork looked like one that was starting, and `status` took any node with the righ
 | The wrong election folder | Believe any peer that names another | One liar would make every node unready. It takes f + 1. |
 | A bad certificate | Refuse to start | Only for a key that does not fit. A replica that restarts the day after its certificate expired is still needed for the quorum. |
 | A halted counter | Stop the process | Auditors need its evidence. It refuses POSTs and goes on answering GETs, and servers in other processes ask it every second. |
+| `HEAD` and `OPTIONS` | Leave them to the general rules | They gave 404 and the preflight's 204, whatever the state, and load balancers use both. |
+| Servers that are off | Need all of an authority's servers | It said that casting was impossible while members were casting. One is enough. |
 
 `status` exits with 1 for a halt, a wrong folder or a bad certificate even while enough nodes are up, since none of them mends by itself. One lying
 node can therefore make it fail, and is named in the table.
+
+## Busy is not down
+
+An overloaded server accepts connections and closes most of them before the handshake, so `status` would have shown the busiest evening as an outage.
+It now asks again for 3 s, and then says `busy`. Counting a busy node as up was the first plan. But a TCP proxy treats a caller in just the same way when
+its node is dead, and `status` would have exited with 0 for a dead cluster. So a busy node counts for neither side: if too few others answer, the message
+names both causes. The other authorities' links are not shed, so their lists of who is silent settle it for a server.
+
+The advice to extend follows the middle authority's wait. The longest would let one liar call for an extension, and the shortest would let one hide the need.

@@ -41,7 +41,7 @@ use_first_jdk() {
 }
 
 find_jdk() {
-  use_first_jdk "${JAVA_HOME:-}" ||
+  use_first_jdk "${JAVA_HOME:-}" "$home/runtime" ||
     use_first_jdk "$(jdk_on_path)" ||
     use_first_jdk /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
       /Library/Java/JavaVirtualMachines/*/Contents/Home \

@@ -1,16 +1,26 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.audit.ElectionFiles;
 import org.quorate.audit.Monitor;
+import org.quorate.audit.PageWatch;
+import org.quorate.audit.PageWatch.Verdict;
+import org.quorate.base.Fatal;
+import org.quorate.base.RepeatedTask;
 import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.site.Site;
+import org.quorate.client.site.Translation;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
@@ -21,18 +31,23 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "monitor",
-    description = "Compare the heads of all replicas and authorities, and keep evidence of forks.",
+    description = {
+      "Compare the heads of all replicas and authorities, and keep evidence of forks.",
+      "With --page, also check that the hosted voting page is the release's own."
+    },
     footer = {
       "",
       "With --once it exits 0 if it found no conflict, 3 if it wrote evidence,",
-      "and 1 if no replica showed a certified head.",
+      "and 1 if no replica showed a certified head or the page could not be fetched.",
       "",
       "Examples:",
       "  quorate monitor election/ --out evidence/",
+      "  quorate monitor election/ --page https://vote.example.org/",
       "  quorate monitor election/ --once --head record/checkpoint"
     })
 final class MonitorCommand implements Callable<Integer> {
   private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration MEAN_PAGE_PAUSE = Duration.ofSeconds(30);
   private static final int FOUND_EVIDENCE = 3;
 
   @Parameters(
@@ -55,28 +70,69 @@ final class MonitorCommand implements Callable<Integer> {
       description = "A checkpoint that someone else was shown, to compare too. May be repeated.")
   private List<Path> heads = new ArrayList<>();
 
+  @Option(
+      names = "--page",
+      paramLabel = "URL",
+      description = "The voting page's address. Add the options that `quorate site` was given.")
+  private @Nullable URI page;
+
+  @Option(names = "--texts", paramLabel = "FILE", description = "As for `quorate site`.")
+  private List<Path> texts = new ArrayList<>();
+
   @Option(names = "--once", description = "Ask every node once, then exit.")
   private boolean once;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (page != null && place.contains("://") && id.get().isEmpty()) {
+      throw new IllegalArgumentException(
+          "add --id. Without it, the host that is being checked could choose the election.");
+    }
     Manifest manifest;
     try (PublicRecord record = PublicRecord.at(place)) {
       manifest = ElectionFiles.manifest(record, id.get());
     }
     Consumer<String> log = System.out::println;
     try (Network network = Directory.of(HttpNetwork.client(1), manifest);
-        Monitor monitor = new Monitor(manifest, network, out, log)) {
+        Monitor monitor = new Monitor(manifest, network, out, log);
+        PageWatch pages =
+            page == null
+                ? null
+                : new PageWatch(page, siteFiles(manifest), out.resolve("page"), log)) {
       for (Path head : heads) {
         monitor.offer(head);
       }
-      while (true) {
+      if (once) {
+        Verdict seen = pages == null ? Verdict.SAME : pages.round();
         boolean hasHead = monitor.round();
-        if (once) {
-          return !monitor.evidence().isEmpty() ? FOUND_EVIDENCE : hasHead ? 0 : 1;
+        return !monitor.evidence().isEmpty() || seen == Verdict.DIFFERENT
+            ? FOUND_EVIDENCE
+            : hasHead && seen == Verdict.SAME ? 0 : 1;
+      }
+      // On a thread of its own, so that a slow host cannot hold up the watch for forks.
+      try (RepeatedTask _ =
+          pages == null
+              ? null
+              : new RepeatedTask("page", Duration.ZERO, () -> checkAndRest(pages), Fatal::stop)) {
+        while (true) {
+          monitor.round();
+          Thread.sleep(PAUSE);
         }
-        Thread.sleep(PAUSE);
       }
     }
+  }
+
+  private Map<String, byte[]> siteFiles(Manifest manifest) throws IOException {
+    List<Translation> translations = new ArrayList<>();
+    for (Path file : texts) {
+      translations.add(Translation.read(file));
+    }
+    return Site.direct(manifest, translations).files();
+  }
+
+  /** The rest is random, so that the host cannot know the monitor by its rhythm. */
+  private static void checkAndRest(PageWatch pages) throws IOException, InterruptedException {
+    pages.round();
+    Thread.sleep(new SecureRandom().nextLong(2 * MEAN_PAGE_PAUSE.toMillis()));
   }
 }

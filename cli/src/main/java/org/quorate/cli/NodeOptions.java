@@ -8,7 +8,9 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.LocalAddresses;
+import org.quorate.net.NativeCode;
 import org.quorate.net.Network;
+import org.quorate.net.OperatorPort;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.TlsIdentity;
 import picocli.CommandLine.ArgGroup;
@@ -48,6 +50,12 @@ final class NodeOptions {
       })
   private List<String> listen = new ArrayList<>();
 
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Serve /metrics only here, in plain HTTP, with /health. Keep it private.")
+  private @Nullable String metrics;
+
   @ArgGroup(exclusive = false)
   private @Nullable Certificate certificate;
 
@@ -82,9 +90,11 @@ final class NodeOptions {
     }
     CountDownLatch stop = new CountDownLatch(1);
     CountDownLatch stopped = new CountDownLatch(1);
-    try (LocalAddresses network = new LocalAddresses(HttpNetwork.node(identity, threads), listen);
+    NativeCode.warnIfMissing();
+    LocalAddresses sockets = new LocalAddresses(HttpNetwork.node(identity, threads), listen);
+    try (Network network = metrics == null ? sockets : new OperatorPort(sockets, metrics);
         AutoCloseable node = starter.start(network)) {
-      network.requireAllUsed();
+      sockets.requireAllUsed();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(stop, stopped)));
       stop.await();
     } finally {

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,7 +24,16 @@ public final class Metrics {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
+  private final List<Supplier<Health>> healths = new CopyOnWriteArrayList<>();
+
   public Metrics() {
+    for (Health.State state : Health.State.values()) {
+      Gauge.builder("quorate.state", () -> state() == state ? 1 : 0)
+          .description("1 for the state that /health gives")
+          .tag("state", state.label())
+          .strongReference(true)
+          .register(registry);
+    }
     new JvmMemoryMetrics().bindTo(registry);
     FunctionCounter.builder("process.cpu.seconds", this, _ -> cpuSeconds())
         .description("CPU time used by this process")
@@ -39,6 +50,15 @@ public final class Metrics {
     FunctionCounter.builder("quorate.connections.shed", HandshakeQueue.SHED, LongAdder::sum)
         .description("Connections that ended while they waited for a handshake")
         .register(registry);
+  }
+
+  /** Ports that share these metrics show the worst of their states. */
+  void include(Supplier<Health> health) {
+    healths.add(health);
+  }
+
+  private Health.State state() {
+    return healths.stream().map(Supplier::get).reduce(Health.READY, Health::and).state();
   }
 
   private static double peakResidentBytes() {

@@ -13,6 +13,8 @@ public final class Routes implements Handler {
   /** Load balancers ask it by GET, HEAD or OPTIONS, and each gives the same status. */
   public static final String HEALTH = "/health";
 
+  static final String METRICS = "/metrics";
+
   private final Map<String, Handler> exact = new HashMap<>();
   private final Map<String, Handler> below = new LinkedHashMap<>();
 
@@ -26,7 +28,8 @@ public final class Routes implements Handler {
 
   /** Adds /metrics, and /health, which names the election in a header. */
   public Routes observed(Metrics metrics, String election, Supplier<Health> health) {
-    get("/metrics", _ -> Response.text(200, metrics.scrape()).now());
+    metrics.include(health);
+    get(METRICS, _ -> Response.text(200, metrics.scrape()).now());
     Handler state = _ -> health.get().response().withHeader(ELECTION_HEADER, election).now();
     return get(HEALTH, state).add("OPTIONS " + HEALTH, state);
   }

@@ -1,0 +1,87 @@
+# Alerts for Quorate's nodes. docs/operators.md says what to do about each state.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateDown
+        expr: up{job="quorate"} == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: It does not answer. Restart it."
+
+      - alert: QuorateNotReady
+        expr: quorate_state{state=~"starting|joining|cut_off"} == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: It is {{ $labels.state }}. Its /health says why."
+
+      - alert: QuorateNeedsRepair
+        expr: quorate_state{state=~"bad_certificate|damaged|wrong_election|halted"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: It is {{ $labels.state }}. Its /health says why."
+
+      - alert: QuorateBoardStalled
+        expr: quorate_receipts_awaited > 0 and changes(quorate_log_size[30s]) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Ballots wait, and the log does not grow. Run quorate status."
+
+      - alert: QuorateReceiptsSlow
+        expr: histogram_quantile(0.99, rate(quorate_receipt_wait_seconds_bucket[2m])) > 1
+        for: 3m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: One receipt in a hundred takes over a second. Look for slow peers or disks."
+
+      - alert: QuorateBatchesMissing
+        expr: quorate_batches_missing > 0
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: It lacks ballots that no peer sends."
+
+      - alert: QuorateInvalidBallots
+        expr: rate(quorate_entries_invalid_total[2m]) > 10
+        for: 2m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: It is getting a flood of bad ballots."
+
+      - alert: QuorateCounterBehind
+        expr: quorate_counter_lag > 50000
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: Its counter is behind, which will delay the result. Add a shard."
+
+      - alert: QuorateAuthoritiesSilent
+        expr: quorate_booth_silent > 0
+        for: 2m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: It finds {{ $value }} other authorities silent. Run quorate status."
+
+      - alert: QuorateCertificateExpires
+        expr: quorate_certificate_expiry_seconds - time() < 7 * 86400
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: Its certificate expires within a week. Replace the files."
+
+      - alert: QuorateConnectionsNearLimit
+        expr: quorate_connections_open / quorate_connections_limit > 0.8
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: It is short of sockets. Raise its limit on open files, or add a process."
+
+      - alert: QuorateSheddingConnections
+        expr: rate(quorate_connections_shed_total[1m]) > 1
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: More members come than it can greet. Add a process."
