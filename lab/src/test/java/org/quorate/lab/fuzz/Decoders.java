@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.client.reading.AddressBook;
 import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.LookUps;
 import org.quorate.client.reading.Proven;
 import org.quorate.client.site.Translation;
 import org.quorate.consensus.Block;
@@ -425,6 +426,7 @@ final class Decoders {
         new Envelope(List.of(certificate), messages, List.of(new HeadVote(4, noise(139), true)))
             .encode(),
         Envelope::decode);
+    add("look-ups", LookUps.encode(List.of(7, 4_200_000)), LookUps::decode);
     add(
         "stretch-message",
         new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),

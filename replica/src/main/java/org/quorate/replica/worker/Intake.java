@@ -2,12 +2,15 @@ package org.quorate.replica.worker;
 
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.quorate.base.Batcher;
+import org.quorate.client.reading.BallotPoster;
+import org.quorate.client.reading.LookUps;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -134,6 +137,15 @@ final class Intake implements AutoCloseable {
         : hint(member);
   }
 
+  /** Which of the listed members have a ballot or a revocation here. It may be stale. */
+  CompletableFuture<Response> hints(Request request) {
+    List<Integer> decided =
+        LookUps.decode(request.body()).stream()
+            .filter(member -> log.hasEntryFor(replica.member(member)))
+            .toList();
+    return Response.ok(LookUps.encode(decided)).now();
+  }
+
   /** What this worker holds for a member. Its "not voted" may be stale. */
   CompletableFuture<Response> hint(int member) {
     return log.decidedAt(member) == LogIndex.UNDECIDED
@@ -204,7 +216,7 @@ final class Intake implements AutoCloseable {
     if (verdict.kind() == Verdict.Kind.EARLY) {
       boolean tryAgain = kind == Item.Kind.BALLOT || kind == Item.Kind.AMENDMENT;
       return (tryAgain
-              ? Response.busy(RETRY, verdict.cause())
+              ? Response.busy(RETRY, verdict.cause()).withHeader(BallotPoster.EARLY, "1")
               : Response.text(409, verdict.cause()))
           .now();
     }

@@ -147,6 +147,11 @@ final class LogIndex implements Closeable {
     return close;
   }
 
+  /** Whether the log holds her ballot or her revocation. */
+  boolean hasEntryFor(int member) {
+    return positions.get(member) > 0;
+  }
+
   /** The position of her ballot or revocation, else of the close, else {@link #UNDECIDED}. */
   long decidedAt(int member) {
     long closedAt = close; // read first: every ballot was indexed before it was set

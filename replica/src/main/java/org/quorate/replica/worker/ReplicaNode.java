@@ -8,8 +8,10 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
@@ -27,6 +29,7 @@ import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
 import org.quorate.net.Network;
+import org.quorate.net.Pin;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
 import org.quorate.protocol.Definition;
@@ -142,11 +145,17 @@ public final class ReplicaNode implements AutoCloseable {
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
       own(worker).routePeers(peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes()));
+      // Sealers keep their links, and a crowd of members cannot push them out.
+      Set<Pin> sealers =
+          replica.manifest().definition().authorities().stream()
+              .map(authority -> Pin.of(authority.pin()))
+              .collect(Collectors.toSet());
       int maxBody = Math.max(4096, replica.manifest().parameters().maxBallotBytes());
       own(
           network.listen(
               new ListenOptions(
-                  addresses.address(), config.keys().tls(), maxBody, null, config.certificate()),
+                      addresses.address(), config.keys().tls(), maxBody, null, config.certificate())
+                  .withKnownPeers(sealers),
               worker.publicRoutes(
                   both(
                       storage,

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.quorate.base.Futures;
 import org.quorate.client.reading.BoardClocks;
 import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.LookUps;
 import org.quorate.client.reading.ReplicaStatus;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Handler;
@@ -28,7 +29,7 @@ import org.quorate.replica.worker.Admission.Candidate;
 final class Worker implements Closeable {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final String MEMBERS = "/members/";
-  private static final String HINTS = "/hints/";
+  private static final String HINTS = LookUps.PATH + "/";
 
   private final Replica replica;
   private final int index;
@@ -167,6 +168,7 @@ final class Worker implements Closeable {
                             : deadline.passed(request).now()))
             .post("/openings", whenReady(request -> intake.post(Item.Kind.OPENING, request)))
             .get(MEMBERS, whenReady(request -> intake.member(member(MEMBERS, request))))
+            .post(LookUps.PATH, whenReady(intake::hints))
             .get(HINTS, whenReady(request -> intake.hint(member(HINTS, request))))
             .get("/close", whenReady(_ -> intake.closeEntry()))
             .get("/checkpoint", whenReady(_ -> record.checkpoint()))

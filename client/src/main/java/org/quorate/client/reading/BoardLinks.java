@@ -1,0 +1,224 @@
+package org.quorate.client.reading;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.net.Endpoint;
+
+/**
+ * A sealer's links to the board: one to each replica, however many workers that has. It says which
+ * link takes the next post. Times are in milliseconds, by a clock that never goes back. Not
+ * thread-safe.
+ *
+ * <p>Each link has a window of posts, which grows by one with each receipt. A refusal halves it,
+ * and blames nobody. A link that holds a post back while others serve theirs is benched: it sits
+ * out for a while, and must then serve one post alone. At most f links are benched, so no load can
+ * take the board away from a sealer.
+ */
+final class BoardLinks {
+  private static final int MAX_WINDOW = 256;
+
+  /** The rest after a refusal. */
+  private static final long REST_MS = 200;
+
+  /**
+   * A benched link sits out this many receipts, and twice as many after each further fault. So its
+   * trials are too few to move the 99th percentile, however busy or quiet the sealer is.
+   */
+  private static final long FIRST_BENCH = 256;
+
+  private static final int MAX_DOUBLINGS = 5;
+
+  /** Longer than the longest time on the bench, so a link that is still bad is not forgiven. */
+  private static final long FORGIVEN_AFTER = 2 * (FIRST_BENCH << MAX_DOUBLINGS);
+
+  /** The way to one replica. */
+  static final class Link {
+    private final int replica;
+    private int unanswered;
+    private int window = MAX_WINDOW;
+    private long restUntil = Long.MIN_VALUE;
+    private boolean benched;
+    private int faults;
+
+    /** Both are counts of the sealer's receipts. */
+    private long trialAt;
+
+    private long forgivenAt;
+
+    /** How many workers on from its usual one the link leads, and when it last moved on. */
+    private int moves;
+
+    private long movedAt = Long.MIN_VALUE;
+
+    private Link(int replica) {
+      this.replica = replica;
+    }
+
+    /** Whether a post on this link may well be lost. */
+    boolean isOnTrial() {
+      return window == 1;
+    }
+  }
+
+  private final List<Link> links;
+  private final IntFunction<List<Endpoint>> workers;
+  private final DutyRota rota;
+  private final double seat;
+  private long receipts;
+  private long nextForgivenAt;
+  private int posts;
+  private int lastResort;
+
+  /**
+   * Takes each replica's workers, which may grow in number.
+   *
+   * @param seat from 0 up to 1. Sealers with like seats post to the same workers
+   */
+  BoardLinks(int replicas, IntFunction<List<Endpoint>> workers, DutyRota rota, double seat) {
+    links = IntStream.rangeClosed(1, replicas).mapToObj(Link::new).toList();
+    this.workers = workers;
+    this.rota = rota;
+    this.seat = seat;
+  }
+
+  /** How many replicas may be faulty. */
+  int faults() {
+    return (links.size() - 1) / 3;
+  }
+
+  boolean anyHasRoom(long now) {
+    return links.stream().anyMatch(link -> hasRoom(link, now));
+  }
+
+  /** One of the first few links from the rota's turn on that have room, or null if none has. */
+  @Nullable Link next(Predicate<Link> allowed, long now) {
+    int onDuty = Math.ceilDiv(workersOnDuty(), cells());
+    long first = rota.turn() + (long) cell() * onDuty;
+    List<Link> open = new ArrayList<>();
+    for (int i = 0; i < links.size() && open.size() < onDuty; i++) {
+      Link link = links.get(Math.floorMod(first + i, links.size()));
+      if (hasRoom(link, now) && allowed.test(link)) {
+        open.add(link);
+      }
+    }
+    return open.isEmpty() ? null : open.get(Math.floorMod(posts++, open.size()));
+  }
+
+  /** As {@link #next}, or else each allowed link in turn, with or without room. */
+  @Nullable Link nextAtAll(Predicate<Link> allowed, long now) {
+    Link link = next(allowed, now);
+    for (int i = 0; link == null && i < links.size(); i++) {
+      lastResort = (lastResort + 1) % links.size();
+      link = allowed.test(links.get(lastResort)) ? links.get(lastResort) : null;
+    }
+    return link;
+  }
+
+  /** A worker for a question that no post depends on. */
+  Endpoint forLookUp(long now) {
+    Link link = next(one -> !one.isOnTrial(), now);
+    return worker(link != null ? link : links.get(Math.floorMod(rota.turn(), links.size())), 0);
+  }
+
+  private boolean hasRoom(Link link, long now) {
+    if (link.moves > 0 && receipts >= Math.max(link.forgivenAt, nextForgivenAt)) {
+      // Its usual worker is tried again with one post, and the other links wait their turn.
+      nextForgivenAt = receipts + FIRST_BENCH;
+      link.window = link.moves % workers.apply(link.replica).size() == 0 ? link.window : 1;
+      link.moves = 0;
+      link.faults = 0;
+    }
+    return now >= link.restUntil
+        && (!link.benched || receipts >= link.trialAt)
+        && link.unanswered < link.window;
+  }
+
+  private int workersOnDuty() {
+    return Math.max(1, rota.onDuty());
+  }
+
+  /** A cell is one worker of each replica. No more are used than the board's rate needs. */
+  private int cells() {
+    int most = 1;
+    for (Link link : links) {
+      most = Math.max(most, workers.apply(link.replica).size());
+    }
+    return Math.min(most, workersOnDuty());
+  }
+
+  private int cell() {
+    return (int) (seat * cells());
+  }
+
+  private Endpoint worker(Link link, int skip) {
+    List<Endpoint> all = workers.apply(link.replica);
+    return all.get((cell() + link.moves + skip) % all.size());
+  }
+
+  /**
+   * Takes a place in the link's window until {@link #release}, and says where to send.
+   *
+   * @param skip 0 for the link's own worker, or 1 for the next of that replica
+   */
+  Endpoint take(Link link, int skip) {
+    link.unanswered++;
+    return worker(link, skip);
+  }
+
+  void release(Link link) {
+    link.unanswered--;
+  }
+
+  /** A post that was sent at that time has its receipt, for this position. */
+  void served(Link link, long sentAt, long position) {
+    rota.receipt(position);
+    receipts++;
+    if (sentAt > link.movedAt) {
+      link.benched = false;
+      link.window = Math.min(MAX_WINDOW, link.window + 1);
+    }
+  }
+
+  /** The worker is there, and cannot take a post just now. */
+  void refused(Link link, long now) {
+    link.window = Math.clamp(link.unanswered / 2, 1, link.window);
+    link.restUntil = Math.max(link.restUntil, now + REST_MS);
+  }
+
+  /** The worker could not be reached, so the replica's next one is tried. */
+  void unreachable(Link link, long sentAt, long now) {
+    moveOn(link, sentAt, now);
+    refused(link, now);
+  }
+
+  /** The worker held a post back, or gave a false answer. */
+  void bench(Link link, long sentAt, long now) {
+    if (moveOn(link, sentAt, now)) {
+      link.benched = true;
+      link.window = 1;
+      link.trialAt = receipts + (FIRST_BENCH << Math.min(MAX_DOUBLINGS, link.faults++));
+      List<Link> benched = links.stream().filter(one -> one.benched).toList();
+      if (benched.size() > faults()) {
+        Link best = benched.stream().min(Comparator.comparingInt(one -> one.faults)).orElseThrow();
+        best.benched = false;
+        best.window = MAX_WINDOW;
+      }
+    }
+  }
+
+  /** Posts that were on their way together count once. */
+  private boolean moveOn(Link link, long sentAt, long now) {
+    if (sentAt <= link.movedAt) {
+      return false;
+    }
+    link.moves++;
+    link.movedAt = now;
+    link.forgivenAt = receipts + FORGIVEN_AFTER;
+    return true;
+  }
+}

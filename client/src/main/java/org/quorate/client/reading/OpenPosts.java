@@ -1,0 +1,319 @@
+package org.quorate.client.reading;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.client.reading.BoardAnswer.Kind;
+import org.quorate.client.reading.BoardLinks.Link;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Hold;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
+/**
+ * Carries a sealer's posts until the board has decided each. Thread-safe, and it never blocks.
+ *
+ * <p>A post is one copy on one of the {@link BoardLinks}. It gets another when that one is refused
+ * or <em>overtaken</em>: a later post has had its receipt for a while. A stalled board overtakes
+ * nothing, so it is sent no more copies. A silent replica with all the posts looks the same, and so
+ * one post in each pause is <em>rescued</em> with a copy elsewhere. Its receipt overtakes the rest.
+ */
+final class OpenPosts {
+  /** A replica holds a post for 10 s before it says 503. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(12);
+
+  /** A post that misses a block is passed by less than this, which is no fault. */
+  private static final long LEAST_MARGIN_MS = 30;
+
+  private static final double MOST_USUAL_MS = 1000;
+
+  /** The pause between rescues is three usual waits, and this at least. */
+  private static final long LEAST_RESCUE_MS = 300;
+
+  /** A ballot that is early is posted again after this, and then twice as long, up to 8 s. */
+  private static final long FIRST_SLEEP_MS = 500;
+
+  private static final int MAX_SLEEP_DOUBLINGS = 4;
+
+  private static final class Post {
+    final CompletableFuture<Response> result = new CompletableFuture<>();
+    final byte[] ballot;
+    final Function<Response, BoardAnswer> check;
+    final List<Copy> copies = new ArrayList<>(1);
+
+    /** The copies whose answers count only if f + 1 are alike. */
+    final Map<Copy, Kind> verdicts = new HashMap<>(0);
+
+    long lastSentAt;
+    int sleeps;
+
+    Post(byte[] ballot, Function<Response, BoardAnswer> check) {
+      this.ballot = ballot;
+      this.check = check;
+    }
+
+    boolean mayUse(Link link) {
+      return copies.stream().noneMatch(copy -> copy.link().equals(link))
+          && verdicts.keySet().stream().noneMatch(copy -> copy.link().equals(link));
+    }
+  }
+
+  /** {@code knownSize} is the log's size when it was sent, as far as this sealer knew. */
+  private record Copy(
+      Post post, Link link, Hold hold, long sentAt, long knownSize, boolean trial) {}
+
+  private final Network network;
+  private final BoardLinks links;
+  private final LongSupplier millis;
+
+  /** All that are not asleep, in the order in which they were last sent. */
+  private final SequencedSet<Post> awake = new LinkedHashSet<>();
+
+  /** Those that need a copy, and wait for a link with room. */
+  private final SequencedSet<Post> waiting = new LinkedHashSet<>();
+
+  /** The unanswered copies that have not yet been found late, oldest first. */
+  private final SequencedSet<Copy> watched = new LinkedHashSet<>();
+
+  /** What is to be done outside the lock. */
+  private final Queue<Runnable> effects = new ArrayDeque<>();
+
+  /** A running median of the wait for a receipt, which a minority of replicas cannot move far. */
+  private double usualMs = 100;
+
+  private long knownSize;
+
+  /** When the newest copy that has a receipt was sent: by now, and as of the last look. */
+  private long newestServed = Long.MIN_VALUE;
+
+  private long overtakenBefore = Long.MIN_VALUE;
+  private long nextRescueAt = Long.MIN_VALUE;
+  private boolean rescueBySibling;
+  private boolean looking;
+
+  OpenPosts(Network network, BoardLinks links, LongSupplier millis) {
+    this.network = network;
+    this.links = links;
+    this.millis = millis;
+  }
+
+  CompletableFuture<Response> post(byte[] ballot, Function<Response, BoardAnswer> check) {
+    Post post = new Post(ballot, check);
+    Futures.then(
+        post.result,
+        (reply, _) -> {
+          if (reply == null) {
+            step(_ -> withdraw(post));
+          }
+        });
+    step(now -> wake(post, now));
+    return post.result;
+  }
+
+  synchronized Endpoint workerForLookUp() {
+    return links.forLookUp(millis.getAsLong());
+  }
+
+  /** Makes one change under the lock, and then does what follows from it. */
+  private void step(LongConsumer change) {
+    List<Runnable> due;
+    synchronized (this) {
+      long now = millis.getAsLong();
+      change.accept(now);
+      sendWaiting(now);
+      if (!looking && !awake.isEmpty()) {
+        looking = true;
+        Duration margin = Duration.ofMillis(marginMs());
+        effects.add(() -> network.after(margin, () -> step(this::look)));
+      }
+      due = List.copyOf(effects);
+      effects.clear();
+    }
+    due.forEach(Runnable::run);
+  }
+
+  private long marginMs() {
+    return Math.max(LEAST_MARGIN_MS, (long) usualMs / 2);
+  }
+
+  private void wake(Post post, long now) {
+    if (!post.result.isDone()) {
+      post.lastSentAt = now;
+      awake.add(post);
+      waiting.add(post);
+    }
+  }
+
+  private void sendWaiting(long now) {
+    for (Iterator<Post> each = waiting.iterator(); each.hasNext() && links.anyHasRoom(now); ) {
+      Post post = each.next();
+      Link link = links.next(post::mayUse, now);
+      if (link != null) {
+        each.remove();
+        send(post, link, 0, now);
+      }
+    }
+  }
+
+  private void send(Post post, Link link, int skip, long now) {
+    if (post.copies.size() > links.faults()) {
+      abandon(post.copies.getFirst());
+    }
+    Copy copy = new Copy(post, link, new Hold(), now, knownSize, link.isOnTrial());
+    post.copies.add(copy);
+    post.lastSentAt = now;
+    awake.addLast(post);
+    watched.add(copy);
+    Endpoint worker = links.take(link, skip);
+    Request request = Request.post("/ballots", post.ballot).withHold(copy.hold());
+    effects.add(
+        () ->
+            Futures.then(network.send(worker, request, TIMEOUT), (reply, _) -> heard(copy, reply)));
+  }
+
+  private void look(long now) {
+    looking = false;
+    for (Copy copy : List.copyOf(watched)) {
+      long waited = now - copy.sentAt();
+      boolean overtaken = copy.sentAt() < overtakenBefore && waited > usualMs + 2 * marginMs();
+      if (overtaken) {
+        links.bench(copy.link(), copy.sentAt(), now);
+      }
+      // So that trying a doubtful link costs its member no more than one usual wait or two.
+      if (overtaken || (copy.trial() && waited > usualMs + marginMs())) {
+        watched.remove(copy);
+        waiting.add(copy.post());
+      }
+    }
+    overtakenBefore = newestServed;
+    sendWaiting(now);
+    rescue(now);
+  }
+
+  private void rescue(long now) {
+    long pause = Math.max(LEAST_RESCUE_MS, (long) (3 * usualMs));
+    if (now >= nextRescueAt && !awake.isEmpty() && now - awake.getFirst().lastSentAt >= pause) {
+      Post post = awake.getFirst();
+      awake.addLast(post);
+      nextRescueAt = now + pause;
+      Link link = links.nextAtAll(post::mayUse, now);
+      if (link != null) {
+        waiting.remove(post);
+        // All of this sealer's own workers may be silent, while their siblings are well.
+        rescueBySibling = !rescueBySibling;
+        send(post, link, rescueBySibling ? 1 : 0, now);
+      }
+    }
+  }
+
+  private void heard(Copy copy, @Nullable Response reply) {
+    if (reply == null || copy.hold().hasLeft()) {
+      step(now -> lost(copy, now));
+    } else {
+      BoardAnswer answer = copy.post().check.apply(reply);
+      step(now -> answered(copy, reply, answer, now));
+    }
+  }
+
+  private void lost(Copy copy, long now) {
+    if (forget(copy)) {
+      links.unreachable(copy.link(), copy.sentAt(), now);
+      replace(copy.post());
+    }
+  }
+
+  private void answered(Copy copy, Response reply, BoardAnswer answer, long now) {
+    if (!forget(copy)) {
+      return;
+    }
+    switch (answer.kind()) {
+      case PROOF -> served(copy, reply, answer, now);
+      case CLOSED, INVALID, EARLY -> judged(copy, reply, answer.kind());
+      case BUSY -> links.refused(copy.link(), now);
+      case FALSE -> links.bench(copy.link(), copy.sentAt(), now);
+    }
+    replace(copy.post());
+  }
+
+  /** A post needs a new copy unless it has one that is not late. */
+  private void replace(Post post) {
+    if (awake.contains(post) && post.copies.stream().noneMatch(watched::contains)) {
+      waiting.add(post);
+    }
+  }
+
+  private void served(Copy copy, Response reply, BoardAnswer answer, long now) {
+    Post post = copy.post();
+    links.served(copy.link(), copy.sentAt(), answer.position());
+    // The proof of an old entry comes at once even from a stalled board, and shows nothing.
+    if (answer.position() >= copy.knownSize()) {
+      newestServed = Math.max(newestServed, copy.sentAt());
+      double step = now - copy.sentAt() > usualMs ? 17 / 16.0 : 16 / 17.0;
+      usualMs = Math.clamp(usualMs * step, 1, MOST_USUAL_MS);
+    }
+    knownSize = Math.max(knownSize, answer.headSize());
+    for (Copy beaten : post.copies) {
+      if (beaten.sentAt() < copy.sentAt()) {
+        links.bench(beaten.link(), beaten.sentAt(), now);
+      }
+    }
+    post.verdicts.keySet().forEach(wrong -> links.bench(wrong.link(), wrong.sentAt(), now));
+    finish(post, reply);
+  }
+
+  private void judged(Copy copy, Response reply, Kind verdict) {
+    Post post = copy.post();
+    post.verdicts.put(copy, verdict);
+    boolean agreed = Collections.frequency(post.verdicts.values(), verdict) > links.faults();
+    if (agreed && verdict != Kind.EARLY) {
+      finish(post, reply);
+    } else if (agreed || post.verdicts.size() > 2 * links.faults()) {
+      // Honest replicas differ while the election changes its state, and will agree later.
+      withdraw(post);
+      post.verdicts.clear();
+      long sleep = FIRST_SLEEP_MS << Math.min(MAX_SLEEP_DOUBLINGS, post.sleeps++);
+      effects.add(() -> network.after(Duration.ofMillis(sleep), () -> step(t -> wake(post, t))));
+    }
+  }
+
+  private void finish(Post post, Response reply) {
+    effects.add(() -> post.result.complete(reply));
+    withdraw(post);
+  }
+
+  private void withdraw(Post post) {
+    awake.remove(post);
+    waiting.remove(post);
+    List.copyOf(post.copies).forEach(this::abandon);
+  }
+
+  private void abandon(Copy copy) {
+    forget(copy);
+    effects.add(copy.hold()::leave);
+  }
+
+  /** Tells whether the copy was still open. */
+  private boolean forget(Copy copy) {
+    boolean open = copy.post().copies.remove(copy);
+    if (open) {
+      watched.remove(copy);
+      links.release(copy.link());
+    }
+    return open;
+  }
+}
