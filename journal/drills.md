@@ -79,8 +79,8 @@ before the outage can get from a single replica. It now counts only voters who a
 
 ## Separate machines
 
-The roll and tables for 4.2M members are 1.08 GB, too much to copy to 200 machines from one. The first host makes the
-election, and each host passes the files on to two more.
+The roll and tables for 4.2M members are 1.08 GB, too much to copy to 200 machines from one. The hosts
+[compute them together](overload-rig.md#the-fleets-tables), the first joins them, and each host passes the files on to two more.
 
 No machine takes commands from another. Each knows the whole plan, reads the start time from the first load generator, and
 plays the faults of its own nodes. A control channel would have been simpler to use, and a way into every machine. The cost
