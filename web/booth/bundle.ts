@@ -12,9 +12,14 @@ export const STATIC = here("static");
 /** The oldest browsers that work. old-browser.js tells older ones so. */
 const OLDEST = ["chrome98", "firefox94", "safari15.4"];
 
+/** The texts that the scripts hold in English, for when no file of texts can be read. */
+const LAST_RESORT = ["lang", "error.title", "error.load", "error.old"];
+
 const SCRIPTS = [
   { name: "page.js", source: "src/main.ts", target: OLDEST },
   { name: "worker.js", source: "src/worker.ts", target: OLDEST },
+  { name: "preview.js", source: "src/preview.ts", target: OLDEST },
+  { name: "preload.js", source: "src/preload.ts", target: "es2015" },
   { name: "old-browser.js", source: "src/old-browser.ts", target: "es2015" },
 ];
 
@@ -33,7 +38,7 @@ and the @noble libraries, under this licence:\n\n${licence.trim()}\n*/`;
       minify: true,
       format: "iife",
       target,
-      define: { TOO_OLD: JSON.stringify(english["error.old"]) },
+      define: { LAST_RESORT: JSON.stringify(english, LAST_RESORT) },
       legalComments: "none",
       banner: { js: target === OLDEST ? banner : "" },
       write: false,

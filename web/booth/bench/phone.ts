@@ -9,8 +9,9 @@ import { gzipSync } from "node:zlib";
 import type { Page } from "playwright-core";
 import { at, times } from "../src/protocol/bytes.ts";
 import { answer, cast, heading, launch, newDevice, PHONE } from "../test/support/browser.ts";
-import { Cluster, typeOf } from "../test/support/cluster.ts";
+import { Cluster } from "../test/support/cluster.ts";
 import { arrive } from "../test/support/member.ts";
+import { typeOf } from "../test/support/static-site.ts";
 import { slowRenderers } from "./slow-cpu.ts";
 import { SlowLink } from "./slow-link.ts";
 

@@ -1,33 +1,37 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
 import { isTooOld, ownAddress } from "./device/browser.ts";
+import { wordFiles } from "./device/language-choice.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { Frame, type PageName } from "./ui/frame.ts";
-import { Language, type SiteTexts } from "./ui/language.ts";
+import { inHerLanguage } from "./ui/language.ts";
 import { receiptPage } from "./ui/receipt-page.ts";
 import { Screen } from "./ui/screen.ts";
 import { Site } from "./ui/site.ts";
 import { statusPage } from "./ui/status-page.ts";
-import { useTexts } from "./ui/texts.ts";
+import { t, useTexts } from "./ui/texts.ts";
 import { VotePage } from "./ui/vote-page.ts";
 
 /** With no options, so that it meets the HTML's preload. */
-async function ownFile(name: string): Promise<Response> {
-  const response = await fetch(ownAddress(name));
-  if (!response.ok) throw new Error(`${name}: HTTP ${response.status}`);
+async function ownFile(address: string): Promise<Response> {
+  const response = await fetch(address);
+  if (!response.ok) throw new Error(`${address}: HTTP ${response.status}`);
   return response;
 }
 
 async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
   const prefix = relay || "https://";
-  const bytes = ownFile("manifest").then(async (file) => new Uint8Array(await file.arrayBuffer()));
+  const bytes = ownFile(ownAddress("manifest")).then(
+    async (file) => new Uint8Array(await file.arrayBuffer()),
+  );
   const client = startClient(bytes, election, prefix);
   client.catch(() => {}); // It is awaited below.
-  const texts: SiteTexts = await (await ownFile("texts.json")).json();
-  useTexts(texts); // For an error in the manifest.
-  const language = new Language(readManifest(await bytes, election), texts);
-  const site = new Site(language.manifest, client);
+  const [texts, explanations] = await Promise.all(
+    wordFiles().map(async (address) => (await ownFile(address)).json()),
+  );
+  useTexts(texts);
+  const site = new Site(inHerLanguage(readManifest(await bytes, election)), explanations, client);
   const reported = (screen: Screen) => (error: unknown) => {
     console.error(error);
     screen.showFailure("error.load");
@@ -36,7 +40,7 @@ async function start(): Promise<void> {
     vote: (screen, frame) => new VotePage(site, screen, frame).start(),
     receipt: (screen) => receiptPage(site, screen),
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
-  }).mount(page as PageName, language.links());
+  }).mount(page as PageName);
   site.outbox.resume().catch(console.error);
   await client;
 }
@@ -45,6 +49,7 @@ async function start(): Promise<void> {
 function fail(error: unknown): void {
   console.error(error);
   const screen = new Screen("Quorate");
+  document.documentElement.lang = t("lang");
   document.body.replaceChildren(screen.element);
   // By name, since the worker's errors lose their class on the way.
   screen.showFailure((error as Error).name === "Invalid" ? "error.id" : "error.load");

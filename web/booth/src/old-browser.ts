@@ -1,5 +1,6 @@
 // Tells a browser that is too old so. It is a script of its own, since the others may not even parse.
 import { isTooOld } from "./device/browser.ts";
+import { wordFiles } from "./device/language-choice.ts";
 
 function tell(text: string): void {
   const heading = document.getElementById("loading");
@@ -9,12 +10,12 @@ function tell(text: string): void {
 }
 
 if (isTooOld()) {
-  tell(TOO_OLD);
+  tell(LAST_RESORT["error.old"]);
   const request = new XMLHttpRequest();
-  request.open("GET", "texts.json");
-  request.onload = () => tell(JSON.parse(request.responseText)["error.old"] || TOO_OLD);
+  request.open("GET", wordFiles()[0]);
+  request.onload = () => tell(JSON.parse(request.responseText)["error.old"]);
   request.send();
 }
 
-/** The English of "error.old", which the bundler fills in. */
-declare const TOO_OLD: string;
+/** The English of a few texts, which the bundler fills in. */
+declare const LAST_RESORT: { "error.old": string };

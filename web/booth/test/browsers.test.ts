@@ -7,7 +7,7 @@ import { after, before, test } from "node:test";
 import axe from "axe-core";
 import puppeteer, { type Browser, type Page } from "puppeteer-core";
 import { at } from "../src/protocol/bytes.ts";
-import { AXE_RUN, findBrowser, PATIENCE, settings } from "./support/browser.ts";
+import { AXE_RUN, findBrowser, layoutFaults, PATIENCE, settings } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
@@ -39,20 +39,7 @@ async function tap(page: Page, selector: string): Promise<void> {
 async function scan(page: Page, name: string): Promise<void> {
   await page.evaluate(axe.source);
   assert.deepEqual(await page.evaluate(AXE_RUN), [], name);
-  const offScreen =
-    await page.evaluate(`[...document.querySelectorAll("body *")].filter((element) => {
-    const { left, right } = element.getBoundingClientRect();
-    return left < 0 || right > innerWidth + 0.5;
-  }).map((element) => element.outerHTML.slice(0, 80))`);
-  const brokenWords = await page.evaluate(`[...document.querySelectorAll("body *:not(code)")]
-    .flatMap((element) => [...element.childNodes].filter((node) => node.nodeType === Node.TEXT_NODE))
-    .flatMap((text) => [...text.data.matchAll(/[a-z]+/gi)].filter((word) => {
-      const range = new Range();
-      range.setStart(text, word.index);
-      range.setEnd(text, word.index + word[0].length);
-      return word[0].length <= 10 && [...range.getClientRects()].filter((box) => box.width > 0).length > 1;
-    }).map(String))`);
-  assert.deepEqual({ offScreen, brokenWords }, { offScreen: [], brokenWords: [] }, name);
+  assert.deepEqual(await page.evaluate(layoutFaults(10)), [], name);
   if (process.env.SCREENSHOTS) {
     await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
   }

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { heading, launch, newDevice, PHONE, scan } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
@@ -24,7 +24,7 @@ test("a member who comes early is told when voting opens, in the site's language
   writeFileSync(cluster.path("de.json"), JSON.stringify({ ...english, ...german }));
   const texts = ["--texts", cluster.path("de.json")];
   await quorate("site", "--election", cluster.election, ...texts, "--out", cluster.path("de"));
-  copyFileSync(cluster.path("de", "texts.json"), cluster.path("site", "texts.json"));
+  cpSync(cluster.path("de"), cluster.path("site"), { recursive: true });
   await page.reload();
   await heading(page, "Zu früh");
   await page.getByText(/^Beginn: \d+\. \p{L}+ \d{4} um/u).waitFor();

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { copyFileSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
@@ -20,11 +20,6 @@ test("abstentions, options and languages go from the page to the result", async 
   t.after(() => cluster.close());
   const questions = ["Merge?", "Colour", "Directors"];
   await cluster.setUp({ title: "Meeting", questions, members: 4, authorities: 3, mixed: true });
-  const french = { version: "1", lang: "fr", "questions.title": "Votre bulletin" };
-  writeFileSync(cluster.path("fr.json"), JSON.stringify(french));
-  const texts = ["--texts", cluster.path("fr.json"), "--out", cluster.path("both")];
-  await quorate("site", "--election", cluster.election, ...texts);
-  copyFileSync(cluster.path("both", "texts.json"), cluster.path("site", "texts.json"));
   // The third authority is away, so that each ballot has a standby slot too.
   await cluster.start(
     "authority-1",
@@ -61,9 +56,10 @@ test("abstentions, options and languages go from the page to the result", async 
   const second = await newDevice(browser, { locale: "fr-CA" });
   await second.goto(`${cluster.site}#${cluster.codes[1]}`);
   await heading(second, "Votre bulletin");
-  await mark(second, ["Yes"], ["Vert"], ["Ada", "Bo", "Di"]);
-  await press(second, "Review my answers");
-  await cast(second);
+  await mark(second, ["Oui"], ["Vert"], ["Ada", "Bo", "Di"]);
+  await press(second, "Relire mes réponses");
+  await press(second, "Déposer mon bulletin");
+  await heading(second, "Votre bulletin est déposé");
 
   writeFileSync(cluster.path("code"), cluster.codes[2] ?? "");
   await quorate(
@@ -87,12 +83,12 @@ test("abstentions, options and languages go from the page to the result", async 
   const [merge, colour, directors] = rows.map((row) => row.replace(/\s+/g, " "));
   assert.match(
     merge ?? "",
-    /Lost Yes: 1 \(50.0%\) No: 1 .* At least 2\/3 is needed. Abstained: 1,/,
+    /Lost Yes: 1 \(50.0%\) No: 1 .* needs at least 2\/3 of the votes. Abstained: 1,/,
   );
   assert.match(colour ?? "", /Red Tied Votes: 1 .* Green Tied Votes: 1 .* Abstained: 1,/);
   assert.match(
     directors ?? "",
-    /Ada Carried Votes: 3 .* Bo Tied .* Cy Tied .* Di Tied .* Abstained: 0,/,
+    /Ada Elected Votes: 3 .* Bo Tied .* Cy Tied .* Di Tied .* Abstained: 0,/,
   );
   await scan(first, "options-result-phone");
 });

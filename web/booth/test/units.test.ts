@@ -14,7 +14,10 @@ import { combine, share, weights } from "../src/protocol/sharing.ts";
 import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
 import { type Files, TiledLog, tilePath } from "../src/tlog/tiles.ts";
 import { possibleCodes } from "../src/ui/pasted.ts";
-import { moment, percent } from "../src/ui/texts.ts";
+import { closingMoment, moment, percent, useTexts } from "../src/ui/texts.ts";
+import english from "../static/texts.json" with { type: "json" };
+
+useTexts(english);
 
 test("the committed bundle is up to date: if not, run `npm run bundle`", async () => {
   for (const [name, text] of await bundle()) {
@@ -203,4 +206,11 @@ test("a date follows the device's region, and stays in the page's language", () 
   assert.match(on("en-GB"), /^14 May 2030.* 20:00 BST$/);
   assert.match(on("en-US"), /^May 14, 2030.* 8:00\sPM/);
   assert.equal(on("de-DE"), on("en-US"));
+});
+
+test("a close at midnight belongs to the day that it ends", () => {
+  const closing = (hour: number) =>
+    closingMoment(Date.UTC(2030, 4, 14, hour), "Europe/London", "en-GB");
+  assert.equal(closing(23), "14 May 2030 at midnight (24:00 BST)");
+  assert.match(closing(24), /^15 May 2030.* 0?1:00 BST$/);
 });

@@ -105,6 +105,7 @@ export class Questions {
 }
 
 function decision({ m, k, p, d, atLeast }: Rule, own: number, votes: number[], voting: number) {
+  if (voting === 0) return "no votes";
   const met = own > 0 && (atLeast ? own * d >= voting * p : own * d > voting * p);
   const even = !atLeast && 2 * p === d && 2 * own === voting;
   const ahead = votes.filter((other) => other > own).length;

@@ -26,7 +26,7 @@ export interface Replica {
 /** Authorities are numbered from 1, so authority j is at index j - 1. Times are Unix milliseconds. */
 export type Manifest = Readonly<ReturnType<typeof readManifest>>;
 
-const SIGNATURE_BYTES = 64;
+export const SIGNATURE_BYTES = 64;
 
 /** Refuses a manifest with any other id before reading it. The client checks the signatures. */
 export function readManifest(entry: Bytes, idHex: string) {

@@ -105,7 +105,7 @@ export function complete({ limits }: Layout, sent: bigint[], unit: bigint): bigi
   return [...sent, ...implied];
 }
 
-export type Decision = "carried" | "lost" | "tied" | "not quorate";
+export type Decision = "carried" | "lost" | "tied" | "no votes" | "not quorate";
 
 export interface QuestionCount {
   /** For yes and then no, or for each option. */
@@ -131,6 +131,7 @@ export function decide(
     const { numerator, denominator, inclusive } = rule.majority;
     const decision = (own: number): Decision => {
       if (ballots < quorum) return "not quorate";
+      if (voting === 0) return "no votes";
       const margin = own * denominator - voting * numerator;
       const met = own > 0 && (inclusive ? margin >= 0 : margin > 0);
       const even = !inclusive && 2 * numerator === denominator && margin === 0;

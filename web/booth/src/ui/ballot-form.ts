@@ -99,7 +99,9 @@ export class BallotForm {
     }
     const view =
       this.step === "questions"
-        ? questionsView(this.site.manifest, this.choices, () => this.review())
+        ? questionsView(this.site.manifest, this.site.explanations, this.choices, () =>
+            this.review(),
+          )
         : reviewView(
             this.site.manifest,
             this.choices,

@@ -3,6 +3,8 @@ import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { answersOf, type Choice, type Rule } from "../protocol/questions.ts";
 import { actions, button, form, h, hint, submit } from "./dom.ts";
+import { type Explanation, type Explanations, explained } from "./explanations.ts";
+import { commonRuleText, ruleText } from "./majority.ts";
 import type { View } from "./screen.ts";
 import { listOf, number, t } from "./texts.ts";
 
@@ -41,7 +43,13 @@ function complaint({ abstain, options, choose }: Rule, choice: Choice | undefine
 }
 
 /** A question's radio buttons or check boxes. Marking an option clears Abstain, and the reverse. */
-function inputs(manifest: Manifest, q: number, choices: Choices, changed: () => void) {
+function inputs(
+  manifest: Manifest,
+  q: number,
+  about: Explanation[],
+  choices: Choices,
+  changed: () => void,
+) {
   const { abstain, options, choose } = at(manifest.layout.rules, q);
   const answers: (Exclude<Choice, number[]> | number)[] =
     options.length > 0 ? [...options.keys()] : ["yes", "no"];
@@ -64,34 +72,45 @@ function inputs(manifest: Manifest, q: number, choices: Choices, changed: () => 
     for (const [i, box] of boxes.entries()) box.checked = chosen().includes(at(answers, i));
   };
   draw();
-  const labels = answers.map((answer, i) => {
+  const labels = answers.flatMap((answer, i) => {
     const text =
       typeof answer === "string" ? t(`questions.${answer}`) : option(manifest, q, answer);
-    return h("label", {}, at(boxes, i), text);
+    const more = explained(about[i], `about-${q}-${i}`);
+    if (more) at(boxes, i).setAttribute("aria-describedby", more.id);
+    return [h("label", {}, at(boxes, i), text), more];
   });
   return h("div", { class: options.length > 0 ? "choices options" : "choices" }, ...labels);
 }
 
-export function questionsView(manifest: Manifest, choices: Choices, review: () => void): View {
+export function questionsView(
+  manifest: Manifest,
+  about: Explanations | undefined,
+  choices: Choices,
+  review: () => void,
+): View {
   const summary = h("p", { class: "error", role: "alert" });
+  const common = commonRuleText(manifest.layout.rules);
   const rows = manifest.layout.rules.map((rule, q) => {
     const { choose, options } = rule;
     const error = h("p", { id: `error-${q}`, class: "error", "aria-live": "polite" });
-    const limit = h(
-      "p",
-      { id: `limit-${q}`, class: "hint limit" },
-      t(choose > 1 ? "questions.several" : "questions.one", { choose }),
-    );
+    const terms = [
+      options.length > 0 && t(choose > 1 ? "questions.several" : "questions.one", { choose }),
+      common === undefined && ruleText(rule),
+    ].filter(Boolean);
+    const notes = [
+      explained(about?.questions[q], `about-${q}`),
+      terms.length > 0 && h("p", { id: `limit-${q}`, class: "hint limit" }, terms.join(" ")),
+    ].filter((note) => note !== false);
     const changed = () => {
       error.textContent = choices[q] === undefined ? "" : complaint(rule, choices[q]);
       summary.textContent = "";
     };
     const group = h(
       "fieldset",
-      { "aria-describedby": options.length > 0 ? `${limit.id} ${error.id}` : error.id },
+      { "aria-describedby": [...notes, error].map(({ id }) => id).join(" ") },
       question("legend", manifest, q),
-      options.length > 0 && limit,
-      inputs(manifest, q, choices, changed),
+      ...notes,
+      inputs(manifest, q, about?.options[q] ?? [], choices, changed),
       error,
     );
     return { q, error, group, fault: () => complaint(rule, choices[q]) };
@@ -109,7 +128,8 @@ export function questionsView(manifest: Manifest, choices: Choices, review: () =
     title: "questions.title",
     step: "questions",
     body: [
-      hint(t("questions.hint")),
+      explained(about?.election),
+      hint(`${t("questions.hint")} ${common ?? ""}`.trim()),
       form(next, list, summary, actions(submit(t("questions.review")))),
     ],
   };

@@ -29,7 +29,7 @@ export function codeView(
   // A text area, so that on a phone the whole code is in view.
   const input = h("textarea", {
     id: "code",
-    rows: "2",
+    rows: "3",
     enterkeyhint: "go",
     class: "field code",
     dir: "ltr",

@@ -1,7 +1,8 @@
 // The header and footer, and the way between the three pages. They share one document, so that a
 // look at another page costs her no answers.
 import { signedText } from "./ballot-views.ts";
-import { type Child, h } from "./dom.ts";
+import { h } from "./dom.ts";
+import { languageLinks } from "./language.ts";
 import { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
@@ -9,8 +10,6 @@ import { t } from "./texts.ts";
 const ADDRESSES = { vote: "./", receipt: "receipt.html", status: "status.html" } as const;
 
 export type PageName = keyof typeof ADDRESSES;
-
-const PAGES = Object.keys(ADDRESSES) as PageName[];
 
 /** What an entry of the browser's history stands for. */
 export interface Place {
@@ -26,25 +25,36 @@ export class Frame {
   /** `starters` fill each page's screen, when she first goes there. */
   constructor(
     private readonly site: Site,
-    private readonly starters: Record<PageName, (screen: Screen, frame: Frame) => void>,
+    private readonly starters: Partial<Record<PageName, (screen: Screen, frame: Frame) => void>>,
   ) {}
 
-  mount(first: PageName, languages: Child): void {
+  mount(first: PageName): void {
+    Object.assign(document.documentElement, { lang: t("lang"), dir: t("dir") });
+    const { explanations } = this.site;
+    const pages = Object.keys(this.starters) as PageName[];
     const { title, idHex } = this.site.manifest;
     const name = h("p", { class: "election", dir: "auto" }, signedText(this.site.manifest, title));
-    const nav = h("nav", { "aria-label": t("nav.label") }, ...PAGES.map((page) => this.link(page)));
+    const nav = h("nav", { "aria-label": t("nav.label") }, ...pages.map((page) => this.link(page)));
     document.body.replaceChildren(
       h(
         "header",
         {},
-        h("div", {}, languages, name, this.site.closeLine, this.site.outboxLine, nav),
+        h("div", {}, languageLinks(), name, this.site.closeLine, this.site.outboxLine, nav),
       ),
       this.shown,
       h(
         "footer",
         {},
+        Boolean(explanations?.contact) &&
+          h(
+            "p",
+            { class: "contact" },
+            t("about.contact", { contact: explanations?.contact ?? "" }),
+          ),
         h("div", {}, `${t("footer.id")}: `, h("code", {}, idHex)),
         h("div", {}, t("footer.compare")),
+        explanations !== undefined && h("div", {}, t("about.unsigned")),
+        h("div", {}, t("footer.translated")),
       ),
     );
     history.replaceState({ page: first } satisfies Place, "");
@@ -82,7 +92,7 @@ export class Frame {
       else link.removeAttribute("aria-current");
     }
     this.screens.set(page, screen);
-    if (!known) this.starters[page](screen, this);
+    if (!known) this.starters[page]?.(screen, this);
     screen.announce(focus);
   }
 }

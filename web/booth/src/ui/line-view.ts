@@ -1,15 +1,15 @@
 // What she is told while the servers hold her in a line.
 import { h, hint } from "./dom.ts";
 import type { View } from "./screen.ts";
-import { duration, t } from "./texts.ts";
+import { t } from "./texts.ts";
 
 /** Coarse, since a screen reader reads out every change. `seconds` is a server's guess. */
 export function lineText(seconds: number | undefined): string {
   if (seconds === undefined) return `${t("line.text")} ${t("line.unknown")}`;
   const wait =
-    seconds > 50
-      ? duration(Math.ceil(seconds / 60), "minute")
-      : duration(10 * Math.max(1, Math.ceil(seconds / 10)), "second");
+    seconds > 90
+      ? t("line.minutes", { count: Math.ceil(seconds / 60) })
+      : t("line.seconds", { count: 10 * Math.max(1, Math.ceil(seconds / 10)) });
   return `${t("line.text")} ${t("line.wait", { wait })}`;
 }
 

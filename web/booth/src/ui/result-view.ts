@@ -2,10 +2,11 @@
 import type { Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { decide, type Majority, type QuestionCount } from "../protocol/questions.ts";
+import { type Decision, decide, type QuestionCount } from "../protocol/questions.ts";
 import { option, question } from "./ballot-views.ts";
 import { type Child, h, hint } from "./dom.ts";
-import { percent, t } from "./texts.ts";
+import { ruleText } from "./majority.ts";
+import { type Key, percent, t } from "./texts.ts";
 
 function bar(part: number, whole: number): HTMLElement {
   const filled = h("div");
@@ -22,7 +23,18 @@ export function turnoutParts(ballots: number, members: number): Child[] {
   ];
 }
 
-const TAGS = { carried: "tag good", lost: "tag", tied: "tag warn", "not quorate": "tag warn" };
+const TAGS = {
+  carried: "tag good",
+  lost: "tag",
+  tied: "tag warn",
+  "no votes": "tag",
+  "not quorate": "tag warn",
+};
+
+const FOR_OPTIONS: Partial<Record<Decision, Key>> = {
+  carried: "result.elected",
+  lost: "result.not elected",
+};
 
 export function resultParts(manifest: Manifest, { ballots, yes }: Result): Child[] {
   const { layout, ballotsForQuorum: quorum } = manifest;
@@ -45,20 +57,28 @@ function questionParts(manifest: Manifest, q: number, count: QuestionCount): Chi
   };
   const row = (i: number, name: HTMLElement, ...texts: string[]) => {
     const decision = at(count.decisions, i);
-    const tag = h("span", { class: TAGS[decision] }, t(`result.${decision}`));
+    const word =
+      (rule.options.length > 0 && FOR_OPTIONS[decision]) || (`result.${decision}` as const);
+    // The figures come before the bar, so that they stand by their own name and not by the next.
     return [
-      h("div", { class: "pair" }, name, tag),
-      bar(at(count.votes, i), count.voting),
+      h("div", { class: "pair" }, name, h("span", { class: TAGS[decision] }, t(word))),
       h("div", { class: "pair hint" }, ...texts.map((text) => h("span", {}, text))),
+      bar(at(count.votes, i), count.voting),
     ];
   };
   const asked = question("span", manifest, q);
-  const options = rule.options.map((_, o) =>
-    h("div", { class: "option" }, ...row(o, option(manifest, q, o), t("result.votes", figures(o)))),
-  );
+  const options = [...rule.options.keys()]
+    .sort((a, b) => at(count.votes, b) - at(count.votes, a))
+    .map((o) =>
+      h(
+        "div",
+        { class: "option" },
+        ...row(o, option(manifest, q, o), t("result.votes", figures(o))),
+      ),
+    );
   const notes = [
     options.length > 0 && t("result.places", { choose: rule.choose }),
-    needed(rule.majority),
+    ruleText({ ...rule, abstain: false }),
     rule.abstain && t("result.abstained", { count: count.abstain }),
   ];
   return [
@@ -67,10 +87,4 @@ function questionParts(manifest: Manifest, q: number, count: QuestionCount): Chi
       : row(0, asked, t("status.yes", figures(0)), t("status.no", figures(1)))),
     hint(notes.filter(Boolean).join(" ")),
   ];
-}
-
-function needed({ numerator, denominator, inclusive }: Majority): string {
-  if (numerator === 0) return t("result.plurality");
-  if (!inclusive && 2 * numerator === denominator) return t("result.half");
-  return t(inclusive ? "result.least" : "result.more", { share: `${numerator}/${denominator}` });
 }

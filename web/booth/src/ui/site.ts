@@ -5,6 +5,7 @@ import { SavedBallots } from "../device/saved-ballots.ts";
 import type { RemoteClient } from "../device/worker-link.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { h, setText } from "./dom.ts";
+import type { Explanations } from "./explanations.ts";
 import { closingMoment, moment, t } from "./texts.ts";
 
 /** What the three pages share: the election, the client, and the latest word on the close. */
@@ -20,6 +21,7 @@ export class Site {
 
   constructor(
     readonly manifest: Manifest,
+    readonly explanations: Explanations | undefined,
     readonly client: Promise<RemoteClient>,
   ) {
     this.endings = new KnownEnding(manifest.idHex, manifest.closes);

@@ -1,14 +1,17 @@
-import english from "../../static/texts.json" with { type: "json" };
+import type english from "../../static/texts.json";
 
 export type Key = keyof typeof english;
 
-let texts: Record<Key, string> = english;
+type Texts = Record<Key, string>;
 
-/** Takes the site's texts.json, which `quorate site` has checked. English fills any gap. */
-export function useTexts(translation: Partial<Record<Key, string>>): void {
-  texts = { ...english, ...translation };
-  document.documentElement.lang = texts.lang;
-  document.documentElement.dir = texts.dir;
+/** The English of the texts that say that nothing could be loaded, which the bundler fills in. */
+declare const LAST_RESORT: Texts;
+
+let texts = (typeof LAST_RESORT === "undefined" ? {} : LAST_RESORT) as Texts;
+
+/** Takes one of the site's files of texts, which `quorate site` has checked and completed. */
+export function useTexts(complete: Texts): void {
+  texts = complete;
 }
 
 export function t(key: Key, values: Record<string, string | number> = {}): string {
@@ -18,7 +21,12 @@ export function t(key: Key, values: Record<string, string | number> = {}): strin
   });
 }
 
-export const number = (value: number) => value.toLocaleString(texts.lang);
+/** If not, as with Welsh in Chromium, the page takes no word from the browser, not even a month. */
+const browserSpeaks = () => Intl.DateTimeFormat.supportedLocalesOf(texts.lang).length > 0;
+
+const locale = () => (browserSpeaks() ? texts.lang : "en-GB");
+
+export const number = (value: number) => value.toLocaleString(locale());
 
 /** The fractions that a reader may compare a share with. */
 const MARKS = [0n, 3n, 4n, 6n, 8n, 9n, 12n].map((twelfths) => [twelfths, 12n] as const);
@@ -36,19 +44,19 @@ export function percent(part: number, whole: number, ...more: [number, number][]
     });
     if (misleads) continue;
     const style = { minimumFractionDigits: digits, maximumFractionDigits: digits };
-    return (Number(rounded) / Number(scale)).toLocaleString(texts.lang, {
+    return (Number(rounded) / Number(scale)).toLocaleString(locale(), {
       style: "percent",
       ...style,
     });
   }
 }
 
-export function listOf(items: string[]): string {
-  return new Intl.ListFormat(texts.lang).format(items);
-}
+export const percentage = (share: number) =>
+  share.toLocaleString(locale(), { style: "percent", maximumFractionDigits: 2 });
 
-export const duration = (value: number, unit: "second" | "minute") =>
-  value.toLocaleString(texts.lang, { style: "unit", unit, unitDisplay: "long" });
+export function listOf(items: string[]): string {
+  return browserSpeaks() ? new Intl.ListFormat(texts.lang).format(items) : items.join(", ");
+}
 
 const DEVICE_LOCALE = new Intl.DateTimeFormat().resolvedOptions().locale;
 const DAY = { year: "numeric", month: "long", day: "numeric" } as const;
@@ -59,11 +67,12 @@ const CLOCK = { hour: "numeric", minute: "2-digit", timeZoneName: "short" } as c
  * the device's region does, if that has the page's language.
  */
 function format(style: Intl.DateTimeFormatOptions, timeZone: string, device: string) {
-  const locale = device.startsWith(`${texts.lang}-`) ? device : texts.lang;
+  const region = browserSpeaks() && device.startsWith(`${texts.lang}-`) ? device : locale();
+  const own = browserSpeaks() || !style.month ? style : { ...style, month: "2-digit" as const };
   try {
-    return new Intl.DateTimeFormat(locale, { ...style, timeZone });
+    return new Intl.DateTimeFormat(region, { ...own, timeZone });
   } catch {
-    return new Intl.DateTimeFormat(locale, { ...style, timeZone: "UTC" });
+    return new Intl.DateTimeFormat(region, { ...own, timeZone: "UTC" });
   }
 }
 

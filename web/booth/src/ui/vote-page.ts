@@ -7,6 +7,7 @@ import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
+import { explained } from "./explanations.ts";
 import type { Frame } from "./frame.ts";
 import { outcomeView } from "./outcome-views.ts";
 import { possibleCodes } from "./pasted.ts";
@@ -126,7 +127,8 @@ export class VotePage {
 
   private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
     this.drawHours();
-    this.screen.show(codeView([...above, this.hours], (code) => this.enter(code), tried));
+    const about = explained(this.site.explanations?.election);
+    this.screen.show(codeView([...above, about, this.hours], (code) => this.enter(code), tried));
   }
 
   private enter(typed: string): Mistyped | undefined {

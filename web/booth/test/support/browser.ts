@@ -110,6 +110,22 @@ export async function cast(page: Page): Promise<number> {
 export const AXE_RUN =
   "axe.run({ preload: false }).then((r) => r.violations.map((v) => v.id + ': ' + v.nodes[0].html))";
 
+/** A script that lists what lies off the screen's side, and words up to that long that are cut in two. */
+export const layoutFaults = (letters: number) => `[
+  ...[...document.querySelectorAll("body *")].filter((element) => {
+    const { left, right } = element.getBoundingClientRect();
+    return left < 0 || right > innerWidth + 0.5;
+  }).map((element) => element.outerHTML.slice(0, 80)),
+  ...[...document.querySelectorAll("body *:not(code, script)")]
+    .flatMap((element) => [...element.childNodes].filter((node) => node.nodeType === Node.TEXT_NODE))
+    .flatMap((text) => [...text.data.matchAll(/\\p{L}+/gu)].filter((word) => {
+      const range = new Range();
+      range.setStart(text, word.index);
+      range.setEnd(text, word.index + word[0].length);
+      return word[0].length <= ${letters} && [...range.getClientRects()].filter((box) => box.width > 0).length > 1;
+    }).map(String)),
+]`;
+
 /** Fails on any axe finding in either colour scheme, or on a page wider than its window. */
 export async function scan(page: Page, name: string): Promise<void> {
   await page.evaluate(axe.source);

@@ -2,14 +2,10 @@
 // pages from `quorate site` on a plain static server of another origin.
 import type { ChildProcess } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
-import { once } from "node:events";
 import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { readFile } from "node:fs/promises";
-import { createServer } from "node:http";
 import { get } from "node:https";
-import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
-import { extname, join } from "node:path";
+import { join } from "node:path";
 import { bundleInto } from "../../bundle.ts";
 import { at, times } from "../../src/protocol/bytes.ts";
 import {
@@ -22,6 +18,7 @@ import {
   startQuorate,
   stop,
 } from "./programs.ts";
+import { serve } from "./static-site.ts";
 
 export interface Plan {
   readonly title: string;
@@ -44,14 +41,6 @@ export interface Plan {
 /** As in "authority-3" or "replica-1". */
 export type NodeName = `${"authority" | "replica"}-${number}`;
 
-const TYPES: Record<string, string> = {
-  ".html": "text/html",
-  ".js": "text/javascript",
-  ".css": "text/css",
-};
-
-export const typeOf = (name: string) => TYPES[extname(name)] ?? "text/plain";
-
 export class Cluster {
   id = "";
   codes: string[] = [];
@@ -64,12 +53,7 @@ export class Cluster {
   readonly added = new Map<NodeName, string[]>();
   private readonly folder = mkdtempSync(join(tmpdir(), "quorate-booth-"));
   private readonly running = new Map<NodeName, ChildProcess>();
-  private readonly server = createServer(async (request, response) => {
-    const name = new URL(request.url ?? "", this.site).pathname.replace(/\/$/, "/index.html");
-    const file = await readFile(this.path("site", name)).catch(() => undefined);
-    response.writeHead(file ? 200 : 404, { "content-type": typeOf(name) });
-    response.end(file);
-  });
+  private server: Awaited<ReturnType<typeof serve>> | undefined;
 
   path(...names: string[]): string {
     return join(this.folder, ...names);
@@ -106,8 +90,8 @@ export class Cluster {
 
     await quorate("site", "--election", this.election, "--out", this.path("site"));
     await bundleInto(this.path("site"));
-    await once(this.server.listen(0, "127.0.0.1"), "listening");
-    this.site = `http://127.0.0.1:${(this.server.address() as AddressInfo).port}/`;
+    this.server = await serve(this.path("site"));
+    this.site = this.server.address;
   }
 
   get election(): string {
@@ -158,7 +142,7 @@ export class Cluster {
 
   async close(): Promise<void> {
     await this.kill(...this.running.keys());
-    this.server.close().closeAllConnections();
+    this.server?.close();
     rmSync(this.folder, { recursive: true });
   }
 

@@ -7,7 +7,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,6 @@ import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.reading.Directory;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.site.Site;
-import org.quorate.client.site.Translation;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
@@ -76,8 +73,7 @@ final class MonitorCommand implements Callable<Integer> {
       description = "The voting page's address. Add the options that `quorate site` was given.")
   private @Nullable URI page;
 
-  @Option(names = "--texts", paramLabel = "FILE", description = "As for `quorate site`.")
-  private List<Path> texts = new ArrayList<>();
+  @Mixin private SiteOptions site;
 
   @Option(names = "--once", description = "Ask every node once, then exit.")
   private boolean once;
@@ -98,7 +94,7 @@ final class MonitorCommand implements Callable<Integer> {
         PageWatch pages =
             page == null
                 ? null
-                : new PageWatch(page, siteFiles(manifest), out.resolve("page"), log)) {
+                : new PageWatch(page, site.site(manifest).files(), out.resolve("page"), log)) {
       for (Path head : heads) {
         monitor.offer(head);
       }
@@ -120,14 +116,6 @@ final class MonitorCommand implements Callable<Integer> {
         }
       }
     }
-  }
-
-  private Map<String, byte[]> siteFiles(Manifest manifest) throws IOException {
-    List<Translation> translations = new ArrayList<>();
-    for (Path file : texts) {
-      translations.add(Translation.read(file));
-    }
-    return Site.direct(manifest, translations).files();
   }
 
   /** The rest is random, so that the host cannot know the monitor by its rhythm. */

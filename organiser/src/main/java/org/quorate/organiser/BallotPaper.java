@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.quorate.client.site.Explanations;
 import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Languages;
@@ -18,10 +20,15 @@ import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.Term;
 import org.quorate.protocol.Wording;
 
-/** The election file's title, questions, majorities, quorum and languages. */
+/**
+ * The election file's title, questions, majorities, quorum and languages, and what explains them.
+ */
 final class BallotPaper {
   private static final Set<String> QUESTION =
-      Set.of("text", "abstain", "majority", "options", "choose");
+      Set.of("text", "abstain", "majority", "options", "choose", "description", "link");
+
+  /** An option, or an item of the short form's list of questions. */
+  private static final Set<String> ITEM = Set.of("text", "description", "link");
 
   private static final Pattern SHARE =
       Pattern.compile(
@@ -40,6 +47,9 @@ final class BallotPaper {
   private final List<List<List<String>>> options = new ArrayList<>();
   private final List<QuestionRule> rules = new ArrayList<>();
 
+  private final List<List<Section>> optionSections = new ArrayList<>();
+  private final List<Explanations> explanations;
+
   BallotPaper(Section top) {
     this.top = top;
     languages = top.has("languages") ? top.texts("languages") : List.of("");
@@ -47,15 +57,10 @@ final class BallotPaper {
     if (top.has("questions") && top.has("question")) {
       throw top.wrong("questions", "cannot go with [[question]]. Give one or the other.");
     }
-    if (top.has("question")) {
-      top.sections("question", QUESTION).forEach(this::read);
-    } else {
-      for (List<String> text : top.translatedList("questions", languages)) {
-        questions.add(text);
-        options.add(List.of());
-        rules.add(QuestionRule.PLAIN);
-      }
-    }
+    List<Section> sections =
+        top.has("question") ? top.sections("question", QUESTION) : top.items("questions", ITEM);
+    sections.forEach(this::read);
+    explanations = UnsignedWords.read(languages, top, sections, optionSections);
     for (int q = 0; q < questions.size(); q++) {
       if (questions.get(q).size() < languages.size()) {
         throw new IllegalArgumentException(
@@ -70,6 +75,15 @@ final class BallotPaper {
     return wording(0);
   }
 
+  /** One for each language, as are the explanations. */
+  List<Wording> wordings() {
+    return IntStream.range(0, languages.size()).mapToObj(this::wording).toList();
+  }
+
+  List<Explanations> explanations() {
+    return explanations;
+  }
+
   /** Gives the rules, quorum and translations to a definition whose roll has its final size. */
   Definition addTo(Definition plain) {
     int widest = Definition.widestPacking(plain.rollSize(), new BallotLayout(rules).answers());
@@ -78,10 +92,7 @@ final class BallotPaper {
       definition = definition.with(Term.QUORUM, quorum(plain.members()));
     }
     if (top.has("languages")) {
-      List<Wording> translations = new ArrayList<>();
-      for (int k = 1; k < languages.size(); k++) {
-        translations.add(wording(k));
-      }
+      List<Wording> translations = wordings().subList(1, languages.size());
       definition = definition.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
     }
     Manifest.requireRoomFor(definition);
@@ -99,20 +110,23 @@ final class BallotPaper {
         throw question.wrong("majority", "can be \"plurality\" only among options.");
       }
       options.add(List.of());
+      optionSections.add(List.of());
       rules.add(QuestionRule.yesOrNo(question.flag("abstain"), majority));
       return;
     }
     if (question.has("abstain") && !question.flag("abstain")) {
       throw question.wrong("abstain", "cannot be false with options: a member may choose none.");
     }
-    List<List<String>> own = question.translatedList("options", languages);
+    optionSections.add(question.items("options", ITEM));
+    List<List<String>> own =
+        optionSections.getLast().stream().map(item -> item.translated("text", languages)).toList();
     int choose = question.number("choose", 1);
     if (choose < 1 || choose > own.size()) {
       throw question.wrong("choose", "must be from 1 to " + own.size() + ".");
     }
     options.add(own);
     try {
-      rules.add(QuestionRule.among(in(0, own), choose, majority));
+      rules.add(QuestionRule.among(allIn(0, own), choose, majority));
     } catch (IllegalArgumentException e) {
       throw question.wrong("options", "are wrong: " + e.getMessage() + ".");
     }
@@ -172,13 +186,17 @@ final class BallotPaper {
   private Wording wording(int k) {
     return new Wording(
         languages.get(k),
-        in(k, List.of(title)).getFirst(),
-        in(k, questions),
-        options.stream().map(own -> in(k, own)).toList());
+        in(k, title),
+        allIn(k, questions),
+        options.stream().map(own -> allIn(k, own)).toList());
   }
 
   /** A text that is given once, such as a person's name, serves every language. */
-  private static List<String> in(int language, List<List<String>> texts) {
-    return texts.stream().map(text -> text.get(text.size() == 1 ? 0 : language)).toList();
+  static String in(int language, List<String> text) {
+    return text.get(text.size() == 1 ? 0 : language);
+  }
+
+  private static List<String> allIn(int language, List<List<String>> texts) {
+    return texts.stream().map(text -> in(language, text)).toList();
   }
 }

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quorate.client.site.Explanations;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.Card;
 import org.quorate.election.ReplicaAddresses;
@@ -51,6 +52,9 @@ public final class ElectionFile {
       Set.of(
           "version",
           "title",
+          "description",
+          "link",
+          "contact",
           "questions",
           "question",
           "quorum",
@@ -85,7 +89,11 @@ public final class ElectionFile {
   private final Section top;
   private final Cards cards;
 
-  private ElectionFile(Path file, Section top, Cards cards) {
+  /** Whether the cards that the file names are read. */
+  private final boolean readsCards;
+
+  private ElectionFile(Path file, Section top, Cards cards, boolean readsCards) {
+    this.readsCards = readsCards;
     this.cards = cards;
     this.file = file;
     this.top = top;
@@ -109,10 +117,44 @@ public final class ElectionFile {
   /** The definition that this text of the file gives. Paths in it are relative to the file. */
   public static Definition read(Path file, String text, Cards cards, byte[] salt)
       throws IOException {
+    return parse(file, text, top -> new ElectionFile(file, top, cards, true).definition(salt));
+  }
+
+  /** With throwaway keys for every party, so that no card need exist yet. */
+  public static Definition sketch(Path file) throws IOException {
+    return parse(
+        file,
+        text(file),
+        top -> new ElectionFile(file, top, new StandIns(), false).definition(new byte[32]));
+  }
+
+  /**
+   * The descriptions, links and contact, for each of the definition's wordings. They may have been
+   * changed since the signing. The signed texts may not, or a description could stand under the
+   * wrong candidate.
+   */
+  public static List<Explanations> explanations(Path file, Definition signed) throws IOException {
+    return parse(
+        file,
+        text(file),
+        top -> {
+          BallotPaper paper = new BallotPaper(top);
+          if (!paper.wordings().equals(signed.wordings())) {
+            throw new IllegalArgumentException(
+                "its languages, title, questions or options are not this election's. Compare it"
+                    + " with what `quorate election summary --election DIR` shows.");
+          }
+          return paper.explanations();
+        });
+  }
+
+  private interface Reading<T> {
+    T of(Section top) throws IOException;
+  }
+
+  private static <T> T parse(Path file, String text, Reading<T> reading) throws IOException {
     try {
-      return new ElectionFile(
-              file, new Section("", new TomlMapper().readTree(text), SETTINGS), cards)
-          .definition(salt);
+      return reading.of(new Section("", new TomlMapper().readTree(text), SETTINGS));
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
@@ -294,7 +336,7 @@ public final class ElectionFile {
   }
 
   private Card card(Section section, String name, String role, int number) throws IOException {
-    if (!section.has(name)) {
+    if (!readsCards || !section.has(name)) {
       return cards.of(role, number);
     }
     Path path = file.resolveSibling(section.text(name));

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quorate.election.SafeText;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** One table of the election file. Its complaints name the setting and what it should be. */
 final class Section {
@@ -49,10 +50,27 @@ final class Section {
     return translated(name, get(name, Section::isTranslatable, "text in quotes"), languages);
   }
 
-  List<List<String>> translatedList(String name, List<String> languages) {
-    return get(name, listOf(Section::isTranslatable), "a list of texts, as in [\"one\", \"two\"]")
-        .valueStream()
-        .map(item -> translated(name, item, languages))
+  /**
+   * The tables of a list. An item that has none of the known settings is a text, and stands for a
+   * table with only the setting {@code text}.
+   */
+  List<Section> items(String name, Set<String> known) {
+    Predicate<JsonNode> isTable = item -> known.stream().anyMatch(item::has);
+    JsonNode list =
+        get(
+            name,
+            listOf(isTable.or(Section::isTranslatable)),
+            "a list of texts, as in [\"one\", \"two\"]");
+    return IntStream.range(0, list.size())
+        .mapToObj(
+            i -> {
+              JsonNode item = list.get(i);
+              JsonNode own =
+                  isTable.test(item)
+                      ? item
+                      : JsonNodeFactory.instance.objectNode().set("text", item);
+              return new Section(where + name + ", item " + (i + 1) + ": ", own, known);
+            })
         .toList();
   }
 

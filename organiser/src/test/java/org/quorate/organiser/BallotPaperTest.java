@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.client.site.Explanations;
+import org.quorate.client.site.Explanations.Explanation;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.protocol.Definition;
@@ -59,6 +61,51 @@ class BallotPaperTest {
     AuthorityKeyring.generate().card().write(dir.resolve("a1"));
     AuthorityKeyring.generate().card().write(dir.resolve("a2"));
     ReplicaKeyring.generate().card().write(dir.resolve("r1"));
+  }
+
+  @Test
+  void explanationsFollowTheirCandidatesAndMayChangeAfterTheSigning() throws IOException {
+    Definition signed = read(FILE);
+    String explained =
+        FILE.replace(
+                "members =", "contact = \"Jo, 0123\"\nlink = \"https://a.example/é\"\nmembers =")
+            .replace("choose = 2", "choose = 2\ndescription = \"Two\\nseats\"")
+            .replace(
+                "\"Bo\"",
+                "{ text = \"Bo\", description = { en = \"Baker\", fr = \"Boulanger\" } }");
+    Path file = Files.writeString(dir.resolve("explained.toml"), explained);
+    Explanation none = Explanation.NONE;
+    assertEquals(
+        new Explanations(
+            "fr",
+            new Explanation("", "https://a.example/é"),
+            "Jo, 0123",
+            List.of(none, new Explanation("Two\nseats", "")),
+            List.of(List.of(), List.of(none, new Explanation("Boulanger", ""), none))),
+        ElectionFile.explanations(file, signed).get(1));
+    Files.writeString(
+        file, explained.replace("\"Ada\", ", "").replace("Rouvrir\" }", "Rouvrir\" }, \"Ada\""));
+    var refusal =
+        assertThrows(IllegalArgumentException.class, () -> ElectionFile.explanations(file, signed));
+    assertTrue(refusal.getMessage().contains("are not this election's"), refusal.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "text = 'Bo', link = 'javascript:alert(1)' | item 2: link must be a web address",
+        "text = 'Bo', link = 'www.example.org' | item 2: link must be a web address",
+        "text = 'Bo', link = 'https://bank.example@evil.example/' | link must be a web address",
+        "text = 'Bo', description = { en = 'Baker' } | description must have a text in each of",
+        "text = 'Bo', descripton = 'Baker' | descripton is not a setting here",
+        "description = 'Baker' | question 2: options, item 2: text is missing",
+        "text = 'Bo', description = 'LONG' | description may have 5,000 characters at most"
+      })
+  void aBadExplanationIsNamedBeforeAnyoneSigns(String option, String complaint) {
+    String file = FILE.replace("\"Bo\"", "{" + option.replace("LONG", "x".repeat(5001)) + "}");
+    var refusal = assertThrows(IllegalArgumentException.class, () -> read(file));
+    assertTrue(refusal.getMessage().contains(complaint), refusal.getMessage());
   }
 
   @Test
@@ -127,7 +174,7 @@ class BallotPaperTest {
           "Bo" | "Ada" | two options of one question are the same
           "1/10" | 4012 | quorum must be a number of ballots from 1 to 4011
           quorum = "1/10" | questions = ["x"] | Give one or the other
-          fr = "Rouvrir" | de = "x" | question 2: options must have a text in each
+          fr = "Rouvrir" | de = "x" | question 2: options, item 3: text must have a text in each
           { en = "Merge?", fr = "Fusionner ?" } | "Merge?" | question 1 needs its text in each language
           languages = ["en", "fr"] | threshold = 2 | Name them first
           """)

@@ -1,6 +1,7 @@
 package org.quorate.protocol;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 
@@ -19,6 +20,7 @@ public record QuestionCount(
     CARRIED,
     LOST,
     TIED,
+    NO_VOTES,
     NOT_QUORATE;
 
     /** As in "not quorate". */
@@ -57,12 +59,11 @@ public record QuestionCount(
         rule.hasOptions()
             ? votes.stream().map(own -> option(rule, own, votes, voting)).toList()
             : List.of(motion(rule.majority(), votes.getFirst(), voting));
-    return new QuestionCount(
-        rule,
-        votes,
-        voting,
-        ballots - voting,
-        decisions.stream().map(decision -> quorate ? decision : Decision.NOT_QUORATE).toList());
+    if (!quorate || voting == 0) {
+      decisions =
+          Collections.nCopies(decisions.size(), quorate ? Decision.NO_VOTES : Decision.NOT_QUORATE);
+    }
+    return new QuestionCount(rule, votes, voting, ballots - voting, decisions);
   }
 
   private static Decision motion(Majority majority, long yes, long voting) {

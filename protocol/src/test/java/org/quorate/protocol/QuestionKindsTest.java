@@ -129,7 +129,8 @@ class QuestionKindsTest {
     "2,3,true, 1399999999,700000000,0, LOST",
     "2,3,true, 1400000000,700000000,0, CARRIED",
     "2,3,true, 5,5,0, LOST",
-    "2,3,true, 0,0,9, LOST",
+    "2,3,true, 0,0,9, NO_VOTES",
+    "1,2,false, 0,0,0, NO_VOTES",
     "1,1,true, 9,0,1, CARRIED"
   })
   void aMotionNeedsItsMajorityOfThoseWhoDoNotAbstain(
@@ -153,6 +154,7 @@ class QuestionKindsTest {
     "1,false, 10, 4 3 2, [lost; lost; lost]",
     "1,false, 10, 4 2 1, [carried; lost; lost]",
     "1,false, 10, 5 5 0, [tied; tied; lost]",
+    "1,false, 0, 0 0 0, [no votes; no votes; no votes]",
     "2,true, 10, 7 4 4 0, [carried; tied; tied]",
     "2,true, 10, 6 6 4 0, [carried; carried; lost]",
     "2,true, 10, 9 0 0 1, [carried; lost; lost]",

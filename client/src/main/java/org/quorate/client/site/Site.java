@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +17,14 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.quorate.base.Json;
 import org.quorate.client.reading.Endpoints;
+import org.quorate.election.SafeText;
 import org.quorate.net.Endpoint;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Sha256;
+import tools.jackson.databind.ObjectWriter;
 
 /**
  * The files of one election's pages. Each page pins the election id, and its content security
@@ -34,32 +40,52 @@ public final class Site {
 
   private final Map<String, byte[]> files = new LinkedHashMap<>();
 
-  private Site(Manifest manifest, byte[] texts, String relay, String origins) throws IOException {
+  private Site(Manifest manifest, List<SiteLanguage> languages, String relay, String origins)
+      throws IOException {
     for (String name : List.of("page.js", "worker.js", "old-browser.js", "page.css")) {
       files.put(name, resource(name));
     }
-    files.put("texts.json", texts);
+    ObjectWriter json = Json.MAPPER.writerWithDefaultPrettyPrinter();
+    for (SiteLanguage language : languages) {
+      String ending =
+          language.equals(languages.getFirst()) ? ".json" : "." + language.tag() + ".json";
+      files.put("texts" + ending, json.writeValueAsBytes(language.texts()));
+      language
+          .explanations()
+          .ifPresent(own -> files.put("explanations" + ending, Json.MAPPER.writeValueAsBytes(own)));
+    }
     files.put("manifest", manifest.encode());
     // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
     CRC32C edition = new CRC32C();
     files.values().forEach(edition::update);
-    String template =
-        new String(resource("page.html"), UTF_8)
-            .replace("{{id}}", manifest.idHex())
-            .replace("{{edition}}", Long.toHexString(edition.getValue()))
-            .replace("{{relay}}", relay)
-            .replace("{{origins}}", origins);
-    PAGES.forEach(
-        (name, page) -> files.put(name, template.replace("{{page}}", page).getBytes(UTF_8)));
+    Map<String, String> slots = new HashMap<>();
+    languages.getFirst().texts().forEach((key, text) -> slots.put(key, SafeText.html(text)));
+    String preload = text("preload.js");
+    slots.putAll(
+        Map.of(
+            "id", manifest.idHex(),
+            "edition", Long.toHexString(edition.getValue()),
+            "relay", relay,
+            "origins", origins,
+            "languages", languages.stream().map(SiteLanguage::tag).collect(Collectors.joining(" ")),
+            "explained", Boolean.toString(languages.getFirst().explanations().isPresent()),
+            "script", preload,
+            "scriptHash", policyHash(preload)));
+    for (var page : PAGES.entrySet()) {
+      slots.put("page", page.getValue());
+      files.put(page.getKey(), HtmlTemplate.fill(text("page.html"), slots).getBytes(UTF_8));
+    }
   }
 
   /**
    * Pages that talk straight to the nodes, which need certificates that browsers trust.
    *
-   * @param translations of the page's own texts, the default first; with none it is in English
+   * @param translations of the page's own texts, beside or in place of those that Quorate ships
+   * @param explanations for each of the election's languages, or none at all
    */
-  public static Site direct(Manifest manifest, List<Translation> translations) throws IOException {
-    byte[] texts = translations.isEmpty() ? englishTexts() : Translation.siteFile(translations);
+  public static Site direct(
+      Manifest manifest, List<Translation> translations, List<Explanations> explanations)
+      throws IOException {
     Set<String> origins = new TreeSet<>();
     for (Endpoint node : nodes(manifest.definition())) {
       if (!PLAIN_ADDRESS.matcher(node.address()).matches()) {
@@ -70,12 +96,15 @@ public final class Site {
       }
       origins.add(" https://" + node.address());
     }
-    return new Site(manifest, texts, "", origins.stream().collect(Collectors.joining()));
+    List<SiteLanguage> languages =
+        SiteLanguage.all(manifest.definition(), translations, explanations);
+    return new Site(manifest, languages, "", String.join("", origins));
   }
 
   /** Pages that reach a node at {@code relay + host:port} on their own host. */
   public static Site relayed(Manifest manifest, String relay) throws IOException {
-    return new Site(manifest, englishTexts(), relay, "");
+    return new Site(
+        manifest, SiteLanguage.all(manifest.definition(), List.of(), List.of()), relay, "");
   }
 
   public static byte[] englishTexts() throws IOException {
@@ -110,6 +139,15 @@ public final class Site {
       nodes.addAll(Endpoints.workers(definition, r));
     }
     return nodes;
+  }
+
+  /** How a content security policy names a script that stands in the page. */
+  static String policyHash(String script) {
+    return "sha256-" + Base64.getEncoder().encodeToString(Sha256.of(script.getBytes(UTF_8)));
+  }
+
+  static String text(String name) throws IOException {
+    return new String(resource(name), UTF_8);
   }
 
   private static byte[] resource(String name) throws IOException {

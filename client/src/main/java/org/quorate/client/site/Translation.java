@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
@@ -15,20 +16,60 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quorate.base.Json;
 import org.quorate.election.SmallFile;
+import org.quorate.protocol.Wording;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The page's own buttons and messages in one language, checked against the English.
  *
- * @param missing the texts that it lacks, which the page shows in English. A translation that was
- *     made for an earlier release always lacks some
+ * @param missing the texts that it lacks. A translation that was made for an earlier release always
+ *     lacks some
  */
 public record Translation(Locale language, Map<String, String> texts, List<String> missing) {
-  /** Room for a copy of a site's file, with every language in it. */
+  /** Room for a copy of an earlier release's file, which held every language of its site. */
   private static final int MAX_BYTES = 1 << 20;
 
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{[a-z]+}");
+
+  /** The languages that come with Quorate. All but English are model-translated. */
+  private static final List<String> SHIPPED = List.of("en", "fr", "de", "es", "cy");
+
+  /**
+   * Says that a model translated the texts. It is empty in English, and a file may leave it out.
+   */
+  private static final String MARK = "footer.translated";
+
+  /** Quorate's own texts in this language, for any region. */
+  public static Optional<Translation> shipped(String language) throws IOException {
+    Optional<String> tag = Wording.find(SHIPPED, Locale::forLanguageTag, language);
+    if (tag.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        parse(Site.text(tag.get().equals("en") ? "texts.json" : "texts." + tag.get() + ".json")));
+  }
+
+  /**
+   * Every text, for readers of this language: from the given translation into it, and where that
+   * has none from Quorate's own. A language that has neither gets the first one given, or English.
+   */
+  public static Map<String, String> textsFor(String language, List<Translation> given)
+      throws IOException {
+    Optional<Translation> best = Wording.find(given, Translation::language, language);
+    if (best.isEmpty()) {
+      best = shipped(language).or(() -> given.stream().findFirst());
+    }
+    Map<String, String> all = new LinkedHashMap<>(parse(Site.text("texts.json")).texts);
+    all.put(MARK, "");
+    if (best.isPresent()) {
+      if (!best.get().missing.isEmpty()) {
+        shipped(best.get().language.toLanguageTag()).ifPresent(own -> all.putAll(own.texts));
+      }
+      all.putAll(best.get().texts);
+    }
+    return all;
+  }
 
   public static Translation read(Path file) throws IOException {
     String json = SmallFile.readText(file, MAX_BYTES);
@@ -59,6 +100,7 @@ public record Translation(Locale language, Map<String, String> texts, List<Strin
             "the text \"" + key + "\" must hold just the placeholders " + placeholders(original));
       }
     }
+    missing.remove(MARK);
     try {
       Locale language =
           new Locale.Builder().setLanguageTag(texts.getOrDefault("lang", "?")).build();
@@ -66,18 +108,6 @@ public record Translation(Locale language, Map<String, String> texts, List<Strin
     } catch (IllformedLocaleException e) {
       throw new IllegalArgumentException("\"lang\" must be a language tag, such as de or pt-BR", e);
     }
-  }
-
-  /** A site's texts.json: the first translation, with the others inside it. */
-  static byte[] siteFile(List<Translation> all) {
-    if (all.stream().map(Translation::language).distinct().count() < all.size()) {
-      throw new IllegalArgumentException("two translations have the same \"lang\"; change one");
-    }
-    Map<String, Object> file = new LinkedHashMap<>(all.getFirst().texts);
-    if (all.size() > 1) {
-      file.put("more", all.stream().skip(1).map(Translation::texts).toList());
-    }
-    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(file);
   }
 
   private static JsonNode tree(String json) {

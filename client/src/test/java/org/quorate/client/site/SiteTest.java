@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,8 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.casting.TestElection;
 import org.quorate.protocol.Manifest;
 
@@ -21,7 +25,7 @@ class SiteTest {
 
   @Test
   void everyPagePinsTheIdAndMayReachOnlyTheNodes(@TempDir Path folder) throws IOException {
-    Site site = Site.direct(manifest, List.of());
+    Site site = Site.direct(manifest, List.of(), List.of());
     site.writeTo(folder);
     for (String page : new String[] {"index.html", "receipt.html", "status.html"}) {
       String html = Files.readString(folder.resolve(page));
@@ -42,11 +46,36 @@ class SiteTest {
     Translation partial = Translation.parse(english.replace("\"review.cast\"", "\"other\""));
     assertEquals(List.of("review.cast"), partial.missing());
     assertThrows(
-        IllegalArgumentException.class, () -> Site.direct(manifest, List.of(partial, partial)));
+        IllegalArgumentException.class,
+        () -> Site.direct(manifest, List.of(partial, partial), List.of()));
     assertRefused(english.replace("{position}", "{place}"), "check.board");
     assertRefused(english.replace("\"en\"", "\"en_GB\""), "lang");
     Path huge = Files.writeString(folder.resolve("huge"), english + " ".repeat(1 << 20));
     assertThrows(IllegalArgumentException.class, () -> Translation.read(huge));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fr", "de", "es", "cy"})
+  void aShippedLanguageHasEveryTextAndSaysThatAModelTranslatedIt(String tag) throws IOException {
+    Translation shipped = Translation.shipped(tag + "-CH").orElseThrow();
+    assertEquals(tag, shipped.language().toLanguageTag());
+    assertEquals(List.of(), shipped.missing());
+    assertTrue(shipped.texts().containsKey("footer.translated"));
+  }
+
+  @Test
+  void gapsAreFilledInTheSameLanguageAndOnlyThenIsAModelNamed() throws IOException {
+    String own = "{\"version\": \"1\", \"lang\": \"%s\", \"questions.yes\": \"Pour\"}";
+    Map<String, String> french =
+        Translation.textsFor("fr", List.of(Translation.parse(own.formatted("fr"))));
+    assertEquals("Pour Non", french.get("questions.yes") + " " + french.get("questions.no"));
+    assertNotEquals("", french.get("footer.translated"));
+    Map<String, String> italian =
+        Translation.textsFor("it", List.of(Translation.parse(own.formatted("it"))));
+    assertEquals("No", italian.get("questions.no"));
+    Translation whole =
+        Translation.parse(Site.text("texts.fr.json").replace("footer.translated", "x"));
+    assertEquals("", Translation.textsFor("fr", List.of(whole)).get("footer.translated"));
   }
 
   private void assertRefused(String texts, String named) {

@@ -1,0 +1,30 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.site.Explanations;
+import org.quorate.organiser.ElectionFile;
+import org.quorate.protocol.Definition;
+import picocli.CommandLine.Option;
+
+/** Where the ballot's descriptions, links and contact come from. */
+final class ExplanationOptions {
+  @Option(
+      names = "--election-file",
+      paramLabel = "FILE",
+      description = "The election file, for its descriptions, links and contact.")
+  private @Nullable Path file;
+
+  boolean isGiven() {
+    return file != null;
+  }
+
+  /** One for each of the definition's wordings. They are empty without the option. */
+  List<Explanations> read(Definition definition) throws IOException {
+    return file == null
+        ? definition.wordings().stream().map(Explanations::none).toList()
+        : ElectionFile.explanations(file, definition);
+  }
+}

@@ -1,0 +1,46 @@
+package org.quorate.client.site;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.quorate.base.Json;
+import org.quorate.election.SafeText;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+
+/** The voting page's own views in one HTML file, which needs no server and can cast nothing. */
+public final class Preview {
+  private Preview() {}
+
+  public static String html(
+      Definition definition, List<Translation> translations, List<Explanations> explanations)
+      throws IOException {
+    List<SiteLanguage> languages = SiteLanguage.all(definition, translations, explanations);
+    Map<String, Object> words = new HashMap<>();
+    for (SiteLanguage language : languages) {
+      Map<String, Object> own = new HashMap<>(Map.of("texts", language.texts()));
+      language.explanations().ifPresent(given -> own.put("explanations", given));
+      words.put(language.tag(), own);
+    }
+    int authorities = definition.authorities().size();
+    byte[] noRoot = new byte[32];
+    byte[] draft =
+        new Manifest.Draft(definition, noRoot, Collections.nCopies(authorities, noRoot)).encode();
+    String script = Site.text("preview.js");
+    return HtmlTemplate.fill(
+        Site.text("preview.html"),
+        Map.of(
+            "languages", languages.stream().map(SiteLanguage::tag).collect(joining(" ")),
+            "words", SafeText.html(Json.MAPPER.writeValueAsString(words)),
+            "draft", HexFormat.of().formatHex(draft),
+            "authorities", Integer.toString(authorities),
+            "style", Site.text("page.css"),
+            "script", script,
+            "scriptHash", Site.policyHash(script)));
+  }
+}

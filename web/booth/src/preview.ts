@@ -1,0 +1,39 @@
+// The organiser's preview: the real views around an unsigned definition, with no client behind them.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { chosenLanguage } from "./device/language-choice.ts";
+import { concat, header, Tag } from "./protocol/bytes.ts";
+import { readManifest, SIGNATURE_BYTES } from "./protocol/manifest.ts";
+import { BallotForm } from "./ui/ballot-form.ts";
+import { codeView } from "./ui/code-view.ts";
+import { actions, button, h, notice } from "./ui/dom.ts";
+import { explained } from "./ui/explanations.ts";
+import { Frame } from "./ui/frame.ts";
+import { inHerLanguage } from "./ui/language.ts";
+import type { Screen, View } from "./ui/screen.ts";
+import { Site } from "./ui/site.ts";
+import { t, useTexts } from "./ui/texts.ts";
+
+const { draft = "", authorities, words = "" } = document.documentElement.dataset;
+const { texts, explanations } = JSON.parse(words)[chosenLanguage()];
+useTexts(texts);
+
+const noSignatures = new Uint8Array(SIGNATURE_BYTES * Number(authorities));
+const entry = concat(header(Tag.manifest), hexToBytes(draft).slice(2), noSignatures);
+const manifest = inHerLanguage(readManifest(entry, bytesToHex(sha256(entry))));
+const site = new Site({ ...manifest, idHex: "…" }, explanations, new Promise(() => {}));
+
+function tour(screen: Screen): void {
+  const show = (view: View) =>
+    screen.show({ ...view, body: [notice("warn", t("preview.text")), ...view.body] });
+  const again = actions(button(t("receipt.finish"), () => location.reload()));
+  const form = new BallotForm(site, show, {
+    review() {},
+    cast: () => show({ title: "preview.title", step: "receipt", body: [again] }),
+  });
+  window.addEventListener("popstate", ({ state }) => state && form.arrive(state));
+  const above = [explained(site.explanations?.election), h("p", {}, site.hours())];
+  show(codeView(above, () => void form.delayed(undefined)));
+}
+
+new Frame(site, { vote: tour }).mount("vote");

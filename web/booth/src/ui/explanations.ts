@@ -1,0 +1,31 @@
+// The organiser's descriptions and links. They are the site's word: nobody signs them.
+import { h } from "./dom.ts";
+import { t } from "./texts.ts";
+
+/** A text that she has not given is empty. */
+export interface Explanation {
+  readonly description: string;
+  readonly link: string;
+}
+
+export interface Explanations {
+  readonly language: string;
+  readonly election: Explanation;
+  readonly contact: string;
+  readonly questions: Explanation[];
+  readonly options: Explanation[][];
+}
+
+/** Nothing, if there is nothing to say. A link opens a new tab, since leaving would clear her answers. */
+export function explained(about: Explanation | undefined, id?: string): HTMLElement | false {
+  if (!about?.description && !about?.link) return false;
+  const { description, link } = about;
+  const host = /^https?:\/\/([^/?#]+)/i.exec(link)?.[1];
+  const away = { class: "more", href: link, target: "_blank", rel: "noopener noreferrer" };
+  return h(
+    "div",
+    { class: "about", id: id ?? false },
+    description !== "" && h("p", { dir: "auto" }, description),
+    host !== undefined && h("a", away, t("about.link", { host })),
+  );
+}

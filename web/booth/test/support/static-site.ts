@@ -1,0 +1,26 @@
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { extname, join } from "node:path";
+
+const TYPES: Record<string, string> = {
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".css": "text/css",
+};
+
+export const typeOf = (name: string) => TYPES[extname(name)] ?? "text/plain";
+
+/** A plain static host on loopback. */
+export async function serve(folder: string) {
+  const server = createServer(async (request, response) => {
+    const name = new URL(request.url ?? "", address).pathname.replace(/\/$/, "/index.html");
+    const file = await readFile(join(folder, name)).catch(() => undefined);
+    response.writeHead(file ? 200 : 404, { "content-type": typeOf(name) });
+    response.end(file);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const address: string = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+  return { address, close: () => server.close().closeAllConnections() };
+}
