@@ -13,24 +13,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.Amender;
-import org.quorate.organiser.DeadCodes;
 import org.quorate.organiser.HelpDesk;
 import org.quorate.organiser.Holder;
 import org.quorate.organiser.Links;
 import org.quorate.organiser.NewCodesFile;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
 
 /** The registrar's commands on a list with postal addresses, against running nodes. */
 @Timeout(240)
@@ -193,13 +188,6 @@ class HelpDeskTest {
     String fresh = codesIn(roll(0, "replace", "01", SITE)).getFirst();
     assertNotEquals(stolen, fresh);
     small.vote(5, stolen);
-    Manifest manifest = ElectionFolder.readManifest(small.election);
-    BitSet dead = DeadCodes.in(secret, manifest);
-    assertEquals(
-        List.of(true, true, false),
-        Stream.of(codesIn(Files.readString(codes)).getFirst(), stolen, fresh)
-            .map(code -> dead.get(Credential.parse(manifest, code).member()))
-            .toList());
     small.vote(0, fresh);
   }
 

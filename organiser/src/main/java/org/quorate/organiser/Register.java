@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -72,7 +71,6 @@ final class Register implements AutoCloseable {
 
   private @Nullable Credential key;
   private List<String> headings = List.of();
-  private final BitSet revoked = new BitSet();
   private int revocations;
   private long lines;
   private int members;
@@ -190,9 +188,6 @@ final class Register implements AutoCloseable {
       case "held", "logged" -> {
         pending.remove(id);
         known.put(id, change.holder().at(change.activate()));
-        if (change.holder().hasCode()) {
-          revoked.set(change.holder().index());
-        }
         if (change.activate() == Amendment.NONE) {
           revocations++;
         } else if (kind.equals("held")) {
@@ -272,11 +267,6 @@ final class Register implements AutoCloseable {
   /** Whether this is a new code that is certain never to have left the file. */
   boolean isHeld(int index) {
     return held.contains(index);
-  }
-
-  /** The indexes whose revocation it has seen logged. */
-  BitSet revoked() {
-    return (BitSet) revoked.clone();
   }
 
   /** The revocations without a new code that it has begun or seen logged. */

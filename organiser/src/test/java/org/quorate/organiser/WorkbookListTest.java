@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -229,5 +230,34 @@ class WorkbookListTest {
   void aDamagedSheetIsRefused(String rows) throws IOException {
     sheet("Members", "visible", TWO + rows);
     assertRefused("not a whole .xlsx workbook", list("", ""));
+  }
+
+  /** Changing an archive's bytes seldom gets past its compression, so this changes the XML. */
+  @Test
+  void mutatedPartsAreReadOrRefusedAndNeverCrash() throws IOException {
+    format("[<=99]\"M-\"00.0#;000\\-0;dd/mm;@");
+    part("sharedStrings", "strings", "<sst><si><r><t>Zo_x000D_</t></r></si></sst>");
+    sheet(
+        "First", "visible", TWO + row("<c r='A4' s='1'><v>4.1E1</v></c>", "<c t='s'><v>0</v></c>"));
+    assertEquals(3, list("", "").check(Progress.NONE).members());
+    Map<String, String> whole = Map.copyOf(parts);
+    List<String> names = List.of("xl/styles.xml", "xl/strings.xml", "xl/First.xml");
+    String signs = "09#?.,;@\"\\_*[]<>=-Ex/'";
+    Random random = new Random(1);
+    int refused = 0;
+    for (int round = 0; round < 1500; round++) {
+      parts.putAll(whole);
+      String name = names.get(round % names.size());
+      StringBuilder xml = new StringBuilder(parts.get(name));
+      xml.setCharAt(random.nextInt(xml.length()), signs.charAt(random.nextInt(signs.length())));
+      parts.put(name, xml.toString());
+      try {
+        var _ = list("", "").check(Progress.NONE);
+      } catch (IllegalArgumentException e) {
+        assertTrue(e.getMessage().contains("members.xlsx"), e::toString);
+        refused++;
+      }
+    }
+    assertTrue(refused > 0 && refused < 1500);
   }
 }
