@@ -66,13 +66,11 @@ write, with ISO dates or no styles.
 |---|---|---|---|---|
 | fastexcel-reader 0.20.2 | gives no formatted text | left in | refused | 3.1 s for all of `roll check` |
 | Apache POI, through excel-streaming-reader 5.1.2; 19 MB of jars | read `"M-"0000` and `\M\-0000` as dates | left in | read | 7.8 s for reading alone |
-| Our own, on the Aalto XML parser that fastexcel used | right | decoded | read | see below |
+| Our own, on the Aalto XML parser that fastexcel used | right | decoded | read | 2.7 s for all of `roll check` |
 
 We expected POI to settle it, and it was both wrong and slower. Its second formatter, `CellFormat`, got the five formats that we gave it right, but would
 cure only the formats. So `organiser.xlsx` walks the XML itself. It applies only what makes an id: digit places, fixed text and conditions. What depends on the
 reader's country is left out. Every format that hides a number shows it all the same.
-
-
 
 ## Members on another sheet, or past the last row
 

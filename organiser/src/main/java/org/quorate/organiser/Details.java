@@ -78,7 +78,7 @@ public record Details(List<String> headings, List<String> cells) {
   }
 
   private int streetColumn() {
-    return STREET_COLUMN.computeIfAbsent(headings, all -> Headings.surest(Headings.STREET, all));
+    return STREET_COLUMN.computeIfAbsent(headings, PostalColumns::street);
   }
 
   /**

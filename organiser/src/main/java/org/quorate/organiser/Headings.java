@@ -33,11 +33,6 @@ public final class Headings {
   static final List<Pattern> LANGUAGE =
       patterns("(preferred)?language|lang|locale|langue|sprache|idioma|lingua|taal|iaith");
 
-  static final List<Pattern> STREET =
-      patterns(
-          "(postal|mailing|home|street|post)?(address|addr|adresse|adres|anschrift|street|strasse|straße"
-              + "|rue|direccion|calle|cyfeiriad|indirizzo|straat)(postale)?(line)?1?");
-
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{N}]");
 
   private Headings() {}

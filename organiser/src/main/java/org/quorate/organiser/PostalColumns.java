@@ -1,4 +1,4 @@
-package org.quorate.organiser.mail;
+package org.quorate.organiser;
 
 import static java.util.stream.Collectors.joining;
 
@@ -12,15 +12,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.Headings;
-import org.quorate.organiser.Member;
 
 /**
  * The columns of a list that make up a postal address, line by line. A heading counts if it is made
  * of postal words alone, so "Zip/Postal Code" does, and "E-mail address" does not.
  */
-record PostalColumns(List<String> headings, List<List<Integer>> lines) {
+public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
   /** A heading with words of several parts is the first of them. */
   private enum Part {
     POSTCODE(
@@ -80,8 +77,25 @@ record PostalColumns(List<String> headings, List<List<Integer>> lines) {
           "memberid|code|link|registrar|.*(name|email|phone|mobile|birth|language).*|tel|dob");
 
   /** Each line names its headings, with + between those that share it. With none, it finds them. */
-  static PostalColumns of(List<String> headings, List<String> lines) {
+  public static PostalColumns of(List<String> headings, List<String> lines) {
     return lines.isEmpty() ? found(headings) : named(headings, lines);
+  }
+
+  /** The column that holds the street, or else the address's first line, or -1. */
+  static int street(List<String> headings) {
+    List<Column> chosen = oneAddress(columns(headings));
+    return Stream.of(Part.STREET, Part.ADDRESS)
+        .flatMap(part -> chosen.stream().filter(column -> column.part == part))
+        .mapToInt(Column::index)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static List<Column> columns(List<String> headings) {
+    return IntStream.range(0, headings.size())
+        .mapToObj(index -> column(index, Headings.key(headings.get(index))))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private static PostalColumns named(List<String> headings, List<String> lines) {
@@ -104,11 +118,7 @@ record PostalColumns(List<String> headings, List<List<Integer>> lines) {
 
   /** Fails if a part of the address seems to be under a heading that is not known. */
   private static PostalColumns found(List<String> headings) {
-    List<Column> all =
-        IntStream.range(0, headings.size())
-            .mapToObj(index -> column(index, Headings.key(headings.get(index))))
-            .flatMap(Optional::stream)
-            .toList();
+    List<Column> all = columns(headings);
     List<Column> chosen = oneAddress(all);
     List<Part> parts = chosen.stream().map(Column::part).toList();
     if (parts.stream().anyMatch(Set.of(Part.STREET, Part.TOWN, Part.POSTCODE)::contains)
@@ -202,7 +212,7 @@ record PostalColumns(List<String> headings, List<List<Integer>> lines) {
   }
 
   /** Her address, without the lines that are empty. */
-  List<String> of(Member member) {
+  public List<String> of(Member member) {
     return lines.stream()
         .map(
             line ->
@@ -214,7 +224,7 @@ record PostalColumns(List<String> headings, List<List<Integer>> lines) {
         .toList();
   }
 
-  String describe() {
+  public String describe() {
     return lines.isEmpty()
         ? "No column looks like a postal address. If some do, name them with --address."
         : "The postal addresses are from %s. To choose other columns, give --address."
