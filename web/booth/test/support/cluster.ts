@@ -115,8 +115,13 @@ export class Cluster {
       this.running.set(name, startQuorate(args, log));
       closeSync(log);
     }
+    const without = [...this.addresses.keys()]
+      .filter((name) => !this.running.has(name) && !this.added.has(name))
+      .map((name) => `--without=${name}`);
     await Promise.all(
-      late.map((name) => quorate("replica", "start-late", ...this.asOperator(name), "--yes")),
+      late.map((name) =>
+        quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes"),
+      ),
     );
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";

@@ -24,6 +24,7 @@ import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseHold;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Definition;
@@ -220,6 +221,10 @@ public final class MakeVectors {
         IntStream.rangeClosed(1, 3)
             .mapToObj(j -> ExtensionSignature.sign(manifest, j, election.secrets(j), EXTENDED))
             .toList();
+    put(
+        "close_hold",
+        CloseHold.sign(manifest, 1, election.secrets(1), manifest.definition().closes(), EXTENDED)
+            .encode());
     put("extension_signature", signatures.getFirst().encode());
     log.add(put("extension", Extension.of(manifest, signatures).encode()));
   }

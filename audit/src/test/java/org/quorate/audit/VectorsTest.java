@@ -25,6 +25,7 @@ import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseHold;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Credential;
@@ -162,6 +163,11 @@ class VectorsTest {
       same(
           "extension_signature",
           ExtensionSignature.sign(manifest, 1, secrets(1), extension.deadline()).encode());
+      same(
+          "close_hold",
+          CloseHold.sign(
+                  manifest, 1, secrets(1), manifest.definition().closes(), extension.deadline())
+              .encode());
       same(
           "close_signature",
           CloseSignature.decode(manifest, vectors.bytes("close_signature")).encode());

@@ -11,8 +11,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.quorate.client.reading.BoardClocks;
 import org.quorate.client.reading.Proven;
+import org.quorate.client.reading.ReplicaStatus;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Handler;
+import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.Entry;
@@ -85,6 +87,7 @@ final class MockBoard implements Handler {
             headsServed.incrementAndGet();
             yield Response.ok(head().note());
           }
+          case "/status" -> Response.json(status());
           case "/close" -> latest(Entry.Kind.CLOSE);
           case "/extension" -> latest(Entry.Kind.EXTENSION);
           case "/close/signatures" -> take(closeSignatures, request);
@@ -94,6 +97,25 @@ final class MockBoard implements Handler {
           default -> byPrefix(request.path());
         })
         .now();
+  }
+
+  private ReplicaStatus status() {
+    return new ReplicaStatus(
+        election.folder().manifest().idHex(),
+        1,
+        1,
+        true,
+        Health.State.READY,
+        "",
+        entries.size(),
+        0,
+        false,
+        0,
+        0,
+        List.of(),
+        0,
+        Fixture.CLOSES,
+        0);
   }
 
   private static Response take(List<byte[]> posts, Request request) {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
       "%nExample:",
       "  quorate authority run --election election --keys authority.key --data data"
     },
-    subcommands = {AuthorityCommand.Run.class, AuthorityCommand.Erase.class})
+    subcommands = {AuthorityCommand.Run.class, ConfirmCommand.class, AuthorityCommand.Erase.class})
 final class AuthorityCommand {
   static final class OnePart {
     @Option(
@@ -82,7 +82,7 @@ final class AuthorityCommand {
 
     @Override
     public Integer call() throws Exception {
-      // Two saved sums give away this authority's share of the ballots between them.
+      // The folder is public, and sums that release 0.3.0 saved are not encrypted.
       ElectionFolder.requireOutside(node.election, node.data);
       Group.warmUpInBackground();
       AuthorityKeyring keys = AuthorityKeyring.read(node.keys);

@@ -1,12 +1,9 @@
 package org.quorate.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.quorate.client.reading.ClosingOrder;
-import org.quorate.client.reading.Directory;
-import org.quorate.election.ElectionFolder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.net.Network;
@@ -27,15 +24,7 @@ import picocli.CommandLine.Option;
       "  quorate close --election election --keys officer.key"
     })
 final class CloseCommand implements Callable<Integer> {
-  @Mixin private ElectionCommand.Folder folder;
-  @Mixin private Confirmation confirmation;
-
-  @Option(
-      names = "--keys",
-      required = true,
-      paramLabel = "FILE",
-      description = "The officer's key file.")
-  private Path keys;
+  @Mixin private OperatorOptions operator;
 
   @Option(
       names = "--wait",
@@ -46,12 +35,13 @@ final class CloseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Manifest manifest = ElectionFolder.readManifest(folder.dir);
+    Manifest manifest = operator.manifest();
     Definition definition = manifest.definition();
-    OfficerKeyring officer = OfficerKeyring.read(keys);
+    OfficerKeyring officer = OfficerKeyring.read(operator.keys);
     Backup.requireOfficer(definition, officer);
-    confirmation.require("Close \"" + SafeText.spelled(definition.title()) + "\" for good?");
-    try (Network network = Directory.open(manifest, folder.dir)) {
+    operator.confirmation.require(
+        "Close \"" + SafeText.spelled(definition.title()) + "\" for good?");
+    try (Network network = operator.network()) {
       long position =
           new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofSeconds(seconds));
       System.out.println("Closed: the close entry is at log position " + position + ".");

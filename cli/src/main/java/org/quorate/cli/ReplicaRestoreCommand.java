@@ -18,6 +18,7 @@ import org.quorate.replica.worker.ReplicaRestore;
 import org.quorate.tlog.SignedHead;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -26,9 +27,9 @@ import picocli.CommandLine.Option;
         "Fill a new data folder from a mirror, after the board has lost its quorum's disks.",
     footer = {
       "%nOne replica that has lost its disk needs none of this: start it, and it rebuilds",
-      "from the others. Otherwise stop every replica, restore each from the same copy,",
-      "compare the line that this prints, and start them. Leave the authorities running:",
-      "they are asked whether the copy is the newest.",
+      "from the others. Otherwise restore each replica from the same copy, compare the line",
+      "that this prints, and restart them all on their new folders. Until then leave every",
+      "node running: each is asked whether the copy is the newest, or is named in --without.",
       "%nExample:",
       "  quorate replica restore --election election --keys my.key --data new --from record"
     })
@@ -57,6 +58,7 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
       description = "A copy of the public record, as `quorate mirror` makes it.")
   private String from;
 
+  @Mixin private AbsentNodes absent;
   @ArgGroup private ReplicaCommand.@Nullable OnePart only;
 
   @Override
@@ -68,7 +70,14 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
         Network network = Directory.open(manifest, election)) {
       ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
       SignedHead head =
-          ReplicaRestore.run(manifest, replica, part, data, copy, network, Progress.to(System.err));
+          ReplicaRestore.run(
+              manifest,
+              replica,
+              part,
+              data,
+              copy,
+              absent.survey(manifest, network),
+              Progress.to(System.err));
       System.out.println("Restored " + head.size() + " entries, root " + head.root());
       System.out.println("Every replica must be restored to this same root before it starts.");
       return 0;

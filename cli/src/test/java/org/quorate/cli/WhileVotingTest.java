@@ -180,7 +180,7 @@ class WhileVotingTest {
     assertHolds("So far: 1", extend(0, "a1", later));
     assertHolds("Your counter did not take it", extend(0, "a2", later));
     small.start("a2", "r1", "r2", "r3", "r4");
-    small.awaitStatus(later.substring(11) + ":00 UTC");
+    small.awaitStatus(later.substring(11) + ":00 UTC\n");
     assertHolds("already", extend(0, "a3", later));
     small.vote(0, codes.get(1));
 

@@ -12,6 +12,7 @@ import org.quorate.net.Health;
  * What the nodes say of themselves at one moment. It proves nothing; the audit does that.
  *
  * @param deadline the closing time, after any extension
+ * @param laterDeadlines those that some authorities have signed, and the log does not have
  * @param members how many there are, after any amendments
  * @param size the log's size
  * @param leader the replica that leads, or 0 if that is not known
@@ -23,6 +24,7 @@ public record ClusterStatus(
     String election,
     Phase phase,
     Instant deadline,
+    List<ClosingStatus.LaterDeadline> laterDeadlines,
     int members,
     long ballots,
     long size,

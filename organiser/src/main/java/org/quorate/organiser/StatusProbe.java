@@ -72,6 +72,7 @@ public final class StatusProbe {
     network.askBoard();
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
+    ClosingStatus closing = new ClosingStatus(definition, network);
 
     List<ReplicaStatus> board = workers.stream().flatMap(own -> furthest(own).stream()).toList();
     long size = vouched(board, ReplicaStatus::size);
@@ -102,11 +103,13 @@ public final class StatusProbe {
             .toList();
     List<String> problems = problems(phase, opened, authorities, replicas);
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
+    problems.addAll(closing.problems(phase, now, deadline, opened));
     return new ClusterStatus(
         ClusterStatus.VERSION,
         manifest.idHex(),
         phase,
         deadline,
+        closing.laterDeadlines(deadline),
         board.isEmpty() ? definition.members() : (int) vouched(board, ReplicaStatus::members),
         vouched(board, ReplicaStatus::ballots),
         size,
@@ -314,8 +317,8 @@ public final class StatusProbe {
           .flatMap(node -> node.parts().stream())
           .anyMatch(part -> part.state() == State.JOINING)) {
         problems.add(
-            "Replicas began after voting opened, with no log. If the board has never run, each"
-                + " one's operator runs `quorate replica start-late`. If its data is lost, see"
+            "Replicas began late with no log, or on copied folders. If the board has never run, each"
+                + " one's operator runs `quorate replica start-late`. If its data is lost or old, see"
                 + " `quorate replica restore`.");
       }
     }

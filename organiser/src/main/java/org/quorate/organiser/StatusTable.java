@@ -22,6 +22,7 @@ public final class StatusTable {
     List<String> lines = new ArrayList<>();
     lines.add(definition.title());
     lines.add(phase(definition, status));
+    status.laterDeadlines().forEach(later -> lines.add(later.text(definition)));
     lines.add(
         status.size() == 0
             ? "Turnout unknown: no replica has answered with a log"

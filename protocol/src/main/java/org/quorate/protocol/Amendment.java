@@ -43,7 +43,7 @@ public record Amendment(int revoke, int activate) {
    * How many revocations without a new code an honest replica acks. The log's rule has no limit.
    */
   public static int revocationLimit(Definition definition) {
-    return Math.max(definition.spares(), definition.members() / 10);
+    return Math.max(definition.spares(), Math.max(1, definition.members() / 10));
   }
 
   /** Reads an amendment, and checks that every registrar signed it for this election. */

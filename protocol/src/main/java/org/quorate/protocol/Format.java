@@ -19,6 +19,7 @@ enum Format {
   STANDBY_PROOFS(0x13, "standby proof", 1024),
   EXTENSION_SIGNATURE(0x14, "signature on an extension", 80),
   CLOSE_SIGNATURE(0x15, "signature on a close", 128),
+  HOLD(0x16, "hold on the close", 96),
   REQUEST(0x20, "casting request", 1024),
   OPEN_REPLY(0x21, "open reply", 640),
   MASK_REPLY(0x22, "mask reply", 256),

@@ -23,6 +23,7 @@ enum Label {
   CHALLENGE,
   VOTER_CHALLENGE,
   SEALER_SESSION,
+  SUMS,
   // Signatures.
   TABLE,
   MANIFEST,
@@ -34,6 +35,7 @@ enum Label {
   ORDER,
   DEADLINE,
   EXTENSION,
+  HOLD,
   AMENDMENT,
   NOTICE,
   OPENING;

@@ -27,6 +27,7 @@ import org.quorate.protocol.PublicSums;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.Tally;
 import org.quorate.protocol.VerifiedBallot;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 
 /**
@@ -70,8 +71,8 @@ final class Count {
     }
   }
 
-  /** A range's count, and the members whose ballots are in it. */
-  record Segment(Count count, int[] members) {}
+  /** A range's count, the members whose ballots are in it, and its leaf hashes, joined. */
+  record Segment(Count count, int[] members, byte[] leaves) {}
 
   private final Authority self;
   private final long from;
@@ -111,7 +112,8 @@ final class Count {
       Function<List<byte[]>, List<Result<VerifiedBallot>>> verifier,
       CertifiedLog log,
       long from,
-      List<byte[]> entries)
+      List<byte[]> entries,
+      List<Hash> leaves)
       throws IOException {
     Count count = empty(self, from);
     List<byte[]> ballots = new ArrayList<>();
@@ -140,7 +142,8 @@ final class Count {
       count.publicSums.add(verified);
       count.privateSums.add(verified);
     }
-    return new Segment(count, ballots.stream().mapToInt(Entry::member).toArray());
+    return new Segment(
+        count, ballots.stream().mapToInt(Entry::member).toArray(), Hash.join(leaves));
   }
 
   /** Checks and keeps an entry, unless it is a ballot or the manifest. */

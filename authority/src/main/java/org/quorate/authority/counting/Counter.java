@@ -2,22 +2,28 @@ package org.quorate.authority.counting;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.client.reading.AuthorityStatus;
 import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.ClosingState;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Health;
 import org.quorate.net.Metrics;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.SignedHead;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +51,7 @@ public final class Counter implements AutoCloseable {
   private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(1);
 
   private static final String FORKED = "the board has forked";
+  private static final String NO_HEAD = "no certified head seen yet";
 
   private final Authority self;
   private final HeadTracker heads;
@@ -53,6 +60,8 @@ public final class Counter implements AutoCloseable {
   private final HeadComparer headComparer;
   private final Opener opener;
   private final DeadlineSigner deadline;
+  private final LogMemory memory;
+  private final GoneBackWatch goneBack;
   private final Thread thread = Thread.ofPlatform().daemon().name("counter").unstarted(this::run);
   private final CountDownLatch stopping = new CountDownLatch(1);
 
@@ -64,6 +73,9 @@ public final class Counter implements AutoCloseable {
   private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
   private final Interval comparisons = new Interval(COMPARE_EVERY);
   private final Interval complaints = new Interval(COMPLAIN_EVERY);
+
+  /** The heads that earlier runs saved, until the board's log is proven to extend them. */
+  private volatile List<SignedHead> unproven;
 
   private volatile AuthorityStatus status;
   private volatile Outcome outcome;
@@ -86,6 +98,12 @@ public final class Counter implements AutoCloseable {
     this.opener = opener;
     ledger = CountedPrefix.empty(self);
     unchecked = counterFiles.loadCheckpoint();
+    memory = counterFiles.openMemory();
+    unproven =
+        Stream.concat(memory.head().stream(), unchecked.map(CounterFiles.Checkpoint::head).stream())
+            .sorted(Comparator.comparingLong(SignedHead::size))
+            .toList();
+    goneBack = new GoneBackWatch(opener.board(), memory, this::highestHead);
     evidence = counterFiles.loadEvidence().orElse(null);
     haltedBy = evidence == null ? null : FORKED;
     status =
@@ -97,7 +115,11 @@ public final class Counter implements AutoCloseable {
     routes.get("/status", _ -> Response.json(status.and(healthChecks.get())).now());
     routes.post("/extension/signatures", deadline::receive);
     routes.get("/result", _ -> Response.json(outcome).now());
-    routes.get("/checkpoint", _ -> latestHead().now());
+    routes.get("/checkpoint", _ -> headOr(Response.busy(POLL, NO_HEAD)).now());
+    routes.get("/" + SavedRecord.CHECKPOINT, _ -> headOr(Response.text(404, NO_HEAD)).now());
+    routes.get(ClosingState.PATH, _ -> Response.json(closingState()).now());
+    routes.post(ClosingState.HOLD, deadline::receiveHold);
+    routes.post(ClosingState.CONFIRM, request -> opener.consent().give(request).now());
     routes.get("/evidence", _ -> savedEvidence().now());
     metrics.gauge("quorate.counter.entries", "Log entries verified", () -> status.size());
     metrics.gauge("quorate.counter.ballots", "Ballots verified", () -> status.ballots());
@@ -115,6 +137,7 @@ public final class Counter implements AutoCloseable {
 
   public void start() {
     thread.start();
+    goneBack.start();
   }
 
   public AuthorityStatus status() {
@@ -126,12 +149,14 @@ public final class Counter implements AutoCloseable {
     if (cause != null) {
       return Health.halted(cause);
     }
-    return caughtUp ? Health.READY : Health.starting("it is catching up");
+    Health own = caughtUp ? Health.READY : Health.starting("it is catching up");
+    return goneBack.shortfall().map(Health::damaged).orElse(own);
   }
 
   @Override
   public void close() {
     stopping.countDown();
+    goneBack.close();
     try {
       if (thread.isAlive() && !thread.join(SHUTDOWN_PATIENCE)) {
         thread.interrupt();
@@ -142,11 +167,20 @@ public final class Counter implements AutoCloseable {
     }
   }
 
-  private Response latestHead() {
-    return heads
-        .latest()
-        .map(log -> Response.ok(log.head().note()))
-        .orElseGet(() -> Response.busy(POLL, "no certified head seen yet"));
+  private Optional<SignedHead> highestHead() {
+    List<SignedHead> saved = unproven;
+    return saved.isEmpty() ? heads.latest().map(CertifiedLog::head) : Optional.of(saved.getLast());
+  }
+
+  private Response headOr(Response none) {
+    return highestHead().map(head -> Response.ok(head.note())).orElse(none);
+  }
+
+  private ClosingState closingState() {
+    return new ClosingState(
+        deadline.holdsUntil().orElse(null),
+        goneBack.shortfall().orElse(null),
+        opener.consent().awaited().orElse(null));
   }
 
   private Response savedEvidence() {
@@ -160,6 +194,7 @@ public final class Counter implements AutoCloseable {
         try {
           follow();
         } catch (IOException e) {
+          publishStatus();
           if (complaints.isDue() && stopping.getCount() > 0) {
             LOG.warn("cannot follow the board just now, and will keep trying: {}", e.getMessage());
           }
@@ -193,13 +228,14 @@ public final class Counter implements AutoCloseable {
     CertifiedLog log = heads.refresh();
     haltOnFork();
     dispatcher.count(log, ledger.size(), this::append);
+    counterFiles.orHalt(() -> memory.raise(log.head()));
     caughtUp = true;
     publishStatus();
     if (comparisons.isDue()) {
       Futures.then(headComparer.ask(), (_, _) -> {});
     }
     deadline.advance(ledger, log);
-    opener.advance(ledger.count());
+    opener.advance(ledger);
     publishStatus();
     if (checkpoints.isDue() || outcome.state() == Outcome.State.FINAL) {
       saveCheckpoint();
@@ -207,17 +243,21 @@ public final class Counter implements AutoCloseable {
     headComparer.settle();
   }
 
-  /** Takes up the checkpoint from disk, once the board shows that it is of this log. */
+  /** Takes up what is on disk, once the board shows that it is of this log. */
   private void restore() throws IOException {
+    if (!unproven.isEmpty()) {
+      // The board's head goes first: a fork from a saved one then shows without that one's tiles.
+      heads.refresh();
+      for (SignedHead saved : unproven) {
+        heads.offer(saved);
+        haltOnFork();
+      }
+      unproven = List.of();
+    }
     if (unchecked.isEmpty()) {
       return;
     }
     CounterFiles.Checkpoint checkpoint = unchecked.get();
-    // The board's head goes first: a fork from the saved one then shows without the saved one's
-    // tiles.
-    heads.refresh();
-    heads.offer(checkpoint.head());
-    haltOnFork();
     CertifiedLog log = heads.latest().orElseThrow();
     long size = checkpoint.ledger().size();
     if (log.root(size).equals(checkpoint.root())) {
@@ -232,6 +272,7 @@ public final class Counter implements AutoCloseable {
   }
 
   private void append(Count.Segment segment) throws IOException {
+    counterFiles.orHalt(() -> memory.addLeaves(segment.count().from(), segment.leaves()));
     ledger.append(segment);
     outcome = ledger.outcome();
     publishStatus();
@@ -250,7 +291,7 @@ public final class Counter implements AutoCloseable {
   }
 
   private void haltOnFork() {
-    Optional<ForkEvidence> fork = opener.fork();
+    Optional<ForkEvidence> fork = opener.fork().or(goneBack::fork);
     if (fork.isPresent() && evidence == null) {
       byte[] file = fork.get().withContext(self.election().manifestBytes()).encode();
       counterFiles.saveEvidence(file);

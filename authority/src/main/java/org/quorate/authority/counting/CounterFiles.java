@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,9 +15,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quorate.authority.identity.Authority;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Json;
 import org.quorate.protocol.Opening;
+import org.quorate.protocol.SumsCipher;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.SignedHead;
@@ -25,12 +27,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The counter's three files: its checkpoint, the opening that it signed, and fork evidence. Each
- * write is atomic and durable, and a failed one stops the node.
+ * The counter's files: its checkpoint, its {@link LogMemory}, the opening that it signed, and fork
+ * evidence. A crash leaves each usable, and a failed write stops the node.
  */
 public final class CounterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
-  private static final byte[] MAGIC = "quorate-sums/1\n".getBytes(US_ASCII);
+  private static final byte[] MAGIC = "quorate-sums/2\n".getBytes(US_ASCII);
+
+  /** Releases up to 0.3.0 wrote this, a checksum, and the sums in the clear. */
+  private static final byte[] PLAIN_MAGIC = "quorate-sums/1\n".getBytes(US_ASCII);
 
   /** Far above the checkpoint of the largest roll; a larger file is not one of ours. */
   private static final long MAX_FILE_BYTES = 1 << 29;
@@ -45,6 +50,10 @@ public final class CounterFiles {
       requireNonNull(count);
       requireNonNull(voted);
     }
+  }
+
+  interface Write {
+    void run() throws IOException;
   }
 
   private final Authority self;
@@ -69,9 +78,21 @@ public final class CounterFiles {
     return file("fork-evidence");
   }
 
-  /** Names hold the election id, so that a folder used twice keeps both elections' records. */
   private Path file(String kind) {
-    return folder.resolve(kind + "-" + self.manifest().idHex().substring(0, 16));
+    return folder.resolve(name(kind));
+  }
+
+  /** Names hold the election id, so that a folder used twice keeps both elections' records. */
+  private String name(String kind) {
+    return kind + "-" + self.manifest().idHex().substring(0, 16);
+  }
+
+  LogMemory openMemory() {
+    try {
+      return new LogMemory(folder.path(), name("head"), name("leaves"), self.manifest().policy());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void saveCheckpoint(Checkpoint checkpoint) {
@@ -83,24 +104,48 @@ public final class CounterFiles {
                 checkpoint.root().bytes(),
                 checkpoint.ledger().count().store(),
                 checkpoint.ledger().rule().voted().toByteArray()));
-    ByteBuffer file = ByteBuffer.allocate(MAGIC.length + Hash.SIZE + json.length);
-    write(checkpointFile(), file.put(MAGIC).put(Merkle.leaf(json).bytes()).put(json).array());
+    write(checkpointFile(), new ByteWriter().raw(MAGIC).raw(cipher().encrypt(json)).bytes());
   }
 
-  /** The checkpoint, if it is whole and this authority's. The caller checks it against the log. */
+  private SumsCipher cipher() {
+    return new SumsCipher(self.manifest(), self.secrets());
+  }
+
+  /**
+   * The checkpoint, if it is whole and this authority's. One in the clear is encrypted at once. The
+   * caller checks it against the log.
+   */
   Optional<Checkpoint> loadCheckpoint() {
-    return read(checkpointFile(), this::decodeCheckpoint);
+    record Found(Checkpoint checkpoint, boolean plain) {}
+    Optional<Found> found =
+        read(
+            checkpointFile(),
+            file -> new Found(decodeCheckpoint(json(file)), begins(file, PLAIN_MAGIC)));
+    found.filter(Found::plain).ifPresent(plain -> saveCheckpoint(plain.checkpoint()));
+    return found.map(Found::checkpoint);
   }
 
-  private Checkpoint decodeCheckpoint(byte[] file) {
-    int start = MAGIC.length + Hash.SIZE;
-    if (file.length < start || !Arrays.equals(file, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
+  private static boolean begins(byte[] file, byte[] magic) {
+    return file.length >= magic.length
+        && Arrays.equals(file, 0, magic.length, magic, 0, magic.length);
+  }
+
+  private byte[] json(byte[] file) {
+    if (begins(file, MAGIC)) {
+      return cipher().decrypt(Arrays.copyOfRange(file, MAGIC.length, file.length));
+    }
+    int start = PLAIN_MAGIC.length + Hash.SIZE;
+    if (file.length < start || !begins(file, PLAIN_MAGIC)) {
       throw new IllegalArgumentException("it is not a checkpoint of this version");
     }
     byte[] json = Arrays.copyOfRange(file, start, file.length);
-    if (!Merkle.leaf(json).equals(Hash.read(file, MAGIC.length))) {
+    if (!Merkle.leaf(json).equals(Hash.read(file, PLAIN_MAGIC.length))) {
       throw new IllegalArgumentException("its checksum is wrong");
     }
+    return json;
+  }
+
+  private Checkpoint decodeCheckpoint(byte[] json) {
     Stored stored = Json.read(json, Stored.class);
     SignedHead head = self.manifest().policy().verify(stored.head());
     if (stored.authority() != self.number()) {
@@ -178,14 +223,19 @@ public final class CounterFiles {
   }
 
   private void write(Path file, byte[] bytes) {
+    orHalt(() -> folder.write(file.getFileName().toString(), bytes));
+  }
+
+  /** Runs a write to the data folder, and stops the node if it fails. */
+  void orHalt(Write write) {
     try {
-      folder.write(file.getFileName().toString(), bytes);
+      write.run();
     } catch (IOException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw new Halt("shut down during a write, which leaves the old file whole");
       }
       onFatal.accept(e);
-      throw new Halt("cannot write " + file + ": " + e.getMessage());
+      throw new Halt("cannot write in " + folder.path() + ": " + e.getMessage());
     }
   }
 }

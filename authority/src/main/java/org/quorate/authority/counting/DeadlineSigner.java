@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -35,8 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A counter's part in the deadline. It keeps every authority's signatures on later deadlines and
  * passes them to the board. It signs the close only once a ready quorum is past the log's deadline
- * and past every later one that this authority has signed, so an extension that was agreed during
- * an outage wins when the board returns.
+ * and past any later one that this authority has signed and {@link OwnHold stands by}, so an
+ * extension that was agreed during an outage wins when the board returns.
  */
 final class DeadlineSigner {
   private static final Logger LOG = LoggerFactory.getLogger(DeadlineSigner.class);
@@ -45,14 +46,20 @@ final class DeadlineSigner {
   /** Posts from outside that may be in progress: one from each authority, and to spare. */
   private static final int MAX_POSTS = 64;
 
+  private interface Post {
+    Response take() throws IOException;
+  }
+
   private final Authority self;
   private final Clock clock;
   private final Network network;
   private final BoardClocks clocks;
   private final ExtensionFiles stored;
   private final ExtensionSignatures extensions;
+  private final OwnHold hold;
   private final Semaphore posts = new Semaphore(MAX_POSTS);
   private volatile boolean closed;
+  private volatile Instant logsDeadline;
 
   // The counter's thread alone uses these.
   private final Set<Path> read = new HashSet<>();
@@ -66,27 +73,59 @@ final class DeadlineSigner {
     this.clocks = new BoardClocks(self.definition(), network::send);
     this.stored = new ExtensionFiles(self.manifest(), data);
     this.extensions = new ExtensionSignatures(self.manifest());
+    this.hold = new OwnHold(self, data);
+    this.logsDeadline = self.definition().closes();
   }
 
   /** Stores a signature, and answers with the authorities known to have signed its deadline. */
   CompletableFuture<Response> receive(Request request) {
+    return answer(() -> store(request.body()));
+  }
+
+  /** Stores this authority's word on which of its deadlines stands. */
+  CompletableFuture<Response> receiveHold(Request request) {
+    return answer(
+        () ->
+            hold.receive(request.body())
+                ? Response.text(200, "stored")
+                : Response.text(409, "this counter holds a word that is dated later"));
+  }
+
+  /** The deadline after the log's for which this authority holds the close back. */
+  Optional<Instant> holdsUntil() {
+    return closed
+        ? Optional.empty()
+        : standing().stream().map(ExtensionSignature::deadline).max(Comparator.naturalOrder());
+  }
+
+  private List<ExtensionSignature> standing() {
+    return extensions.after(logsDeadline).stream()
+        .filter(one -> one.authority() == self.number() && hold.stands(one.deadline()))
+        .toList();
+  }
+
+  private CompletableFuture<Response> answer(Post post) {
     if (closed) {
       return Response.text(410, "the election is closed").now();
     }
     if (!posts.tryAcquire()) {
       return Response.busy(Duration.ofMillis(200)).now();
     }
-    return CompletableFuture.supplyAsync(() -> store(request.body()), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(() -> orRefusal(post), Thread::startVirtualThread)
         .whenComplete((_, _) -> posts.release());
   }
 
-  private synchronized Response store(byte[] body) {
+  private synchronized Response store(byte[] body) throws IOException {
+    ExtensionSignature signature = ExtensionSignature.decode(self.manifest(), body);
+    if (!signers(signature.deadline()).contains(signature.authority())) {
+      keep(signature);
+    }
+    return Response.json(signers(signature.deadline()));
+  }
+
+  private static Response orRefusal(Post post) {
     try {
-      ExtensionSignature signature = ExtensionSignature.decode(self.manifest(), body);
-      if (!signers(signature.deadline()).contains(signature.authority())) {
-        keep(signature);
-      }
-      return Response.json(signers(signature.deadline()));
+      return post.take();
     } catch (IllegalArgumentException e) {
       return Response.text(422, String.valueOf(e.getMessage()));
     } catch (IOException e) {
@@ -113,6 +152,7 @@ final class DeadlineSigner {
 
   /** Takes in the files that are new since the last call. It needs no board. */
   void load() throws IOException {
+    hold.load();
     for (var files : List.of(stored, new ExtensionFiles(self.manifest(), self.election().dir()))) {
       for (Path file : files.list()) {
         if (!read.contains(file)) {
@@ -135,13 +175,10 @@ final class DeadlineSigner {
     }
     load();
     Instant deadline = ledger.rule().deadline();
-    List<ExtensionSignature> own =
-        extensions.after(deadline).stream()
-            .filter(one -> one.authority() == self.number())
-            .toList();
+    logsDeadline = deadline;
     List<ExtensionSignature> agreed =
         extensions.complete(deadline).map(Extension::signatures).orElse(List.of());
-    List<ExtensionSignature> pending = Stream.concat(own.stream(), agreed.stream()).toList();
+    List<ExtensionSignature> pending = Stream.concat(standing().stream(), agreed.stream()).toList();
     turn++;
     pending.forEach(signature -> post("/extension/signatures", signature));
 

@@ -9,10 +9,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.tlog.ForkEvidence;
@@ -21,8 +24,8 @@ import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
 
 /**
- * Compares heads with the other authorities. Only what a board quorum signed is heeded, so a lying
- * authority can neither fake a fork nor hold up an opening.
+ * Compares heads with the other nodes. Only what a board quorum signed is heeded, so a lying node
+ * can neither fake a fork nor hold up an opening.
  */
 public final class HeadComparer {
   /** The longest that a dead or stalling authority delays an opening. */
@@ -50,11 +53,25 @@ public final class HeadComparer {
     List<CompletableFuture<Void>> answers = new ArrayList<>();
     for (int other = 1; other <= self.parameters().authorities(); other++) {
       if (other != self.number()) {
-        answers.add(fetch(other, "/checkpoint", this::takeHead));
-        answers.add(fetch(other, "/evidence", this::takeEvidence));
+        Endpoint counter = Endpoints.counter(self.definition(), other);
+        answers.add(fetch(counter, "/checkpoint", this::takeHead));
+        answers.add(fetch(counter, "/evidence", this::takeEvidence));
       }
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Asks every worker for the head that it has saved. One that remembers more than the board shows
+   * is not ready, and so serves no other. The future never fails.
+   */
+  CompletableFuture<Void> askWorkers() {
+    return CompletableFuture.allOf(
+        IntStream.rangeClosed(1, self.definition().replicas().size())
+            .boxed()
+            .flatMap(replica -> Endpoints.workers(self.definition(), replica).stream())
+            .map(worker -> fetch(worker, "/" + SavedRecord.CHECKPOINT, this::takeHead))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Offers the tracker every head heard so far; throws if one cannot be compared yet. */
@@ -70,7 +87,7 @@ public final class HeadComparer {
     }
     if (failure != null) {
       throw new IOException(
-          "another authority shows a certified head that no replica explains yet", failure);
+          "another node shows a certified head that no replica explains yet", failure);
     }
   }
 
@@ -79,9 +96,9 @@ public final class HeadComparer {
     return Optional.ofNullable(fork);
   }
 
-  private CompletableFuture<Void> fetch(int other, String path, Consumer<byte[]> take) {
+  private CompletableFuture<Void> fetch(Endpoint node, String path, Consumer<byte[]> take) {
     return network
-        .send(Endpoints.counter(self.definition(), other), Request.get(path), TIMEOUT)
+        .send(node, Request.get(path), TIMEOUT)
         .thenAcceptAsync(
             response -> {
               if (response.status() == 200) {

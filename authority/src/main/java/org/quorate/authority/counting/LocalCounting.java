@@ -86,7 +86,9 @@ public final class LocalCounting implements AutoCloseable {
     }
     cores.acquire();
     try {
-      return Count.verify(self, ballots -> check(ballots, verified::contains), log, from, entries);
+      List<Hash> all = bundles.stream().flatMap(bundle -> bundle.leaves().stream()).toList();
+      return Count.verify(
+          self, ballots -> check(ballots, verified::contains), log, from, entries, all);
     } finally {
       cores.release();
     }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.net.Endpoint;
@@ -44,6 +45,7 @@ public final class Opener {
   private final HeadTracker heads;
   private final HeadComparer headComparer;
   private final CounterFiles counterFiles;
+  private final OpeningConsent consent;
 
   /** The opening, once it is on disk. */
   private byte @Nullable [] signed;
@@ -65,11 +67,20 @@ public final class Opener {
     this.heads = heads;
     this.headComparer = headComparer;
     this.counterFiles = counterFiles;
+    this.consent = new OpeningConsent(self);
   }
 
   DeadlineSigner deadlineSigner() {
     return new DeadlineSigner(
         self, clock, network, Objects.requireNonNull(counterFiles.checkpointFile().getParent()));
+  }
+
+  BoardQuery board() {
+    return new BoardQuery(self.manifest(), network);
+  }
+
+  OpeningConsent consent() {
+    return consent;
   }
 
   /** Whether the certified log holds this authority's opening. */
@@ -88,7 +99,8 @@ public final class Opener {
    * @throws IOException if a head cannot be compared yet
    * @throws Halt if this authority must never open this log
    */
-  void advance(Count count) throws IOException {
+  void advance(CountedPrefix ledger) throws IOException {
+    Count count = ledger.count();
     Count.Closing closing = count.closing().orElse(null);
     if (logged || closing == null) {
       return;
@@ -101,7 +113,7 @@ public final class Opener {
       return;
     }
     if (signed == null) {
-      if (!isDue(closing) || !seesOneHistory()) {
+      if (!isDue(closing) || !hasConsent(ledger) || !seesOneHistory()) {
         return;
       }
       signed = record(opening, inLog);
@@ -155,8 +167,14 @@ public final class Opener {
     return close.byOfficer() || !clock.instant().isBefore(deadline);
   }
 
+  /** An opening on disk was signed with it. */
+  private boolean hasConsent(CountedPrefix ledger) {
+    return counterFiles.loadOpening().isPresent() || consent.allows(ledger.rule());
+  }
+
   private boolean seesOneHistory() throws IOException {
-    CompletableFuture<Void> answers = headComparer.ask();
+    CompletableFuture<Void> answers =
+        CompletableFuture.allOf(headComparer.ask(), headComparer.askWorkers());
     heads.compareAll();
     answers.join();
     headComparer.settle();

@@ -17,6 +17,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.tlog.Hash;
 
 /**
  * Counts ranges for this authority's counter on another machine, and keeps nothing. Its replies are
@@ -34,7 +35,7 @@ public final class Shard implements Handler {
   /** Several times what one core takes for that many; after it the ranges are counted elsewhere. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private record Order(int version, byte[] head, long from, long to) {
     private Order {
@@ -45,10 +46,11 @@ public final class Shard implements Handler {
     }
   }
 
-  private record Reply(Count.Stored count, int[] members) {
+  private record Reply(Count.Stored count, int[] members, byte[] leaves) {
     private Reply {
       requireNonNull(count);
       requireNonNull(members);
+      requireNonNull(leaves);
     }
   }
 
@@ -78,10 +80,13 @@ public final class Shard implements Handler {
     }
     Reply reply = Json.read(response.body(), Reply.class);
     Count count = Count.restore(self, reply.count());
-    if (count.from() != from || count.to() != to || count.ballots() != reply.members().length) {
+    if (count.from() != from
+        || count.to() != to
+        || count.ballots() != reply.members().length
+        || reply.leaves().length != (to - from) * Hash.SIZE) {
       throw new IllegalArgumentException("the reply is for another range");
     }
-    return new Count.Segment(count, reply.members());
+    return new Count.Segment(count, reply.members(), reply.leaves());
   }
 
   @Override
@@ -97,7 +102,8 @@ public final class Shard implements Handler {
     }
     return CompletableFuture.supplyAsync(() -> logFor(order), Thread::startVirtualThread)
         .thenCompose(log -> counting.count(log, order.from(), order.to()))
-        .thenApply(done -> Response.json(new Reply(done.count().store(), done.members())))
+        .thenApply(
+            done -> Response.json(new Reply(done.count().store(), done.members(), done.leaves())))
         .exceptionally(e -> Response.text(422, "cannot count: " + Futures.cause(e).getMessage()))
         .whenComplete((_, _) -> room.release());
   }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -35,10 +36,14 @@ public final class BoardClocks {
     CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout);
   }
 
+  /** More than f replicas said "not yet" of this time, to a poll that began then. */
+  private record Denial(Instant time, long began) {}
+
   private final Definition definition;
   private final Sender network;
   private long nextPollAt = System.nanoTime();
   private volatile Instant passed = Instant.MIN;
+  private volatile @Nullable Denial denial;
 
   public BoardClocks(Definition definition, Sender network) {
     this.definition = definition;
@@ -50,6 +55,14 @@ public final class BoardClocks {
     return !passed.isBefore(time);
   }
 
+  /** Whether a recent poll has shown too many replicas short of this time for a quorum past it. */
+  public boolean isStillAhead(Instant time) {
+    Denial latest = denial;
+    return latest != null
+        && !latest.time().isAfter(time)
+        && System.nanoTime() - latest.began() < MEMORY.toNanos();
+  }
+
   /** Begins a poll, unless one began just now or the answer is known. It does not wait. */
   public synchronized void poll(Instant time) {
     if (hasPassed(time) || System.nanoTime() - nextPollAt < 0) {
@@ -58,6 +71,7 @@ public final class BoardClocks {
     nextPollAt = System.nanoTime() + GAP.toNanos();
     long began = System.nanoTime();
     Set<Integer> past = ConcurrentHashMap.newKeySet();
+    Set<Integer> notYet = ConcurrentHashMap.newKeySet();
     for (int r = 1; r <= definition.replicas().size(); r++) {
       int replica = r;
       for (Endpoint worker : Endpoints.workers(definition, r)) {
@@ -70,6 +84,12 @@ public final class BoardClocks {
                   && past.size() >= definition.quorum()) {
                 note(time);
               }
+              if (reply != null
+                  && reply.status() == 425
+                  && notYet.add(replica)
+                  && notYet.size() > definition.faults()) {
+                note(new Denial(time, began));
+              }
             });
       }
     }
@@ -79,6 +99,13 @@ public final class BoardClocks {
     String millis = reply.status() == 200 ? reply.text().strip() : "";
     return millis.matches("[0-9]{1,18}")
         && Long.parseLong(millis) > TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+  }
+
+  private synchronized void note(Denial fresh) {
+    Denial latest = denial;
+    if (latest == null || fresh.began() - latest.began() > 0) {
+      denial = fresh;
+    }
   }
 
   private synchronized void note(Instant time) {

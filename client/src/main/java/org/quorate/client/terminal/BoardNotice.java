@@ -39,8 +39,8 @@ public final class BoardNotice {
     }
     if (areJoining(definition, replicas)) {
       throw new IllegalStateException(
-          "the board is not running, and nothing was cast: its replicas began after voting opened,"
-              + " with no log. Tell the organiser. If the board has never run, each replica's"
+          "the board is not running, and nothing was cast: its replicas began late with no log,"
+              + " or on copied folders. Tell the organiser. If the board has never run, each replica's"
               + " operator runs `quorate replica start-late`.");
     }
     Instant deadline = definition.closes();

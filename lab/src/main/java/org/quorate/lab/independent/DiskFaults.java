@@ -106,9 +106,13 @@ final class DiskFaults {
     e.require("mirror election --replicas --out backup");
     runEmpty(e, e.replicas(), "lost");
     e.each(e.replicas(), machine -> machine.moveDataTo("empty"));
+    String stopped = " --without replica-1,replica-2,replica-3,replica-4";
     e.require(
         e.replicas().stream()
-            .map(r -> "replica restore%s --data %s/data --from backup".formatted(r.own(), r))
+            .map(
+                r ->
+                    "replica restore%s --data %s/data --from backup".formatted(r.own(), r)
+                        + stopped)
             .toArray(String[]::new));
     e.start(e.replicas());
     e.awaitReceipts("after the board was restored");

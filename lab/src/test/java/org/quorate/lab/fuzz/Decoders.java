@@ -51,6 +51,7 @@ import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
+import org.quorate.protocol.CloseHold;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.protocol.CommitReply;
 import org.quorate.protocol.Credential;
@@ -78,6 +79,7 @@ import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Sealer;
 import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.SumsCipher;
 import org.quorate.protocol.Term;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
@@ -194,6 +196,13 @@ final class Decoders {
         Extension.of(manifest, later),
         Extension::encode,
         input -> Extension.decode(manifest, input));
+    canonical(
+        "close-hold",
+        CloseHold.sign(manifest, 1, election.secrets(1), time, time),
+        CloseHold::encode,
+        input -> CloseHold.decode(manifest, input));
+    SumsCipher cipher = new SumsCipher(manifest, election.secrets(1));
+    add("encrypted-sums", cipher.encrypt(new byte[40]), cipher::decrypt);
     canonical(
         "extension-signature",
         later.getFirst(),

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import org.quorate.base.Disk;
 
 /**
- * Whether this replica began with neither a log nor a {@link StartPermit}, and has not been ready
- * since. All that it holds may then be an old prefix that one liar replayed, so it must not count
+ * Whether this replica began on a copied folder, or with neither a log nor a {@link StartPermit},
+ * and has not been ready since. All that it holds may then be an old prefix, so it must not count
  * towards any peer's readiness. A file keeps that across restarts.
  */
 final class Joining {
@@ -23,6 +23,11 @@ final class Joining {
     try (Disk.File file = disk.open(NAME)) {
       joining = file.size() > 0;
     }
+  }
+
+  /** For a folder that is known to be a copy. Call it before the folder is opened. */
+  static void begin(Disk disk) {
+    disk.replace(NAME, MARK);
   }
 
   boolean isJoining() {

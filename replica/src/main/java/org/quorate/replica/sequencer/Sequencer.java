@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.quorate.base.Disk;
@@ -75,7 +76,7 @@ public final class Sequencer implements AutoCloseable {
   private final Inbox stretchInbox;
   private final FeedServer feeds;
   private final List<Thread> threads;
-  private final List<RepeatedTask> chores;
+  private final List<RepeatedTask> chores = new CopyOnWriteArrayList<>();
   private final long startedAt = System.nanoTime();
 
   private Sequencer(
@@ -92,10 +93,8 @@ public final class Sequencer implements AutoCloseable {
     inbox = new Inbox(members.size());
     stretchInbox = new Inbox(members.size());
     feeds = new FeedServer(core);
-    chores =
-        List.of(
-            new RepeatedTask("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail),
-            RepeatedTask.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
+    chores.add(new RepeatedTask("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail));
+    chores.add(RepeatedTask.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
     threads =
         List.of(
             thread("sequencer-", this::order),
@@ -114,7 +113,22 @@ public final class Sequencer implements AutoCloseable {
   public static Sequencer start(
       Config config, Path dataDir, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
       throws IOException {
-    return start(config, new FolderDisk(dataDir), outbox, stretchOutbox, onFatal);
+    Disk disk = new FolderDisk(dataDir);
+    FolderStamp stamp = new FolderStamp(dataDir);
+    if (stamp.showsCopy()) {
+      LOG.warn(
+          "{} is a copy, and may be old. It counts once a quorum has shown it the log.", dataDir);
+      Joining.begin(disk);
+    }
+    stamp.renew(0);
+    Sequencer sequencer = start(config, disk, outbox, stretchOutbox, onFatal);
+    sequencer.chores.add(
+        new RepeatedTask(
+            "sequencer-stamp-" + config.self(),
+            MARK_EVERY,
+            () -> stamp.renew(sequencer.committedSize()),
+            sequencer::fail));
+    return sequencer;
   }
 
   static Sequencer start(

@@ -27,6 +27,8 @@ final class Admission {
       ADMITTED,
       /** May be admitted later. */
       EARLY,
+      /** Valid, but beyond what this replica vouches for. An honest peer may have sent it. */
+      CAPPED,
       INVALID
     }
 

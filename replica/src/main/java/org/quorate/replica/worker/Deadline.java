@@ -29,6 +29,15 @@ final class Deadline {
     return board.hasPassed(graceEnds());
   }
 
+  /**
+   * Whether this worker's own clock is past it, and too few replicas have just said otherwise to
+   * rule out that a quorum is. That covers the time before a poll succeeds, as after a restart.
+   */
+  boolean isInDoubt() {
+    Instant time = graceEnds();
+    return !replica.clock().instant().isBefore(time) && !board.isStillAhead(time);
+  }
+
   /** Call it several times a second. */
   void tick() {
     own.read();

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.Extension;
+import org.quorate.protocol.LogEvent;
 import org.quorate.protocol.LogRule;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
@@ -23,12 +24,14 @@ final class EntryChecks {
   private final Manifest manifest;
   private final LogIndex log;
   private final Deadline deadline;
+  private final RevocationCap revocations;
 
   EntryChecks(Replica replica, LogIndex log, Deadline deadline) {
     this.replica = replica;
     this.manifest = replica.manifest();
     this.log = log;
     this.deadline = deadline;
+    this.revocations = new RevocationCap(manifest.definition(), log);
   }
 
   /**
@@ -41,6 +44,11 @@ final class EntryChecks {
     if (fit.never()) {
       return log.decided(candidate.item()) ? Verdict.ADMITTED : Verdict.invalid(fit.cause());
     }
+    if (fit.now()
+        && candidate.item().event() instanceof LogEvent.Amended(int _, int activate)
+        && activate == Amendment.NONE) {
+      return revocations.admit(candidate.item(), () -> check(candidate));
+    }
     Verdict verdict = check(candidate);
     return fit.now() || !verdict.admitted() ? verdict : early(fit.cause());
   }
@@ -51,6 +59,9 @@ final class EntryChecks {
       case BALLOT -> {
         if (deadline.isOver()) {
           return early("the deadline has passed, and the board is about to close");
+        }
+        if (deadline.isInDoubt()) {
+          return early("this replica's clock is past the deadline, and too few others deny that");
         }
       }
       case CLOSE -> {

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ final class Follower {
   private final Policy policy;
   private final Ordering ordering;
   private final LogIndex log;
+  private final WorkerStore store;
   private final Waiters waiters;
   private final Consumer<Feed.Batch> onCommit;
   private @Nullable SignedHead newest;
@@ -29,12 +31,14 @@ final class Follower {
       Policy policy,
       Ordering ordering,
       LogIndex log,
+      WorkerStore store,
       Waiters waiters,
       Consumer<Feed.Batch> onCommit) {
     this.onCommit = onCommit;
     this.policy = policy;
     this.ordering = ordering;
     this.log = log;
+    this.store = store;
     this.waiters = waiters;
   }
 
@@ -44,7 +48,7 @@ final class Follower {
   }
 
   /** One long poll. */
-  void step() throws InterruptedException {
+  void step() throws IOException, InterruptedException {
     try {
       long headSize = newest == null ? 0 : newest.size();
       apply(
@@ -58,7 +62,7 @@ final class Follower {
     waiters.wake();
   }
 
-  private void apply(Feed feed) {
+  private void apply(Feed feed) throws IOException {
     feed.batches().forEach(log::append);
     feed.batches().forEach(onCommit);
     if (feed.head().length > 0) {
@@ -67,7 +71,7 @@ final class Follower {
     SignedHead served = log.head();
     boolean caughtUp = newest != null && newest.size() <= log.tree().size();
     if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
-      log.certify(newest);
+      store.certify(newest);
     }
     ready = feed.ready() && (ready || caughtUp);
   }

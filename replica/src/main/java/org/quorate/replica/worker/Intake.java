@@ -213,6 +213,9 @@ final class Intake implements AutoCloseable {
   }
 
   private CompletableFuture<Response> refuse(Item.Kind kind, Verdict verdict) {
+    if (verdict.kind() == Verdict.Kind.CAPPED) {
+      return Response.text(403, verdict.cause()).now();
+    }
     if (verdict.kind() == Verdict.Kind.EARLY) {
       boolean tryAgain = kind == Item.Kind.BALLOT || kind == Item.Kind.AMENDMENT;
       return (tryAgain

@@ -2,15 +2,10 @@ package org.quorate.replica.worker;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
-import org.quorate.client.reading.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
@@ -26,7 +21,7 @@ public final class LateStart {
   /** Short enough for a line of {@code quorate status}. */
   static final Health JOINING =
       Health.joining(
-          "it began after voting opened and waits for the log. If the board has never run, each"
+          "its folder is new or a copy, so it waits for the log. If the board has never run, each"
               + " replica's operator runs: quorate replica start-late");
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -35,13 +30,11 @@ public final class LateStart {
   /** Long enough for a replica that was started a moment ago. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private final Manifest manifest;
   private final Network network;
   private final Endpoint sequencer;
 
   /** The network must present that replica's TLS key. */
   public LateStart(Manifest manifest, int replica, Network network) {
-    this.manifest = manifest;
     this.network = network;
     Definition.Replica own = manifest.definition().replica(replica);
     this.sequencer = new Endpoint(own.sequencer(), Pin.of(own.pin()));
@@ -53,30 +46,18 @@ public final class LateStart {
         .joining();
   }
 
-  /** Throws IllegalStateException if any replica or counter proves that the log has entries. */
-  public void requireNoLog() {
-    Definition definition = manifest.definition();
-    List<CompletableFuture<Long>> sizes =
-        Stream.concat(
-                IntStream.rangeClosed(1, definition.replicas().size())
-                    .mapToObj(r -> Endpoints.worker(definition, r, 0)),
-                IntStream.rangeClosed(1, definition.authorities().size())
-                    .mapToObj(j -> Endpoints.counter(definition, j)))
-            .map(
-                node ->
-                    network
-                        .send(node, Request.get("/checkpoint"), TIMEOUT)
-                        .thenApplyAsync(reply -> manifest.policy().verify(reply.body()).size())
-                        .exceptionally(_ -> 0L))
-            .toList();
-    long size = sizes.stream().mapToLong(CompletableFuture::join).max().orElse(0);
-    if (size > 1) {
-      throw new IllegalStateException(
-          ("this election has a log of %d entries already, and a late start would begin a second."
-                  + " The replica joins by itself once a quorum that has the log is running. If"
-                  + " their data is lost, use `quorate replica restore`.")
-              .formatted(size));
-    }
+  /** Throws IllegalStateException unless the survey shows that no node has a log with entries. */
+  public static void requireNoLog(HeadSurvey survey) throws IOException {
+    survey.run(
+        (node, head) -> {
+          if (head.size() > 1) {
+            throw new IllegalStateException(
+                ("%s has a log of %d entries already, and a late start would begin a second. The"
+                        + " replica joins by itself once a quorum that has the log is running. If"
+                        + " their data is lost or was copied, use `quorate replica restore`.")
+                    .formatted(node, head.size()));
+          }
+        });
   }
 
   /** Lets the running process vote for the first block. A restart forgets it. */

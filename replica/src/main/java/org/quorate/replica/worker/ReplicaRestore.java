@@ -1,22 +1,15 @@
 package org.quorate.replica.worker;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
@@ -24,12 +17,8 @@ import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Endpoints;
 import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.NodeSource;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.RecordSource;
-import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
-import org.quorate.net.Network;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.LogRule;
 import org.quorate.protocol.Manifest;
@@ -45,7 +34,6 @@ import org.quorate.tlog.Tile;
  */
 public final class ReplicaRestore {
   private static final String STAGING = "restoring";
-  private static final Duration WAIT_FOR_NODES = Duration.ofSeconds(5);
   private static final int THREADS = 4;
 
   private final Manifest manifest;
@@ -64,7 +52,7 @@ public final class ReplicaRestore {
    * Restores one process's folder, and returns the head that it holds. A run that is cut short
    * leaves nothing that a node would use.
    *
-   * @param network to ask the running nodes whether they know of more than the copy holds
+   * @param survey asks the nodes whether they know of more than the copy holds
    */
   public static SignedHead run(
       Manifest manifest,
@@ -72,7 +60,7 @@ public final class ReplicaRestore {
       ReplicaPart part,
       Path data,
       PublicRecord copy,
-      Network network,
+      HeadSurvey survey,
       Progress progress)
       throws IOException {
     ReplicaRestore restore = new ReplicaRestore(manifest, replica);
@@ -81,7 +69,7 @@ public final class ReplicaRestore {
       requireEmpty(folder.path());
       HeadTracker tracker = new HeadTracker(copy, manifest, _ -> {});
       CertifiedLog log = tracker.refresh();
-      restore.requireNewest(log, network);
+      survey.run((node, head) -> requireHeld(log, node, head));
       restore.write(log, part, folder.path(), progress);
       return log.head();
     }
@@ -97,36 +85,12 @@ public final class ReplicaRestore {
   }
 
   /** Going on from an older head would drop receipted ballots, and be a fork for every counter. */
-  private void requireNewest(CertifiedLog log, Network network) throws IOException {
-    Definition definition = manifest.definition();
-    List<RecordSource> nodes;
-    try (PublicRecord replicas = PublicRecord.replicas(definition, network)) {
-      nodes = new ArrayList<>(replicas.sources().stream().map(SavedRecord::new).toList());
-    }
-    for (int j = 1; j <= definition.authorities().size(); j++) {
-      nodes.add(new NodeSource("authority " + j, Endpoints.counter(definition, j), network));
-    }
-    Map<RecordSource, SignedHead> heads = new ConcurrentHashMap<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Callable<Object>> questions = new ArrayList<>();
-      for (RecordSource node : nodes) {
-        questions.add(
-            () ->
-                heads.put(
-                    node, manifest.policy().verify(node.read("checkpoint", SignedHead.MAX_BYTES))));
-      }
-      var _ = threads.invokeAll(questions, WAIT_FOR_NODES.toSeconds(), TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while asking the nodes for their heads");
-    }
-    for (Map.Entry<RecordSource, SignedHead> known : heads.entrySet()) {
-      SignedHead head = known.getValue();
-      if (head.size() > log.size() || !log.root(head.size()).equals(head.root())) {
-        throw new IllegalArgumentException(
-            "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. Use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
-                .formatted(known.getKey(), head.size(), log.size()));
-      }
+  private static void requireHeld(CertifiedLog log, String node, SignedHead head)
+      throws IOException {
+    if (head.size() > log.size() || !log.root(head.size()).equals(head.root())) {
+      throw new IllegalArgumentException(
+          "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. Use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
+              .formatted(node, head.size(), log.size()));
     }
   }
 

@@ -75,7 +75,8 @@ final class Worker implements Closeable {
 
     waiters = new Waiters(log, replica.metrics());
     intake = new Intake(replica, log, admission, queue, sender, ordering, waiters, store);
-    follower = new Follower(replica.manifest().policy(), ordering, log, waiters, this::committed);
+    follower =
+        new Follower(replica.manifest().policy(), ordering, log, store, waiters, this::committed);
   }
 
   void start() {

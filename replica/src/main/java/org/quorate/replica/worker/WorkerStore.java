@@ -17,12 +17,14 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Overloaded;
 import org.quorate.base.RepeatedTask;
+import org.quorate.client.reading.HeadFile;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
@@ -62,7 +64,7 @@ final class WorkerStore implements Closeable {
   /** The head that an earlier run saved, until the log has reached it again. */
   private volatile @Nullable SignedHead onceKnown;
 
-  private final @Nullable SignedHead savedAtStart;
+  private final HeadFile heads;
   private final CompletableFuture<Void> indexed = new CompletableFuture<>();
 
   /** {@code worker} counts from 0. */
@@ -75,12 +77,22 @@ final class WorkerStore implements Closeable {
     finder = new EntryFinder(replica, worker, log, batches, files);
     bundler = new Bundler(log, batches, files, finder, ownLane);
     retirer = new SegmentRetirer(replica.peers(), worker, log, batches, bundler::settledBelow);
+    Policy policy = replica.manifest().policy();
+    heads = new HeadFile(folder, "head", policy);
     try {
-      onceKnown = replica.manifest().policy().verify(files.readHead());
+      heads.raise(policy.verify(files.readHead()));
     } catch (IllegalArgumentException absentOrDamaged) {
-      onceKnown = null;
+      // The record's copy of the head is only a spare, and the upkeep writes it again.
     }
-    savedAtStart = onceKnown;
+    onceKnown = savedHead();
+  }
+
+  /** Syncs a head and only then serves it, so that this disk outlives every receipt's head. */
+  void certify(SignedHead head) throws IOException {
+    if (knowsAllItOnceDid() && log.extendsHead(head.head())) {
+      heads.raise(head);
+    }
+    log.certify(head);
   }
 
   /** {@code indexCurrent} tells whether the index has caught up with a quorum. */
@@ -115,7 +127,7 @@ final class WorkerStore implements Closeable {
 
   private void upkeep(boolean indexCurrent) throws IOException, InterruptedException {
     if (indexed.isDone() && indexCurrent && knowsAllItOnceDid()) {
-      SignedHead head = log.head();
+      SignedHead head = savedHead();
       if (head != null && !Arrays.equals(files.readHead(), head.note())) {
         files.writeHead(head);
       }
@@ -133,10 +145,9 @@ final class WorkerStore implements Closeable {
     return onceKnown == null;
   }
 
-  /** The latest certified head of this run or the last, however old. */
+  /** The highest certified head of any run, however old. */
   @Nullable SignedHead savedHead() {
-    SignedHead head = log.head();
-    return head != null && knowsAllItOnceDid() ? head : savedAtStart;
+    return heads.highest().orElse(null);
   }
 
   private boolean hasAnotherHistory() {

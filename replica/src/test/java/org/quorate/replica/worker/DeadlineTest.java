@@ -2,6 +2,7 @@ package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.reading.BoardClocks;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseSignature;
 import org.quorate.tlog.TreeHead;
@@ -132,6 +135,32 @@ class DeadlineTest {
       TestBoard.eventually("it closes", () -> isClosed(board));
       Close close = query.readClose(board.ask(1, 1, Request.get("/close"))).entry();
       assertEquals(later, ((Close.Scheduled) close).deadline());
+    }
+  }
+
+  /** Clock polls are lost here, as they are while workers that have just started are not ready. */
+  @Test
+  void aBoardThatRestartsPastTheGraceTakesNoBallotBeforeItsFirstClockPoll() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      board.cast(board.ballots(0, 1), 1, 1);
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      clocks.forEach(clock -> clock.ahead = LATE);
+      board.lost = request -> request.path().startsWith(BoardClocks.PATH);
+      start(board);
+      Response late = board.send(1, 1, Request.post("/ballots", board.ballot(1))).join();
+      assertEquals(503, late.status());
+      assertTrue(late.text().contains("deadline"), late.text());
+    }
+  }
+
+  @Test
+  void aWorkerWhoseClockAloneIsPastTheGraceStillTakesBallots() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      clocks.getFirst().ahead = LATE;
+      start(board);
+      board.stop(4);
+      assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 1));
     }
   }
 

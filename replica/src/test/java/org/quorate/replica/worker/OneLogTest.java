@@ -56,7 +56,7 @@ class OneLogTest {
     try (Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
       LateStart start = new LateStart(board.manifest, replica, own);
       assertTrue(start.isNeeded());
-      start.requireNoLog();
+      LateStart.requireNoLog(board.survey());
       start.grant();
     }
   }
@@ -67,9 +67,10 @@ class OneLogTest {
     try (TestBoard board = new TestBoard(folder, 1, e -> e.version(version)).startAll()) {
       List<byte[]> ballots = board.ballots(0, 3);
       board.cast(ballots, 1, 1);
-      assertThrows(
-          IllegalStateException.class,
-          new LateStart(board.manifest, 1, board.client)::requireNoLog);
+      assertTrue(
+          assertThrows(IllegalStateException.class, () -> LateStart.requireNoLog(board.survey()))
+              .getMessage()
+              .contains("entries already"));
       restartEmpty(board);
       Request again = Request.post("/ballots", ballots.get(2));
       TestBoard.eventually(

@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
@@ -23,6 +25,7 @@ import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
@@ -59,7 +62,7 @@ class RestoreTest {
             part == TestBoard.SEQUENCER ? ReplicaPart.SEQUENCER : ReplicaPart.worker(part),
             board.data(replica, part),
             copy,
-            board.client,
+            board.survey(1, 2, 3, 4),
             Progress.NONE);
       }
     }
@@ -114,6 +117,101 @@ class RestoreTest {
           PublicRecord record = SavedRecord.of(replicas)) {
         CertifiedLog log = new HeadTracker(record, board.manifest, _ -> {}).compareAll();
         assertArrayEquals(last, log.entry(4));
+      }
+    }
+  }
+
+  /** As {@code cp -a} does, with the files' times. */
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  @Test
+  void aQuorumThatWasPutBackFromBackupsWaitsToBeRestored() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 3), 1, 1);
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      for (int r = 1; r <= 4; r++) {
+        for (int part = 0; part <= 1; part++) {
+          copy(board.data(r, part), folder.resolve("backup-" + r + part));
+        }
+      }
+      board.startAll();
+      assertEquals(List.of(4L), board.cast(board.ballots(3, 4), 1, 1));
+      Path mirror = mirror(board, "mirror", 5);
+      for (int r = 1; r <= 4; r++) {
+        board.stop(r);
+        board.wipe(r);
+        for (int part = 0; part <= 1; part++) {
+          copy(folder.resolve("backup-" + r + part), board.data(r, part));
+        }
+      }
+      for (int run = 1; run <= 2; run++) {
+        for (int r = 1; r <= 4; r++) {
+          board.start(r, Clock.systemUTC());
+          assertTrue(board.isJoining(r), "replica " + r + " in run " + run);
+        }
+        IntStream.rangeClosed(1, 4).forEach(board::stop);
+      }
+
+      for (int r = 1; r <= 4; r++) {
+        board.wipe(r);
+        restore(board, r, 1, mirror);
+      }
+      board.startAll();
+      assertEquals(List.of(5L), board.cast(board.ballots(4, 5), 1, 1));
+    }
+  }
+
+  @Test
+  void aReplicaThatStopsRightAfterAReceiptStillShowsThatReceiptsHead() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      board.start(1, Clock.systemUTC());
+      Response saved = board.ask(1, 1, Request.get("/" + SavedRecord.CHECKPOINT));
+      assertEquals(200, saved.status());
+      assertEquals(2, board.manifest.policy().verify(saved.body()).size());
+    }
+  }
+
+  @Test
+  void aReplicaThatIsSilentMayHoldMoreSoNothingIsRestoredUnlessItIsNamed() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 2).startAll()) {
+      board.cast(board.ballots(0, 3), 1, 1);
+      Path mirror = mirror(board, "mirror", 4);
+      board.stop(3, 2);
+      Path data = folder.resolve("new");
+      try (PublicRecord copy = PublicRecord.folder(mirror)) {
+        String refusal =
+            assertThrows(
+                    IllegalStateException.class,
+                    () ->
+                        ReplicaRestore.run(
+                            board.manifest,
+                            1,
+                            ReplicaPart.WHOLE,
+                            data,
+                            copy,
+                            board.survey(),
+                            Progress.NONE))
+                .getMessage();
+        assertTrue(refusal.contains("have saved: replica-3."), refusal);
+        assertEquals(
+            4,
+            ReplicaRestore.run(
+                    board.manifest,
+                    1,
+                    ReplicaPart.WHOLE,
+                    data,
+                    copy,
+                    board.survey(3),
+                    Progress.NONE)
+                .size());
       }
     }
   }

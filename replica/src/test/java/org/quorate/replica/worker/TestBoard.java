@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,9 @@ final class TestBoard implements AutoCloseable {
 
   /** Ports that no other replica can reach. */
   final Set<String> walledOff = ConcurrentHashMap.newKeySet();
+
+  /** Requests between processes that fail. */
+  volatile Predicate<Request> lost = _ -> false;
 
   final AtomicLong entriesSpread = new AtomicLong();
 
@@ -134,9 +138,10 @@ final class TestBoard implements AutoCloseable {
 
   void start(int replica, int part, Clock clock) throws IOException {
     var keys = election.replicaKeys(replica);
-    Network network =
+    WatchedNetwork network =
         new WatchedNetwork(
             HttpNetwork.node(keys.tls(), 1), to -> isCut(replica, to), entriesSpread);
+    network.lost = request -> lost.test(request);
     var config =
         new ReplicaNode.Config(
             election.folder(),
@@ -152,6 +157,22 @@ final class TestBoard implements AutoCloseable {
     running.put(data(replica, part), new Running(node, network));
     if (first && part == SEQUENCER) {
       new LateStart(manifest, replica, network).grant();
+    }
+  }
+
+  /** No authority runs beside this board, so all are named, with any replicas given. */
+  HeadSurvey survey(int... withoutReplicas) {
+    List<String> without =
+        Stream.concat(
+                IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
+                IntStream.of(withoutReplicas).mapToObj(r -> "replica-" + r))
+            .toList();
+    return new HeadSurvey(manifest, client, without, Duration.ZERO);
+  }
+
+  boolean isJoining(int replica) throws IOException {
+    try (Network own = HttpNetwork.node(election.replicaKeys(replica).tls(), 1)) {
+      return new LateStart(manifest, replica, own).isNeeded();
     }
   }
 

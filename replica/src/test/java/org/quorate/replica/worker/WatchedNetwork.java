@@ -25,6 +25,9 @@ final class WatchedNetwork implements Network {
   /** How late everything is that this node sends. */
   volatile long lateMs;
 
+  /** Requests that fail, whomever they are for. */
+  volatile Predicate<Request> lost = _ -> false;
+
   private final Network wire;
   private final Predicate<Endpoint> unreachable;
   private final AtomicLong entriesSpread;
@@ -37,7 +40,7 @@ final class WatchedNetwork implements Network {
 
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-    if (unreachable.test(to)) {
+    if (unreachable.test(to) || lost.test(request)) {
       return CompletableFuture.failedFuture(new Unreachable("cut off", true));
     }
     if (request.path().startsWith("/peer/1/spread")) {
@@ -53,7 +56,7 @@ final class WatchedNetwork implements Network {
 
   @Override
   public void tell(Endpoint to, Request request) {
-    long late = lateMs;
+    long late = lost.test(request) ? SILENT : lateMs;
     if (late == 0 && !unreachable.test(to)) {
       wire.tell(to, request);
     } else if (late > 0 && !unreachable.test(to)) {

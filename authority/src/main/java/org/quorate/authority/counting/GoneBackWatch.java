@@ -1,0 +1,138 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+import org.quorate.base.RepeatedTask;
+import org.quorate.base.Require;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.ReplicaStatus;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices a board whose log is shorter than the counter's highest head. A quorum signed that head,
+ * so within the fault bounds no quorum of ready replicas stays below it. It asks only while that
+ * head stands still, so it costs nothing under load. Thread-safe.
+ */
+final class GoneBackWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GoneBackWatch.class);
+
+  /** Also the least age of the head that is compared, by when its signers' workers show it. */
+  private static final Duration EVERY = Duration.ofSeconds(2);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final BoardQuery board;
+  private final Definition definition;
+  private final LogMemory memory;
+  private final Supplier<Optional<SignedHead>> highest;
+  private @Nullable RepeatedTask task;
+  private volatile @Nullable String shortfall;
+  private volatile @Nullable ForkEvidence fork;
+
+  // The watch's thread alone uses these.
+  private long sizeAtLastLook;
+  private @Nullable TreeHead compared;
+
+  GoneBackWatch(BoardQuery board, LogMemory memory, Supplier<Optional<SignedHead>> highest) {
+    this.board = board;
+    this.definition = board.manifest().definition();
+    this.memory = memory;
+    this.highest = highest;
+  }
+
+  synchronized void start() {
+    sizeAtLastLook = ownSize();
+    task =
+        new RepeatedTask(
+            "gone-back-watch",
+            EVERY,
+            this::look,
+            e -> LOG.error("no longer watching for a board that has gone back", e));
+  }
+
+  /** In words, while a quorum falls short. */
+  Optional<String> shortfall() {
+    return Optional.ofNullable(shortfall);
+  }
+
+  /** Evidence that the shorter log has gone another way. Once present, it stays. */
+  Optional<ForkEvidence> fork() {
+    return Optional.ofNullable(fork);
+  }
+
+  private long ownSize() {
+    return highest.get().map(SignedHead::size).orElse(0L);
+  }
+
+  private void look() throws IOException {
+    long own = ownSize();
+    boolean still = own == sizeAtLastLook;
+    sizeAtLastLook = own;
+    List<Long> fewer =
+        still && own > 1
+            ? askAll("/status", GoneBackWatch::readySize).stream().filter(n -> n < own).toList()
+            : List.of();
+    if (fewer.size() < definition.quorum()) {
+      shortfall = null;
+      return;
+    }
+    String found =
+        "the board has gone back: it once certified %d entries, and a quorum now shows %d at most"
+            .formatted(own, Collections.max(fewer));
+    if (shortfall == null) {
+      LOG.error("{}. This counter waits until the board has that log again.", found);
+    }
+    shortfall = found;
+    if (fork == null) {
+      lookForFork(own);
+    }
+  }
+
+  private void lookForFork(long own) throws IOException {
+    SignedHead theirs =
+        askAll("/checkpoint", reply -> board.manifest().policy().verify(reply.body())).stream()
+            .filter(head -> head.size() < own)
+            .max(Comparator.comparingLong(SignedHead::size))
+            .orElse(null);
+    if (theirs != null && !theirs.head().equals(compared)) {
+      compared = theirs.head();
+      try {
+        fork = memory.conflictWith(theirs).orElse(null);
+      } catch (IOException e) {
+        LOG.warn("cannot tell whether the board's shorter log is a fork: {}", e.getMessage());
+      }
+    }
+  }
+
+  private <T> List<T> askAll(String path, Function<Response, T> read) throws IOException {
+    return board.ask(Request.get(path), read, definition.replicas().size(), PATIENCE);
+  }
+
+  private static long readySize(Response reply) {
+    ReplicaStatus status = Json.read(reply.body(), ReplicaStatus.class);
+    Require.that(status.ready(), "the replica is not ready");
+    return status.size();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (task != null) {
+      task.close();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.net.Health;
+import org.quorate.net.Response;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.SignedHead;
+
+/** Counters whose board has been put back from backups. */
+class GoneBackTest extends CounterHarness {
+  private SignedHead served(int authority) {
+    return fixture.manifest.policy().verify(get(authority, "/checkpoint").body());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "restarted", "restarted without its sums"})
+  void itShowsItsHighestHeadAndIsUnhealthyUntilTheBoardHasItAgain(String how) throws IOException {
+    useBoard(boardWith(9));
+    start(1);
+    awaitSize(1, 10);
+    if (!how.equals("running")) {
+      stop(1);
+    }
+    if (how.endsWith("sums")) {
+      Files.delete(file(1, "sums"));
+    }
+    useBoard(boardWith(5));
+    if (!how.equals("running")) {
+      start(1);
+    }
+    eventually("rounds", () -> board.headsServed.get() > 2);
+    assertEquals(10, served(1).size());
+    eventually("a complaint", () -> status(1).state() == Health.State.DAMAGED);
+    assertTrue(status(1).cause().contains("10 entries"), status(1).cause());
+    assertFalse(Files.exists(file(1, "fork-evidence")), "a prefix is no fork");
+
+    useBoard(boardWith(12));
+    eventually("health", () -> status(1).ready() && status(1).size() == 13);
+  }
+
+  @Test
+  void aRestartedCounterStopsRestoredOnesFromOpeningASecondTally() throws IOException {
+    useBoard(boardWith(9).append(fixture.officersClose()));
+    start(1);
+    eventually("the opening", () -> status(1).opened());
+    stop(1);
+    useBoard(boardWith(8).append(fixture.officersClose()));
+    start(1);
+    eventually("rounds", () -> board.headsServed.get() > 2);
+    start(2);
+    eventually("it decides", () -> status(2).opened() || status(2).state() == Health.State.HALTED);
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
+  @Test
+  void aShorterLogThatWentAnotherWayLeavesEvidence() throws IOException {
+    useBoard(boardWith(1300));
+    start(1);
+    awaitSize(1, 1301);
+    stop(1);
+    useBoard(boardWith(300).append(fixture.officersClose()));
+    start(1);
+    eventually("evidence", () -> get(1, "/evidence").status() == 200);
+    ForkEvidence evidence =
+        ForkEvidence.verify(
+            Files.readAllBytes(file(1, "fork-evidence")), fixture.manifest.policy());
+    assertTrue(evidence.isFork());
+    assertEquals(302, evidence.smaller().size());
+    assertEquals(1301, evidence.larger().size());
+  }
+
+  @Test
+  void aReplicaThatRemembersMoreHoldsTheOpeningBack() throws IOException {
+    useBoard(boardWith(5).append(fixture.officersClose()));
+    MockBoard intact = boardWith(9);
+    network.handlers.put(
+        workerAddress(4),
+        request ->
+            request.path().equals("/saved-checkpoint")
+                ? Response.ok(intact.head().note()).now()
+                : Response.text(503, "catching up").now());
+    start(1);
+    awaitSize(1, 7);
+    awaitMoreRounds();
+    assertEquals(List.of(), board.postedOpenings);
+  }
+}

@@ -1,0 +1,162 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+import static org.quorate.cli.SmallElection.inMinutes;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.ClosingState;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.election.ElectionFolder;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.organiser.ClusterStatus;
+import org.quorate.organiser.StatusProbe;
+import org.quorate.protocol.Manifest;
+
+/** What keeps an election from starting, closing or opening, and how operators get past it. */
+@Timeout(240)
+class ClosingTest {
+  private static final int DAY = 24 * 60;
+
+  @TempDir Path dir;
+  private SmallElection small;
+  private Manifest manifest;
+  private String secret;
+  private List<String> codes;
+
+  @BeforeEach
+  void setUp() throws IOException {
+    small = new SmallElection(dir, "spare_codes = 3");
+    secret = "--secret=" + dir.resolve("roll.secret");
+    small.command(0, "roll", "publish", small.members, secret);
+    small.signAndStart();
+    small.command(
+        0, "roll", "issue", small.members, secret, SITE, "--out", dir.resolve("codes.csv"));
+    codes = codesIn(Files.readString(dir.resolve("codes.csv")));
+    manifest = ElectionFolder.readManifest(small.election);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    small.close();
+  }
+
+  private String extend(int status, String authority, String option) {
+    return small.command(status, "election", "extend", small.keys(authority), option, "--yes");
+  }
+
+  /** As {@code quorate status} would see it by the nodes' clock. */
+  private ClusterStatus await(Predicate<ClusterStatus> wanted) throws Exception {
+    try (Network network = HttpNetwork.client(1)) {
+      while (true) {
+        var status = new StatusProbe(manifest, network).ask(Instant.now().plus(small.ahead));
+        if (wanted.test(status)) {
+          return status;
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private ClusterStatus awaitProblem(String text) throws Exception {
+    return await(status -> String.join("\n", status.problems()).contains(text));
+  }
+
+  private int postToCounter(int authority, String path, byte[] body) throws IOException {
+    try (Network network = HttpNetwork.client(1)) {
+      var counter = Endpoints.counter(manifest.definition(), authority);
+      return network
+          .send(counter, Request.post(path, body), Duration.ofSeconds(30))
+          .join()
+          .status();
+    }
+  }
+
+  private String startLate(int status, String without) {
+    return small.command(
+        status, "replica", "start-late", small.keys("r1"), "--yes", "--wait=0", without);
+  }
+
+  @Test
+  void aLateStartNeedsEveryNodesAnswerOrItsName() throws Exception {
+    small.stop("a2", "r4");
+    String refusal = startLate(1, "--without=replica-4");
+    assertHolds("have saved: authority-2.", refusal);
+    assertHolds("--without authority-2,replica-4", refusal);
+    assertHolds("\"replica-5\" is no node", startLate(1, "--without=replica-5"));
+    assertHolds("may begin the log", startLate(0, "--without=authority-2,replica-4"));
+  }
+
+  @Test
+  void aMistypedExtensionIsRefusedOrShownAndCanBeWithdrawn() throws Exception {
+    small.startLate();
+    small.vote(0, codes.getFirst());
+    assertHolds("at most 30 days", extend(1, "a1", "--closes=" + inMinutes(31 * DAY)));
+    extend(0, "a1", "--closes=" + inMinutes(20 * DAY));
+    byte[] firstWord = Files.readAllBytes(small.election.resolve("extensions/hold-1"));
+    assertHolds("is signed by authority 1. It needs 2.", small.command(0, "status"));
+
+    small.stop("a3");
+    small.ahead = Duration.ofMinutes(90);
+    awaitProblem("The close is overdue, and waits for authority 1");
+    assertHolds("no longer holds", extend(0, "a1", "--withdraw"));
+    await(status -> status.opened().size() == 2 && status.problems().isEmpty());
+    assertEquals(410, postToCounter(1, ClosingState.HOLD, firstWord));
+  }
+
+  @Test
+  void aCorrectedExtensionReplacesTheStrayOneEvenWhileHerCounterIsDown() throws Exception {
+    small.startLate();
+    extend(0, "a1", "--closes=" + inMinutes(20 * DAY));
+    byte[] firstWord = Files.readAllBytes(small.election.resolve("extensions/hold-1"));
+    String right = "--closes=" + inMinutes(120);
+    extend(0, "a2", right);
+    extend(0, "a3", right);
+    small.stop("a1", "a3");
+    assertHolds("may still wait", extend(0, "a1", right));
+    small.start("a1");
+    assertEquals(409, postToCounter(1, ClosingState.HOLD, firstWord), "a replay");
+    assertEquals(422, postToCounter(2, ClosingState.HOLD, firstWord), "another authority's");
+
+    small.ahead = Duration.ofMinutes(150);
+    await(status -> status.opened().size() == 2);
+  }
+
+  @Test
+  void withMostCodesWithdrawnCountersOpenOnlyOnTheirOperatorsWord() throws Exception {
+    small.startLate();
+    small.vote(0, codes.getFirst());
+    small.command(0, "roll", "revoke", "02", secret);
+    small.command(0, "roll", "revoke", "03", secret);
+    small.command(0, "roll", "replace", "04", secret, SITE);
+    assertHolds("not waiting", small.command(0, "authority", "confirm", small.keys("a1"), "--yes"));
+    small.ahead = Duration.ofMinutes(90);
+
+    assertEquals(List.of(), awaitProblem("confirm` by authorities 1, 2, 3").opened());
+    assertHolds("3 of 5 members were revoked or replaced", small.command(1, "status"));
+    assertEquals(403, postToCounter(1, ClosingState.CONFIRM, new byte[0]));
+    assertHolds("add --yes", small.command(1, "authority", "confirm", small.keys("a1")));
+    for (String authority : List.of("a1", "a2")) {
+      small.command(0, "authority", "confirm", small.keys(authority), "--yes");
+    }
+    ClusterStatus done =
+        await(status -> status.opened().size() == 2 && status.problems().isEmpty());
+    assertFalse(done.opened().contains(3));
+  }
+}

@@ -1,0 +1,86 @@
+package org.quorate.client.reading;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.PendingFile;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.SignedHead;
+
+/**
+ * The highest certified head that a node has saved. Saves overwrite two slots in turn, so each
+ * costs one sync and no rename, and a torn one leaves the head before it. A head's signatures are
+ * its checksum. Thread-safe.
+ */
+public final class HeadFile {
+  private static final byte[] MAGIC = "quorate/head/1\n".getBytes(US_ASCII);
+  private static final int SLOT_BYTES = SignedHead.MAX_BYTES + 4096;
+
+  private final Path file;
+  private volatile @Nullable SignedHead highest;
+  private int nextSlot;
+
+  /** Reads the file, and creates it if it is absent. */
+  public HeadFile(Path folder, String name, Policy policy) throws IOException {
+    file = folder.resolve(name);
+    FileChannel.open(file, CREATE, WRITE).close();
+    PendingFile.syncFolder(folder);
+    try (InputStream in = Files.newInputStream(file)) {
+      for (int slot = 0; slot < 2; slot++) {
+        SignedHead head = decode(in.readNBytes(SLOT_BYTES), policy);
+        if (head != null && isHigher(head)) {
+          highest = head;
+          nextSlot = 1 - slot;
+        }
+      }
+    }
+  }
+
+  private static @Nullable SignedHead decode(byte[] slot, Policy policy) {
+    try {
+      ByteReader in = new ByteReader("saved head", slot);
+      return Arrays.equals(in.raw(MAGIC.length), MAGIC) ? policy.verify(in.raw(in.u32())) : null;
+    } catch (IllegalArgumentException emptyOrTorn) {
+      return null;
+    }
+  }
+
+  public Optional<SignedHead> highest() {
+    return Optional.ofNullable(highest);
+  }
+
+  public boolean isHigher(SignedHead head) {
+    SignedHead saved = highest;
+    return saved == null || head.size() > saved.size();
+  }
+
+  /** Returns once this head, or a higher one, is on stable storage. */
+  public synchronized void raise(SignedHead head) throws IOException {
+    if (!isHigher(head)) {
+      return;
+    }
+    byte[] note = head.note();
+    ByteBuffer slot =
+        ByteBuffer.wrap(new ByteWriter().raw(MAGIC).u32(note.length).raw(note).bytes());
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      while (slot.hasRemaining()) {
+        channel.write(slot, (long) nextSlot * SLOT_BYTES + slot.position());
+      }
+      channel.force(false);
+    }
+    nextSlot = 1 - nextSlot;
+    highest = head;
+  }
+}

@@ -1,0 +1,119 @@
+package org.quorate.organiser;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+import org.quorate.client.reading.ClosingState;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.organiser.ClusterStatus.Phase;
+import org.quorate.protocol.Definition;
+
+/** The part of the status that tells who has signed which deadline, and whom the end waits for. */
+public final class ClosingStatus {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** A lying counter could name a time that cannot be printed. */
+  private static final Instant FAR = Instant.parse("9999-12-31T00:00:00Z");
+
+  /** A time after the log's deadline, and the authorities that hold the close back for it. */
+  public record LaterDeadline(Instant deadline, List<Integer> authorities) {
+    String text(Definition definition) {
+      return "A later close, %s, is signed by %s. It needs %d."
+          .formatted(
+              DisplayText.time(deadline, definition.zone()),
+              named(authorities),
+              definition.threshold());
+    }
+  }
+
+  private final Definition definition;
+  private final Map<Integer, CompletableFuture<@Nullable ClosingState>> replies = new TreeMap<>();
+
+  /** Asks every counter, and does not wait. */
+  ClosingStatus(Definition definition, Network network) {
+    this.definition = definition;
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      replies.put(
+          j,
+          network
+              .send(Endpoints.counter(definition, j), Request.get(ClosingState.PATH), TIMEOUT)
+              .thenApply(reply -> Json.read(reply.body(), ClosingState.class))
+              .handle((state, _) -> state));
+    }
+  }
+
+  /** By authority, for those that answered and have something to say. */
+  private <T> SortedMap<Integer, T> said(Function<ClosingState, @Nullable T> field) {
+    SortedMap<Integer, T> said = new TreeMap<>();
+    replies.forEach(
+        (authority, reply) -> {
+          ClosingState state = reply.join();
+          T value = state == null ? null : field.apply(state);
+          if (value != null) {
+            said.put(authority, value);
+          }
+        });
+    return said;
+  }
+
+  List<LaterDeadline> laterDeadlines(Instant deadline) {
+    SortedMap<Instant, List<Integer>> signers = new TreeMap<>();
+    said(ClosingState::holdsUntil)
+        .forEach((j, until) -> signers.computeIfAbsent(until, _ -> new ArrayList<>()).add(j));
+    return signers.entrySet().stream()
+        .filter(each -> each.getKey().isAfter(deadline) && each.getKey().isBefore(FAR))
+        .map(each -> new LaterDeadline(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  List<String> problems(Phase phase, Instant now, Instant deadline, List<Integer> opened) {
+    List<String> problems = new ArrayList<>();
+    SortedMap<Integer, String> goneBack = said(ClosingState::goneBack);
+    if (!goneBack.isEmpty()) {
+      problems.add(
+          "The board has gone back from a log that was seen by %s. See `quorate replica restore`."
+              .formatted(named(goneBack.keySet())));
+    }
+    Instant graceBegan = now.minus(definition.grace());
+    if (phase == Phase.CLOSING && !graceBegan.isBefore(deadline)) {
+      List<Integer> holding =
+          laterDeadlines(graceBegan).stream()
+              .flatMap(later -> later.authorities().stream())
+              .sorted()
+              .toList();
+      if (!holding.isEmpty()
+          && said(state -> state).size() - holding.size() < definition.threshold()) {
+        problems.add(
+            ("The close is overdue, and waits for %s, who signed a later time. Either %d"
+                    + " authorities sign that time, or its signers run `quorate election extend"
+                    + " --withdraw`.")
+                .formatted(named(holding), definition.threshold()));
+      }
+    }
+    SortedMap<Integer, String> unconfirmed = said(ClosingState::unconfirmed);
+    if (!unconfirmed.isEmpty() && opened.size() < definition.threshold()) {
+      problems.add(
+          "The count waits for `quorate authority confirm` by %s: %.160s."
+              .formatted(named(unconfirmed.keySet()), unconfirmed.firstEntry().getValue()));
+    }
+    return problems;
+  }
+
+  private static String named(Collection<Integer> authorities) {
+    return (authorities.size() == 1 ? "authority " : "authorities ")
+        + authorities.stream().map(String::valueOf).collect(joining(", "));
+  }
+}

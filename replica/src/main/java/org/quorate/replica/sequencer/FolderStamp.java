@@ -1,0 +1,71 @@
+package org.quorate.replica.sequencer;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.quorate.base.PendingFile;
+
+/**
+ * Tells a folder that was put back from files. The stamp is a file that states its own birth time,
+ * which no copying tool can set, and which no reboot, rename or change of owner alters. It is made
+ * anew as the log grows, so that copying over the folder in place shows too.
+ *
+ * <p>It cannot see a snapshot of a whole disk. Where the file system keeps no birth time, the JDK
+ * gives the time of last change instead, and only a copy that drops that time shows.
+ */
+final class FolderStamp {
+  /** The time is there twice, so that a damaged stamp is not taken for a copied one. */
+  private static final Pattern FORMAT = Pattern.compile("quorate/stamp/1 (-?[0-9]+) \\1\n");
+
+  private static final int MAX_BYTES = 128;
+
+  private final Path folder;
+  private final Path file;
+  private long stampedSize = -1;
+
+  FolderStamp(Path folder) {
+    this.folder = folder;
+    this.file = folder.resolve("stamp");
+  }
+
+  /** False if there is no whole stamp, as in a new or restored folder, or one of release 0.3.0. */
+  boolean showsCopy() throws IOException {
+    if (!Files.exists(file)) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      Matcher stamp = FORMAT.matcher(new String(in.readNBytes(MAX_BYTES), US_ASCII));
+      return stamp.matches() && !stamp.group(1).equals(String.valueOf(born(file).toMillis()));
+    }
+  }
+
+  /** Stamps the folder, unless it was stamped at this size of the log. */
+  synchronized void renew(long logSize) throws IOException {
+    if (logSize == stampedSize) {
+      return;
+    }
+    Path next = folder.resolve("stamp.next");
+    Files.deleteIfExists(next);
+    FileTime born = born(Files.createFile(next));
+    Files.writeString(next, "quorate/stamp/1 " + born.toMillis() + " " + born.toMillis() + "\n");
+    Files.setLastModifiedTime(next, born);
+    try (FileChannel written = FileChannel.open(next, WRITE)) {
+      written.force(true);
+    }
+    PendingFile.rename(next, file);
+    stampedSize = logSize;
+  }
+
+  private static FileTime born(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+  }
+}

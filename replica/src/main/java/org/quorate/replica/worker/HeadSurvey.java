@@ -1,0 +1,127 @@
+package org.quorate.replica.worker;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.Endpoints;
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.tlog.SignedHead;
+
+/**
+ * Asks every worker and counter for the highest head that it has saved, before an operator begins a
+ * log or goes on from a copy. A node that does not answer may be the one that remembers more, so
+ * the survey fails unless the operator has named it.
+ */
+public final class HeadSurvey {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** Throws to refuse what the operator is about to do. */
+  interface Check {
+    void accept(String node, SignedHead head) throws IOException;
+  }
+
+  private final Manifest manifest;
+  private final Network network;
+  private final Set<String> without;
+  private final Duration patience;
+
+  /** Each process, with its node's name. */
+  private final Map<Endpoint, String> processes = new LinkedHashMap<>();
+
+  /**
+   * Checks the names, and asks nobody yet.
+   *
+   * @param without nodes that need not answer, such as {@code replica-2} or {@code authority-1}.
+   *     One that does is still heeded
+   * @param patience how long the others get
+   */
+  public HeadSurvey(
+      Manifest manifest, Network network, Collection<String> without, Duration patience) {
+    this.manifest = manifest;
+    this.network = network;
+    this.without = Set.copyOf(without);
+    this.patience = patience;
+    Definition definition = manifest.definition();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      processes.put(Endpoints.counter(definition, j), "authority-" + j);
+    }
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      for (Endpoint worker : Endpoints.workers(definition, r)) {
+        processes.put(worker, "replica-" + r);
+      }
+    }
+    for (String name : without) {
+      if (!processes.containsValue(name)) {
+        throw new IllegalArgumentException(
+            "\"%s\" is no node. Name authority-1 to authority-%d, or replica-1 to replica-%d."
+                .formatted(name, definition.authorities().size(), definition.replicas().size()));
+      }
+    }
+  }
+
+  /** Shows the check every saved head. Throws IllegalStateException if a node is missing. */
+  void run(Check check) throws IOException {
+    long giveUpAt = System.nanoTime() + patience.toNanos();
+    Map<Endpoint, String> silent = new LinkedHashMap<>(processes);
+    while (true) {
+      Map<Endpoint, CompletableFuture<@Nullable Response>> replies = new LinkedHashMap<>();
+      silent.keySet().forEach(process -> replies.put(process, ask(process)));
+      for (var process : replies.entrySet()) {
+        if (take(process.getKey(), process.getValue().join(), check)) {
+          silent.remove(process.getKey());
+        }
+      }
+      if (without.containsAll(silent.values())) {
+        return;
+      }
+      if (System.nanoTime() - giveUpAt > 0) {
+        throw missing(silent.values().stream().distinct().toList());
+      }
+      LockSupport.parkNanos(RETRY.toNanos());
+    }
+  }
+
+  private CompletableFuture<@Nullable Response> ask(Endpoint process) {
+    return network
+        .send(process, Request.get("/" + SavedRecord.CHECKPOINT), TIMEOUT)
+        .handle((reply, _) -> reply);
+  }
+
+  /** Whether the reply is a certified head, or says that the process has saved none. */
+  private boolean take(Endpoint process, @Nullable Response reply, Check check) throws IOException {
+    if (reply == null || reply.status() != 200) {
+      return reply != null && reply.status() == 404;
+    }
+    SignedHead head;
+    try {
+      head = manifest.policy().verify(reply.body());
+    } catch (IllegalArgumentException notCertified) {
+      return false;
+    }
+    check.accept(processes.getOrDefault(process, process.address()), head);
+    return true;
+  }
+
+  private IllegalStateException missing(List<String> silent) {
+    List<String> unnamed = silent.stream().filter(name -> !without.contains(name)).toList();
+    return new IllegalStateException(
+        ("nothing was done, since these nodes did not say what log they have saved: %s. One of"
+                + " them may hold ballots that have receipts. Start them, and run this again. If"
+                + " their operators confirm that they hold nothing more, add: --without %s")
+            .formatted(String.join(", ", unnamed), String.join(",", silent)));
+  }
+}
