@@ -24,3 +24,32 @@ clock cost a quorum. Workers now refuse only after the poll.
 election folder, which the counter reads, and sends it to every counter. Counters post what they hold to every replica until the log shows the
 entry, so workers keep signatures in memory alone. Authorities must sign the very same time: taking the t-th latest of different times
 would give a deadline that most of them never chose.
+
+## A worker that has not polled yet
+
+Refusing only after the poll left a gap. A board that restarted an hour past the grace took a ballot before any poll had succeeded, because a
+replica answers polls only once it is ready. `DeadlineTest` loses the polls, and 0.3.0 gives the receipt.
+
+| option | result |
+|---|---|
+| Refuse by the own clock | The wrong guess above. |
+| Refuse until the first poll, after a start | It misses a process that was paused or cut off across the deadline, and "first poll" needs a state of its own. |
+| **If the own clock is past, ack only while more than f replicas have just said "not yet"** | Chosen. One rule for every moment, with no cost before the deadline. More than f such answers leave too few for a quorum that is past. |
+
+An answer is good for 3 s, the poll's own time limit. The price: a worker with a fast clock needs f + 1 right ones that are ready.
+
+## A mistyped extension
+
+An authority that signed 2037 for 2027 signed no close before 2037, even after the right extension was logged, and `status` exited with 0. A signature
+cannot be recalled, and t − 1 liars can complete it. So there are two cures. The command refuses more than 30 days at once, which bounds what liars gain. It
+counts from now if the deadline has passed, or a longer outage could not be bridged. And the hold on the close is now apart from the signature.
+
+| where the operator's last word lives | result |
+|---|---|
+| The signature that arrived last | Anyone can post her stray signature again. |
+| Deleting the file | Her counter and all others keep copies. |
+| A request on her own TLS link | It fails while her counter is down, which is when extensions are made. |
+| An unsigned file in the election folder | Operators copy that folder from anyone, so a stranger could end her hold. |
+| **A signed and dated hold, in that folder and sent to her counter** | Chosen. A replay is older, and changes nothing. |
+
+Without a hold every signature stands, so an extension that was signed under 0.3.0 still wins after an outage.

@@ -42,7 +42,8 @@ from another history then waited for ever, since no replica had that head's tile
 first yields the evidence from the board's own tiles.
 
 Two checkpoints a few seconds apart give away this authority's share of the few ballots between them.
-So the file is secret, and erasing the keys deletes it.
+So the file is encrypted under a key from the mask seed. Erasing the keys deletes it, and makes every backup of it unreadable.
+Up to 0.3.0 it was in the clear, and the saved head was not shown to others until the board had confirmed it: see [going back](going-back.md).
 
 ## Heads that cannot be compared
 

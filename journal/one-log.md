@@ -34,4 +34,4 @@ now the only one outside the audit. Its answer has three values, and the third i
 acked unchecked, and what could fit *later*, such as an inactive spare's ballot, gets no ack. `LogRuleTest` checks on random logs that
 *never* stays so.
 
-Not fixed: a quorum restored from backups taken after the opening can still fork, and a version 1 order names no head.
+Not fixed: a version 1 order names no head. [Going back](going-back.md) covers a quorum that is restored from backups.

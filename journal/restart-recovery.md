@@ -2,7 +2,7 @@
 
 ## The problem
 
-A replica restored from a backup looks exactly like one that was killed a moment ago. If it trusts its
+A replica restored from a disk snapshot looks exactly like one that was killed a moment ago. If it trusts its
 disk, it votes again in rounds that it has forgotten, and becomes a liar without knowing. Yet the board must
 also come back by itself when every replica restarts, or when `f` are down and one more restarts.
 
