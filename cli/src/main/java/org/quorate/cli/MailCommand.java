@@ -25,6 +25,7 @@ import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.mail.VotingWatch;
+import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,6 +50,7 @@ final class MailCommand {
   static final class MergeOptions {
     @Mixin private RollCommand.ListOptions members;
     @Mixin private ElectionCommand.Folder folder;
+    @Mixin private ExplanationOptions about;
 
     @Option(
         names = "--template",
@@ -89,7 +91,13 @@ final class MailCommand {
     /** Does the work on a merge that is not checked yet, while the board is watched. */
     <T> T with(Kind kind, Work<T> work) throws IOException {
       Manifest manifest = ElectionFolder.readManifest(folder.dir);
-      Messages messages = new Messages(manifest.definition(), kind, templates, language);
+      Definition definition = manifest.definition();
+      Messages messages =
+          new Messages(definition, about.read(definition), kind, templates, language);
+      if (!about.isGiven()) {
+        System.err.println(
+            "note: for the election's description, link and contact, give --election-file.");
+      }
       try (Network network = Directory.open(manifest, folder.dir);
           VotingWatch watch =
               VotingWatch.start(new BoardQuery(manifest, network), MailCommand::warn)) {
@@ -110,6 +118,16 @@ final class MailCommand {
         return work.on(merge);
       }
     }
+  }
+
+  static final class AddressOptions {
+    @Option(
+        names = "--address",
+        split = ",",
+        paramLabel = "HEADING",
+        description =
+            "The postal address's columns, line by line, as in 'Street,Postcode+Town'. Default: those with the usual headings.")
+    List<String> lines = new ArrayList<>();
   }
 
   private static void warn(String warning) {
@@ -328,13 +346,7 @@ final class MailCommand {
   void letters(
       @Mixin MergeOptions options,
       @Option(names = "--all", description = "For every member.") boolean all,
-      @Option(
-              names = "--address",
-              split = ",",
-              paramLabel = "HEADING",
-              description =
-                  "The postal address's columns, line by line, as in 'Street,Postcode+Town'. Default: those with the usual headings.")
-          @Nullable List<String> address,
+      @Mixin AddressOptions address,
       @Option(
               names = "--out",
               required = true,
@@ -350,7 +362,7 @@ final class MailCommand {
                 Letters.write(
                     checked(merge),
                     all || options.isForSome(),
-                    address == null ? List.of() : address,
+                    address.lines,
                     out,
                     Progress.to(System.err)));
     System.out.println(report);

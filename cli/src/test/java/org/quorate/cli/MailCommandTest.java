@@ -25,7 +25,7 @@ class MailCommandTest {
 
   @Test
   void theBoardDecidesWhichCodesGoOutAndUntilWhen() throws Exception {
-    SmallElection small = new SmallElection(dir, "minimum_turnout = 1");
+    SmallElection small = new SmallElection(dir, "contact = \"The desk\"\nminimum_turnout = 1");
     try {
       String secret = "--secret=" + dir.resolve("roll.secret");
       Path file = dir.resolve("codes.csv");
@@ -37,10 +37,13 @@ class MailCommandTest {
       small.vote(0, codes.get(0));
       small.command(0, "roll", "replace", "02", secret, SITE);
 
-      String report = small.command(0, "mail", "letters", file, "--all", "--out", dir.resolve("l"));
+      String about = "--election-file=" + dir.resolve("election.toml");
+      String report =
+          small.command(0, "mail", "letters", file, "--all", about, "--out", dir.resolve("l"));
       assertHolds("replaced or revoked: 1 (\"02\")", report);
-      assertEquals(
-          codes.subList(2, 5), codesIn(Files.readString(dir.resolve("l/letters-0001.html"))));
+      String letters = Files.readString(dir.resolve("l/letters-0001.html"));
+      assertEquals(codes.subList(2, 5), codesIn(letters));
+      assertHolds("Contact: The desk", letters);
 
       Manifest manifest = ElectionFolder.readManifest(small.election);
       try (Network network = Directory.open(manifest, small.election);

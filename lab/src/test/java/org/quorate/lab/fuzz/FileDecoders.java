@@ -101,6 +101,7 @@ final class FileDecoders {
                         manifest,
                         new Messages(
                             manifest.definition(),
+                            List.of(),
                             Messages.Kind.REMINDER,
                             List.of(Files.write(file, input)),
                             ""),

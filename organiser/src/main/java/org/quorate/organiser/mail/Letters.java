@@ -120,20 +120,26 @@ public final class Letters {
 
   static String page(Words words, String name, List<String> lines, String link) {
     String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
+    // The square follows her code, so that a long description cannot push it onto another sheet.
+    String body = words.body();
+    int code = body.lastIndexOf(link.substring(link.indexOf('#') + 1));
+    int cut = body.indexOf("\n\n", code) < 0 ? body.length() : body.indexOf("\n\n", code);
     return """
         <section lang="%s">
         <address dir="auto">%s</address>
         <h1 dir="auto">%s</h1>
         <p dir="auto">%s</p>
         %s
+        <p dir="auto">%s</p>
         </section>
         """
         .formatted(
             words.language().toLanguageTag(),
-            SafeText.html(address),
+            SafeText.html(Words.printable(address)),
             SafeText.html(words.subject()),
-            SafeText.html(words.body()),
-            qrCode(link));
+            SafeText.html(body.substring(0, cut)),
+            qrCode(link),
+            SafeText.html(body.substring(cut).strip()));
   }
 
   /** Each run of dark squares in a row is one stroke. */

@@ -3,8 +3,6 @@ package org.quorate.organiser.mail;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +13,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.Headings;
 import org.quorate.organiser.Links;
 import org.quorate.organiser.Member;
 import org.quorate.organiser.MemberList;
@@ -38,7 +35,7 @@ public final class MailMerge {
   final Manifest manifest;
   private final Messages messages;
   private final Supplier<VotingState> voting;
-  private final Map<String, Integer> columns = new HashMap<>();
+  private final Columns columns;
   private final Set<Version> used = new LinkedHashSet<>();
   private @Nullable Set<String> only;
   private @Nullable Links links;
@@ -57,10 +54,7 @@ public final class MailMerge {
     if (over.isPresent()) {
       throw new IllegalStateException(over.get());
     }
-    List<String> headings = list.headings();
-    for (int column = 0; column < headings.size(); column++) {
-      columns.putIfAbsent(Headings.key(headings.get(column)), column);
-    }
+    columns = new Columns(list.headings());
     if (kind() != Kind.REMINDER && !hasCodes()) {
       throw new IllegalArgumentException(
           list.file() + " has no codes and links. Name the file that `quorate roll issue` wrote.");
@@ -68,7 +62,7 @@ public final class MailMerge {
   }
 
   public boolean hasCodes() {
-    return columns.containsKey("code") && columns.containsKey("link");
+    return columns.has("code") && columns.has("link");
   }
 
   /** Leaves out everyone else. Fails if an id names nobody. */
@@ -108,12 +102,7 @@ public final class MailMerge {
       throw new IllegalArgumentException(
           "the messages need the voting page's address. Give it with --site.");
     }
-    Set<String> keys = new HashSet<>(columns.keySet());
-    keys.addAll(List.of("memberid", "name", "site"));
-    if (definition().registrars() == 2) {
-      keys.add("registrar");
-    }
-    messages.requireOnly(keys);
+    messages.requireOnly(columns.keys());
     var _ = list.checkAgain(progress);
     boolean numbered = definition().registrars() == 2 && messages.asksFor("registrar");
     Map<String, Integer> unserved = new LinkedHashMap<>();
@@ -235,8 +224,6 @@ public final class MailMerge {
               case "code" -> code;
               case "link" -> site + "#" + code;
               case "site" -> site;
-              case "memberid" -> DisplayText.fromCell(member.id());
-              case "name" -> name(member);
               case "registrar" -> registrar(member);
               default -> cell(member, key);
             });
@@ -247,6 +234,6 @@ public final class MailMerge {
   }
 
   String cell(Member member, String key) {
-    return DisplayText.fromCell(member.cell(columns.getOrDefault(key, -1)));
+    return columns.value(member, key);
   }
 }

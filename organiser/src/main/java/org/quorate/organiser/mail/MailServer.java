@@ -183,7 +183,7 @@ public final class MailServer {
   }
 
   /** One line, with nothing in it that a mail program would decode into something else. */
-  private static String headerText(String text) {
+  static String headerText(String text) {
     String line = SafeText.blanked(text).replace("=?", "= ?");
     return line.substring(
         0,

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.quorate.client.site.Explanations;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.Definition;
@@ -36,12 +37,16 @@ public final class Messages {
 
   static final String SAMPLE_CODE = "00000" + "-00000".repeat(7);
 
-  /** A paragraph that asks for one of these is left out if the election has none. */
+  /** A paragraph that asks for nothing but these is left out if the election has none of them. */
   private static final Set<String> OPTIONAL =
       Set.of("electiondescription", "electionlink", "electioncontact");
 
   /** A template, with what the election gives it. */
-  record Version(Template template, Map<String, String> values) {
+  record Version(Template template, Map<String, String> values, String body) {
+    Version(Template template, Map<String, String> values) {
+      this(template, values, withoutEmptyParagraphs(template.body(), values));
+    }
+
     Locale language() {
       return template.language();
     }
@@ -49,6 +54,7 @@ public final class Messages {
 
   final Definition definition;
   final Kind kind;
+  private final List<Explanations> explanations;
   private final List<BuiltIn> builtIn = BuiltIn.all();
   private final List<Version> versions = new ArrayList<>();
   private final Version usual;
@@ -58,13 +64,20 @@ public final class Messages {
   /**
    * Reads and checks the templates.
    *
+   * @param explanations one for each of the definition's wordings, or none
    * @param templateFiles none for the built-in words
    * @param language for members whose own has no words; empty for the first template's, or with
    *     none the election's first
    */
-  public Messages(Definition definition, Kind kind, List<Path> templateFiles, String language)
+  public Messages(
+      Definition definition,
+      List<Explanations> explanations,
+      Kind kind,
+      List<Path> templateFiles,
+      String language)
       throws IOException {
     this.definition = definition;
+    this.explanations = explanations;
     this.kind = kind;
     List<Locale> own =
         definition.wordings().stream()
@@ -127,22 +140,31 @@ public final class Messages {
     values.put(
         "opens",
         when(opens.toLocalDate(), DateTimeFormatter.ofPattern("HH:mm").format(opens), language));
-    values.put("electiondescription", "");
-    values.put("electionlink", "");
-    values.put("electioncontact", "");
-    Template whole = definition.registrars() == 2 ? sayingBoth(template) : template;
-    String body =
-        Arrays.stream(whole.body().split("(?<=\\n\\n)"))
-            .filter(
-                paragraph ->
-                    holdsCode(paragraph)
-                        || Template.slots(paragraph).stream()
-                            .filter(OPTIONAL::contains)
-                            .noneMatch(key -> values.getOrDefault(key, "").isEmpty()))
-            .collect(joining());
-    versions.add(
-        new Version(
-            new Template(whole.source(), language, whole.subject(), body.strip() + "\n"), values));
+    Explanations about =
+        explanations.isEmpty()
+            ? Explanations.none(wording)
+            : explanations.get(wordings.indexOf(wording));
+    values.put("electiondescription", about.election().description());
+    values.put("electionlink", about.election().link());
+    values.put("electioncontact", about.contact());
+    Template whole = explaining(definition.registrars() == 2 ? sayingBoth(template) : template);
+    versions.add(new Version(whole, values));
+  }
+
+  /** Unless its writer has placed them, it ends with the description, the link and the contact. */
+  private Template explaining(Template template) {
+    if (OPTIONAL.stream().anyMatch(template::has)) {
+      return template;
+    }
+    return new Template(
+        template.source(),
+        template.language(),
+        template.subject(),
+        template.body().strip() + "\n\n" + builtInOrEnglish(template).text("about") + "\n");
+  }
+
+  private BuiltIn builtInOrEnglish(Template template) {
+    return builtIn(template.language()).orElse(builtIn.getFirst());
   }
 
   /** Unless its writer has seen to that, it says that a member needs a code from each registrar. */
@@ -150,7 +172,7 @@ public final class Messages {
     if (template.has("registrar")) {
       return template;
     }
-    BuiltIn words = builtIn(template.language()).orElse(builtIn.getFirst());
+    BuiltIn words = builtInOrEnglish(template);
     boolean reminder = kind == Kind.REMINDER;
     List<String> paragraphs = new ArrayList<>(List.of(template.body().split("\n\n", 2)));
     paragraphs.add(1, words.text(reminder ? "both_reminder" : "both"));
@@ -159,6 +181,20 @@ public final class Messages {
         template.language(),
         reminder ? template.subject() : words.text("both_subject") + " " + template.subject(),
         paragraphs.stream().map(String::strip).collect(joining("\n\n")));
+  }
+
+  private static String withoutEmptyParagraphs(String body, Map<String, String> values) {
+    return Arrays.stream(body.split("(?<=\\n\\n)"))
+            .filter(
+                paragraph -> {
+                  Set<String> slots = Template.slots(paragraph);
+                  return slots.isEmpty()
+                      || !OPTIONAL.containsAll(slots)
+                      || slots.stream().anyMatch(key -> !values.getOrDefault(key, "").isEmpty());
+                })
+            .collect(joining())
+            .strip()
+        + "\n";
   }
 
   private static boolean holdsCode(String text) {
@@ -186,7 +222,10 @@ public final class Messages {
     for (Version version : versions) {
       Set<String> known = new TreeSet<>(memberKeys);
       known.addAll(version.values.keySet());
-      known.add("closes");
+      known.addAll(List.of("closes", "site"));
+      if (definition.registrars() == 2) {
+        known.add("registrar");
+      }
       Template template = version.template;
       Set<String> unknown = Template.slots(template.subject() + "\n" + template.body());
       unknown.removeAll(known);
@@ -237,6 +276,6 @@ public final class Messages {
     return new Words(
         version.language(),
         Template.fill(version.template.subject(), values),
-        Template.fill(version.template.body(), values));
+        Template.fill(version.body, values));
   }
 }

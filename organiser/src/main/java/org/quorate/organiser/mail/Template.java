@@ -57,6 +57,11 @@ record Template(String source, Locale language, String subject, String body) {
     return new Template(source, language, parts.group(1).strip(), parts.group(2).strip() + "\n");
   }
 
+  /** As a file would hold it. */
+  String text() {
+    return "Subject: " + subject + "\n\n" + body;
+  }
+
   /** Whether its subject or its body asks for this value. */
   boolean has(String key) {
     return slots(subject + "\n" + body).contains(key);

@@ -45,10 +45,11 @@ class LettersTest extends MailFixture {
 
   @Test
   void aMemberWithoutAnAddressGetsALetterWhoseQrCodeIsHerLink() throws Exception {
-    rows.set(4, row(4, "<b>Di", "none", ""));
+    rows.set(4, row(4, "<b>Di\0", "none", ""));
     assertHolds("1 letters", write(false));
     String html = html();
     assertTrue(html.contains(">&lt;b&gt;Di\n1 Mill Lane</address>"), html);
+    assertFalse(html.contains("\0"));
     BitMatrix squares =
         new BitMatrix(
             Integer.parseInt(html.replaceFirst("(?s).*viewBox=\"-4 -4 (\\d+).*", "$1")) - 8);

@@ -65,7 +65,8 @@ abstract class MailFixture {
   }
 
   MailMerge merge(Kind kind) throws IOException {
-    MailMerge merge = unchecked(new Messages(manifest.definition(), kind, templates, ""));
+    MailMerge merge =
+        unchecked(new Messages(manifest.definition(), List.of(), kind, templates, ""));
     if (!only.isEmpty()) {
       merge.restrictTo(only);
     }

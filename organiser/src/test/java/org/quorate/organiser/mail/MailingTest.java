@@ -329,7 +329,8 @@ class MailingTest extends MailFixture {
     send();
     headings = "member_id,name,email";
     rows.replaceAll(row -> row.replaceFirst("(@example.org).*", "$1"));
-    MailMerge merge = unchecked(new Messages(manifest.definition(), Kind.REMINDER, templates, ""));
+    MailMerge merge =
+        unchecked(new Messages(manifest.definition(), List.of(), Kind.REMINDER, templates, ""));
     assertHolds(
         "--site",
         assertThrows(IllegalArgumentException.class, () -> merge.check(Progress.NONE))

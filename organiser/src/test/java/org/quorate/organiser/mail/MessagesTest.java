@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.client.site.Explanations;
+import org.quorate.client.site.Explanations.Explanation;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Languages;
@@ -22,8 +24,10 @@ import org.quorate.protocol.Term;
 class MessagesTest extends MailFixture {
   private static final Instant MIDNIGHT = Instant.parse("2030-05-15T00:00:00Z");
 
+  private List<Explanations> about = List.of();
+
   private Messages messages(Definition definition, Kind kind, String language) throws IOException {
-    return new Messages(definition, kind, templates, language);
+    return new Messages(definition, about, kind, templates, language);
   }
 
   private static Words words(Messages messages, String cell, String registrar) {
@@ -69,6 +73,24 @@ class MessagesTest extends MailFixture {
     Words own = words(messages(in("de"), Kind.CODE, ""), "fr", "");
     assertEquals("Ours", own.subject());
     assertHolds("Dienstag", own.body());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void theElectionsDescriptionLinkAndContactAreShownAsTheyAreIfItHasThem(Kind kind)
+      throws IOException {
+    Definition definition = manifest.definition();
+    String plain = words(messages(definition, kind, ""), "", "").body();
+    assertFalse(plain.contains("Contact") || plain.contains("Read more"), plain);
+    var election = new Explanation("Two\n\nparts {{code}} $1", "");
+    about = List.of(new Explanations("", election, "Al, 0163", List.of(), List.of()));
+    String end = "\nTwo\n\nparts {{code}} $1\n\nContact: Al, 0163\n";
+    assertEquals(plain + end, words(messages(definition, kind, ""), "", "").body());
+
+    template("en.txt", "Subject: a\n\n{{link}}");
+    template("de.txt", "Subject: a\n\n{{election_contact}}\n\nMehr: {{election_link}}\n\n{{link}}");
+    assertEquals("<link>\n" + end, words(messages(definition, kind, ""), "en", "").body());
+    assertEquals("Al, 0163\n\n<link>\n", words(messages(definition, kind, ""), "de", "").body());
   }
 
   @Test

@@ -1,0 +1,122 @@
+package org.quorate.organiser.mail;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.Progress;
+import org.quorate.election.SafeText;
+import org.quorate.organiser.Links;
+import org.quorate.organiser.Member;
+import org.quorate.organiser.MemberList;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.Messages.Version;
+import org.quorate.protocol.Definition;
+
+/** Samples of every mail and letter, for one member and with a code that cannot vote. */
+public final class MailPreview {
+  private final Definition definition;
+  private final Links links;
+  private final Set<String> languages = new LinkedHashSet<>();
+  private @Nullable Set<String> keys;
+  private UnaryOperator<String> member = key -> "[" + key + "]";
+  private List<String> address = List.of("[postal address]");
+
+  /** Until a list is given, a member's values are shown by their names, in brackets. */
+  public MailPreview(Definition definition, URI site) {
+    this.definition = definition;
+    links = new Links(site, definition.wordings());
+  }
+
+  /** Shows the first member of this list, in each language that any member has. */
+  public void use(MemberList list, List<String> addressLines) throws IOException {
+    List<Member> first = new ArrayList<>();
+    list.forEach(
+        "",
+        Progress.NONE,
+        row -> {
+          if (first.isEmpty()) {
+            first.add(row);
+          }
+          languages.add(row.language());
+        });
+    if (first.isEmpty()) {
+      throw new IllegalArgumentException(list.file() + " has no member.");
+    }
+    Columns columns = new Columns(list.headings());
+    keys = columns.keys();
+    keys.addAll(List.of("code", "link", "email"));
+    member =
+        key ->
+            key.equals("email") ? first.getFirst().email() : columns.value(first.getFirst(), key);
+    address = PostalColumns.of(list.headings(), addressLines).of(first.getFirst());
+  }
+
+  /**
+   * The files by their names: index.html with the mails, letters.html, and each template.
+   *
+   * @param all one of each kind
+   */
+  public Map<String, String> files(List<Messages> all) throws IOException {
+    Map<String, String> files = new LinkedHashMap<>();
+    StringBuilder mails = new StringBuilder(Template.resource("preview.html"));
+    StringBuilder letters = new StringBuilder(Template.resource("letters.html"));
+    for (Messages messages : all) {
+      if (keys != null) {
+        messages.requireOnly(keys);
+      }
+      Set<Version> versions = new LinkedHashSet<>(messages.intended());
+      languages.forEach(cell -> messages.find(cell).ifPresent(versions::add));
+      String kind = messages.kind.name().toLowerCase(Locale.ROOT);
+      for (Version version : versions) {
+        String tag = version.language().toLanguageTag();
+        String link = links.to(Messages.SAMPLE_CODE, tag);
+        Words words = messages.words(version, definition.closes(), key -> value(key, link));
+        String template = "templates/%s.%s.txt".formatted(kind, tag);
+        files.put(template, version.template().text());
+        if (messages.kind == Kind.LETTER) {
+          letters.append(Letters.page(words, member.apply("name"), address, link));
+        } else {
+          mails.append(mail(messages.kind, words, template));
+        }
+      }
+    }
+    files.put("index.html", mails.toString());
+    files.put("letters.html", letters.toString());
+    return files;
+  }
+
+  private String value(String key, String link) {
+    return switch (key) {
+      case "code" -> Messages.SAMPLE_CODE;
+      case "link" -> link;
+      case "site" -> link.substring(0, link.indexOf('#'));
+      case "registrar" -> "1";
+      default -> member.apply(key);
+    };
+  }
+
+  private static String mail(Kind kind, Words words, String template) {
+    return """
+        <h2>%s, in %s (<a href="%s">template</a>)</h2>
+        <article lang="%s">
+        <h3 dir="auto">%s</h3>
+        <p dir="auto">%s</p>
+        </article>
+        """
+        .formatted(
+            kind == Kind.CODE ? "The mail with her code" : "The reminder",
+            SafeText.html(words.language().getDisplayName(Locale.ENGLISH)),
+            template,
+            words.language().toLanguageTag(),
+            SafeText.html(MailServer.headerText(words.subject())),
+            SafeText.html(words.body().strip()));
+  }
+}
