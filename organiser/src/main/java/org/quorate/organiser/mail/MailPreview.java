@@ -16,6 +16,7 @@ import org.quorate.election.SafeText;
 import org.quorate.organiser.Links;
 import org.quorate.organiser.Member;
 import org.quorate.organiser.MemberList;
+import org.quorate.organiser.PostalColumns;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.protocol.Definition;
