@@ -17,7 +17,7 @@ import org.quorate.lab.drill.fleet.LoadHost;
 import org.quorate.lab.drill.fleet.NodeHost;
 import org.quorate.lab.drill.fleet.Plan;
 import org.quorate.lab.drill.fleet.PlanFolder;
-import org.quorate.lab.drill.load.Generators;
+import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.RandomFaults;
@@ -85,7 +85,7 @@ final class DrillCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--generators must be from 1 to " + MAX_GENERATORS);
     }
-    int count = generators == null ? Generators.neededFor(workload) : generators;
+    int count = generators == null ? GeneratorPool.neededFor(workload) : generators;
     return show(
         LocalDrill.run(workload, workload.questionTexts(), out, cold, count, System.err), out);
   }

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.quorate.lab.drill.load.Generators;
+import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.Workload.Phase;
 import org.quorate.lab.drill.workload.WorkloadFile;
@@ -68,7 +68,7 @@ final class DressRehearsal {
     return Optional.of(WorkloadFile.of(fields));
   }
 
-  static void play(Workload workload, LocalRig rig, Generators generators)
+  static void play(Workload workload, LocalRig rig, GeneratorPool generators)
       throws IOException, InterruptedException {
     rig.awaitReady(generators, workload);
     var _ = generators.play(Instant.now(), _ -> {});

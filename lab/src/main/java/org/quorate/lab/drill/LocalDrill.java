@@ -18,7 +18,7 @@ import org.quorate.lab.drill.judge.Extender;
 import org.quorate.lab.drill.judge.Judge;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.judge.Stage;
-import org.quorate.lab.drill.load.Generators;
+import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Usage;
@@ -42,7 +42,7 @@ public final class LocalDrill {
   public static Report run(
       Workload workload, List<String> questions, Path out, boolean cold, PrintStream progress)
       throws IOException, InterruptedException {
-    return run(workload, questions, out, cold, Generators.neededFor(workload), progress);
+    return run(workload, questions, out, cold, GeneratorPool.neededFor(workload), progress);
   }
 
   /** The same, with this many load generators. */
@@ -68,7 +68,7 @@ public final class LocalDrill {
                   warmUp.isPresent() ? work.resolve("warm-up") : work,
                   out.resolve("logs"),
                   Progress.NONE);
-          Generators generators = rig.startGenerators(generatorCount)) {
+          GeneratorPool generators = rig.startGenerators(generatorCount)) {
         List<String> notes = new ArrayList<>();
         if (warmUp.isPresent()) {
           progress.println("Warming up the JVMs on a throwaway election");
@@ -92,7 +92,7 @@ public final class LocalDrill {
   static Report play(
       Workload workload, LocalRig rig, Path out, List<String> notes, Consumer<String> lines)
       throws IOException, InterruptedException {
-    try (Generators generators = rig.startGenerators(Generators.neededFor(workload))) {
+    try (GeneratorPool generators = rig.startGenerators(GeneratorPool.neededFor(workload))) {
       return play(workload, rig, generators, out, notes, lines);
     }
   }
@@ -100,7 +100,7 @@ public final class LocalDrill {
   private static Report play(
       Workload workload,
       LocalRig rig,
-      Generators generators,
+      GeneratorPool generators,
       Path out,
       List<String> notes,
       Consumer<String> lines)

@@ -10,7 +10,7 @@ import org.quorate.lab.drill.cluster.Cluster;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.judge.Probe;
-import org.quorate.lab.drill.load.Generators;
+import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
@@ -109,12 +109,12 @@ public final class LocalRig implements AutoCloseable {
   }
 
   /** Starts this many load generators, which the caller closes. */
-  Generators startGenerators(int count) throws IOException {
-    return Generators.start(count, voterCores, logs);
+  GeneratorPool startGenerators(int count) throws IOException {
+    return GeneratorPool.start(count, voterCores, logs);
   }
 
   /** Returns once the nodes, and the generators of this workload, are ready. */
-  void awaitReady(Generators generators, Workload workload)
+  void awaitReady(GeneratorPool generators, Workload workload)
       throws IOException, InterruptedException {
     generators.prepare(workload, setUp);
     awaitReady();

@@ -26,7 +26,7 @@ import org.quorate.lab.drill.workload.Workload;
  * The load generators of a drill on one machine. Each is a process, since the limit on open files
  * is a process's, and voters who used up the drill's own would keep it from playing its faults.
  */
-public final class Generators implements AutoCloseable {
+public final class GeneratorPool implements AutoCloseable {
   /** There is room for all who arrive in this long at the peak to wait at once, and for readers. */
   private static final double WAITING_S = 30;
 
@@ -39,7 +39,7 @@ public final class Generators implements AutoCloseable {
 
   private final List<Child> children = new ArrayList<>();
 
-  private Generators() {}
+  private GeneratorPool() {}
 
   /** How many this workload needs here. There is at most one for each core. */
   public static int neededFor(Workload workload) {
@@ -61,10 +61,10 @@ public final class Generators implements AutoCloseable {
   }
 
   /** Starts the processes, each with a log in {@code logs}, and returns at once. */
-  public static Generators start(int count, Cores cores, Path logs) throws IOException {
+  public static GeneratorPool start(int count, Cores cores, Path logs) throws IOException {
     List<String> command =
         cores.confine(Jvm.forGenerators(count, cores).command(GeneratorMain.class, List.of()));
-    Generators generators = new Generators();
+    GeneratorPool generators = new GeneratorPool();
     try {
       for (int share = 1; share <= count; share++) {
         generators.children.add(new Child(command, logs.resolve("load-" + share + ".log")));
