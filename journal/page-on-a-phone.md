@@ -35,7 +35,7 @@ only large differences mean anything. docs/performance.md has the current figure
 
 The first load was the miss. The page's thread checked the manifest's seven signatures and derived her key before it
 drew anything. The id already pins the manifest's bytes, so both moved to the worker, which takes the page down if a
-signature is wrong. The manifest and the texts are preloaded beside the script.
+signature is wrong. The manifest and [her language's texts](words-for-members.md) are preloaded beside the script.
 
 We expected shared doublings to cut the wait after Cast, and the difference was within the noise. Two round trips
 are 300 ms of it, and a new connection another 300.

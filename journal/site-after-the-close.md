@@ -22,6 +22,13 @@ says that it has not recounted. The cost is one audit in the mirror's last run. 
 that it has shown. With no mirror and too few authorities, a new device says that it cannot tell, and no longer
 that the result is not out.
 
+## The deadline
+
+An extension was known only from live replicas, so with the nodes off a valid ballot stood below a deadline that it had missed. A
+device now keeps the latest deadline that it has seen proven. A new device takes it from the close entry, or after an officer's close from the result.
+The extension's own entry could be anywhere in the log, so the page does not search the copy for it. Where it has no word and the
+deadline has passed, it says "unless it was extended".
+
 ## Receipts
 
 The page now reads tiles, which replicas and mirrors both serve. One function rebuilds the head's root from the

@@ -6,16 +6,15 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { build } from "esbuild";
-import type { Browser, Page } from "playwright-core";
+import type { Browser } from "playwright-core";
 import { bundleInto, STATIC } from "../bundle.ts";
 import { at } from "../src/protocol/bytes.ts";
 import type { Key } from "../src/ui/texts.ts";
-import { heading, launch, layoutFaults, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import { heading, launch, newDevice, PHONE, press, scanOnPhones } from "./support/browser.ts";
 import { java, quorate, ROOT } from "./support/programs.ts";
 import { serve } from "./support/static-site.ts";
 
 const LANGUAGES = ["en", "fr", "de", "es", "cy"];
-const WIDTHS = [430, 412, 390, 360, 320];
 const HOSTILE = `<b>Baker</b> </script> {{script}} & "treasurer"`;
 
 const inEach = (text: string) =>
@@ -69,14 +68,6 @@ let code: string;
 const textsOf = (tag: string): Record<Key, string> =>
   JSON.parse(readFileSync(join(STATIC, tag === "en" ? "texts.json" : `texts.${tag}.json`), "utf8"));
 
-async function inspect(page: Page, name: string): Promise<void> {
-  for (const width of WIDTHS) {
-    await page.setViewportSize({ width, height: 700 });
-    assert.deepEqual(await page.evaluate(layoutFaults(24)), [], `${name} at ${width} px`);
-  }
-  await scan(page, name);
-}
-
 before(async () => {
   const [file, out] = [join(folder, "election.toml"), join(folder, "site")];
   writeFileSync(file, FILE);
@@ -102,7 +93,7 @@ async function journey(tag: string): Promise<void> {
   const script = (line: string) => at(page.workers(), 0).evaluate(`void (${line})`);
   const see = async (text: string, name: string) => {
     await page.getByText(text.replace(/\{.*/, "")).first().waitFor();
-    await inspect(page, `${tag}-${name}`);
+    await scanOnPhones(page, `${tag}-${name}`);
   };
   await page.clock.install();
   await page.goto(`${site.address}#${code.slice(1)}`);
@@ -182,7 +173,7 @@ test("the preview shows the same ballot from one file, before anyone has keys", 
   await page.getByText(HOSTILE).waitFor();
   await page.getByLabel("Oui").check();
   await page.getByLabel("Ada").check();
-  await inspect(page, "preview");
+  await scanOnPhones(page, "preview");
   await press(page, french["questions.review"]);
   await press(page, french["review.cast"]);
   await heading(page, french["preview.title"]);

@@ -140,3 +140,12 @@ export async function scan(page: Page, name: string): Promise<void> {
     await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
   }
 }
+
+/** The same on the narrowest phone, and on each usual width no word cut in two. */
+export async function scanOnPhones(page: Page, name: string): Promise<void> {
+  for (const width of [430, 412, 390, 360, 320]) {
+    await page.setViewportSize({ width, height: 700 });
+    assert.deepEqual(await page.evaluate(layoutFaults(24)), [], `${name} at ${width} px`);
+  }
+  await scan(page, name);
+}

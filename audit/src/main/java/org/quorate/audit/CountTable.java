@@ -28,9 +28,9 @@ public final class CountTable {
       List<String> votes = count.votes().stream().map(CountTable::number).toList();
       if (rule.hasOptions()) {
         lines.add(ROW.formatted("", "", abstain, "", text));
-        for (int o = 0; o < votes.size(); o++) {
+        for (int o : count.byVotes()) {
           String option = "   " + SafeText.blanked(rule.options().get(o));
-          lines.add(ROW.formatted(votes.get(o), "", "", count.decisions().get(o), option));
+          lines.add(ROW.formatted(votes.get(o), "", "", count.decisionWord(o), option));
         }
       } else {
         lines.add(

@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
         "Audit a public record, and write its result as JSON, CSV and a printable report.",
     footer = {
       "%nWrites result.json, result.csv and result.html, and only for a valid, final result.",
+      "Each further language of the election gets a page of its own, such as result.fr.html.",
       "%nExamples:",
       "  quorate result record --id ID --out result",
       "  quorate result election --replicas --out result"

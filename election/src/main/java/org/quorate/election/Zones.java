@@ -68,7 +68,8 @@ public final class Zones {
     return dayBefore.isBefore(shown.day()) ? new DayAndTime(dayBefore, 24 * 3600) : shown;
   }
 
-  private static DayAndTime starting(Instant time, ZoneId zone) {
+  /** The moment at which something starts. */
+  public static DayAndTime starting(Instant time, ZoneId zone) {
     OffsetDateTime local = at(time, zone);
     return new DayAndTime(local.toLocalDate(), local.toLocalTime().toSecondOfDay());
   }

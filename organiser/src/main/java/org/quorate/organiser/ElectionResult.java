@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ import org.quorate.protocol.Wording;
 /**
  * A final result, with the names and texts that make it readable.
  *
+ * @param language the first of the election's; empty if it names none
+ * @param translations the title in each further language, if there are any
  * @param closes the closing time in the definition
  * @param deadline that, or the later one that the authorities signed
  * @param endedAt the deadline, or the time of the officer's order; null for one of version 1
@@ -39,6 +42,8 @@ public record ElectionResult(
     int version,
     String election,
     String title,
+    String language,
+    @Nullable Map<String, String> translations,
     String timeZone,
     Instant opens,
     Instant closes,
@@ -98,6 +103,8 @@ public record ElectionResult(
         VERSION,
         manifest.idHex(),
         d.title(),
+        wordings.getFirst().language(),
+        QuestionResult.translations(wordings, Wording::title),
         d.zone().getId(),
         d.opens(),
         d.closes(),

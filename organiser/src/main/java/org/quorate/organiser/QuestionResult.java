@@ -89,7 +89,7 @@ public record QuestionResult(
         options.stream().map(Option::decision).toList());
   }
 
-  private static @Nullable Map<String, String> translations(
+  static @Nullable Map<String, String> translations(
       List<Wording> wordings, Function<Wording, String> text) {
     Map<String, String> all = new LinkedHashMap<>();
     wordings.stream().skip(1).forEach(wording -> all.put(wording.language(), text.apply(wording)));

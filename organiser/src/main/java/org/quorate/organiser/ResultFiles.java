@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.quorate.audit.CountTable;
 import org.quorate.base.Json;
@@ -22,10 +23,19 @@ public final class ResultFiles {
 
   public static List<Path> write(ElectionResult result, Path dir) throws IOException {
     String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result) + "\n";
-    return List.of(
-        write(dir.resolve("result.json"), json.getBytes(UTF_8)),
-        write(dir.resolve("result.csv"), csv(result)),
-        write(dir.resolve("result.html"), ResultPage.html(result).getBytes(UTF_8)));
+    List<Path> files = new ArrayList<>();
+    files.add(write(dir.resolve("result.json"), json.getBytes(UTF_8)));
+    files.add(write(dir.resolve("result.csv"), csv(result)));
+    files.add(write(dir.resolve("result.html"), page(result, result.language())));
+    Map<String, String> others = Objects.requireNonNullElse(result.translations(), Map.of());
+    for (String language : others.keySet()) {
+      files.add(write(dir.resolve("result." + language + ".html"), page(result, language)));
+    }
+    return files;
+  }
+
+  private static byte[] page(ElectionResult result, String language) throws IOException {
+    return new ResultPage(result, language).text().getBytes(UTF_8);
   }
 
   public static String text(ElectionResult result) {

@@ -2,134 +2,187 @@ package org.quorate.organiser;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static org.quorate.election.SafeText.html;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.quorate.election.SafeText;
-import org.quorate.election.Zones;
+import org.quorate.client.reading.Proceedings;
+import org.quorate.client.site.HtmlTemplate;
 import org.quorate.organiser.ElectionResult.Authority;
+import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Majority;
 import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.QuestionCount.Decision;
 
-/** The printable report: one HTML file, with no script and nothing to fetch. */
+/** The result for members, in one language: one HTML file, with no script and nothing to fetch. */
 final class ResultPage {
-  private static final Pattern SLOT = Pattern.compile("\\{\\{(\\w+)}}");
+  /** A question with more candidates than this may run over a page's end. */
+  private static final int ROWS_KEPT_TOGETHER = 12;
 
-  private ResultPage() {}
+  private final ElectionResult result;
+  private final String language;
+  private final ResultWords words;
 
-  static String html(ElectionResult result) throws IOException {
-    ZoneId zone = ZoneId.of(result.timeZone());
-    Map<String, String> slots =
-        Map.ofEntries(
-            Map.entry("title", SafeText.html(result.title())),
-            Map.entry("opens", Zones.startText(result.opens(), zone)),
-            Map.entry("notes", SafeText.html(String.join(" ", result.notes()))),
-            Map.entry("closes", DisplayText.time(result.closes(), zone)),
-            Map.entry("turnout", DisplayText.turnout(result.ballots(), result.members())),
-            Map.entry(
-                "quorum",
-                result.quorum() == 0
-                    ? ""
-                    : DisplayText.quorum(result.ballots(), result.quorum()) + "."),
-            Map.entry("turnoutBar", bar(result.ballots(), result.members(), "absent", "")),
-            Map.entry(
-                "questions",
-                result.questions().stream()
-                    .map(q -> question(q, q.count(result.ballots())))
-                    .collect(joining())),
-            Map.entry("threshold", result.threshold() + " of the " + result.authorities().size()),
-            Map.entry(
-                "authorities",
-                result.authorities().stream().map(ResultPage::authority).collect(joining())),
-            Map.entry("election", result.election()),
-            Map.entry("closeSize", DisplayText.count(result.closeSize())),
-            Map.entry("closeRoot", SafeText.html(result.closeRoot())));
+  /** The language is one of the election's. It is empty if the election names none. */
+  ResultPage(ElectionResult result, String language) throws IOException {
+    this.result = result;
+    this.language = language;
+    this.words = new ResultWords(language, ZoneId.of(result.timeZone()));
+  }
+
+  String text() throws IOException {
+    String title = inLanguage(result.title(), result.translations());
+    Map<String, String> slots = new HashMap<>();
+    words.all().forEach((key, text) -> slots.put(key, html(text)));
+    slots.put("title", html(title));
+    slots.put("heading", signed(title));
+    slots.put("account", html(account()));
+    slots.put("turnout", html(turnout()));
+    slots.put("questions", result.questions().stream().map(this::question).collect(joining()));
+    slots.put("authorities", result.authorities().stream().map(this::authority).collect(joining()));
+    slots.put(
+        "declaration", html(words.text("report.declare", Map.of("ballots", result.ballots()))));
+    Map<String, ?> needed =
+        Map.of("threshold", result.threshold(), "authorities", result.authorities().size());
+    slots.put("counting", html(words.text("report.counting", needed)));
+    slots.put(
+        "registrars",
+        html(words.text(result.registrars() == 2 ? "report.registrars" : "report.registrar")));
+    slots.put("election", result.election());
+    slots.put("closeSize", words.number(result.closeSize()));
+    slots.put("closeRoot", html(result.closeRoot()));
     try (InputStream in = ResultPage.class.getResourceAsStream("result.html")) {
-      String template = new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
-      // One pass, so that braces in a question's text are never taken for a slot.
-      return SLOT.matcher(template)
-          .replaceAll(
-              slot -> Matcher.quoteReplacement(Objects.requireNonNull(slots.get(slot.group(1)))));
+      return HtmlTemplate.fill(new String(Objects.requireNonNull(in).readAllBytes(), UTF_8), slots);
     }
   }
 
-  private static String question(QuestionResult q, QuestionCount count) {
-    StringBuilder html = new StringBuilder("<li>\n").append(words(q.text(), q.translations()));
-    List<QuestionResult.Option> options = q.options();
-    if (options == null) {
-      html.append(row(count, 0, "Yes", share("No", count, 1)));
+  /** When voting opened, how it ended, and any changes to the roll. */
+  private String account() {
+    List<String> sentences = new ArrayList<>();
+    sentences.add(words.text("report.opened", Map.of("opens", words.opening(result.opens()))));
+    Instant endedAt = result.endedAt();
+    Map<String, String> times =
+        Map.of(
+            "time", words.closing(Objects.requireNonNullElse(endedAt, result.deadline())),
+            "scheduled", words.closing(result.closes()),
+            "closes", words.closing(result.deadline()));
+    boolean extended = result.deadline().isAfter(result.closes());
+    if (result.endedBy() == Proceedings.EndedBy.DEADLINE) {
+      sentences.add(words.text(extended ? "ended.extended" : "ended.scheduled", times));
     } else {
-      for (int o = 0; o < options.size(); o++) {
-        String name = words(options.get(o).text(), options.get(o).translations());
-        html.append("<div class=\"option\">" + name + row(count, o, "Votes", "") + "</div>\n");
+      sentences.add(words.text(endedAt == null ? "ended.officer.untimed" : "ended.officer", times));
+      sentences.add(words.text(extended ? "ended.moved" : "ended.due", times));
+    }
+    Amendment.Counts roll = result.amendments();
+    if (!roll.equals(Amendment.Counts.NONE)) {
+      sentences.add(
+          words.text(
+              "report.amended",
+              Map.of(
+                  "replaced", roll.replaced(), "added", roll.added(), "revoked", roll.revoked())));
+    }
+    return String.join(" ", sentences);
+  }
+
+  private String turnout() {
+    String turnout =
+        "%s (%s)."
+            .formatted(
+                words.text(
+                    "status.ballots",
+                    Map.of("ballots", result.ballots(), "members", result.members())),
+                words.share(result.ballots(), result.members(), Majority.MORE_THAN_HALF));
+    String key = result.ballots() >= result.quorum() ? "result.quorate" : "result.inquorate";
+    return result.quorum() == 0
+        ? turnout
+        : turnout + " " + words.text(key, Map.of("quorum", result.quorum()));
+  }
+
+  /** A table, whose head a browser repeats on each page. A name and its votes share a row. */
+  private String question(QuestionResult q) {
+    QuestionCount count = q.count(result.ballots());
+    List<QuestionResult.Option> options = q.options();
+    StringBuilder rows = new StringBuilder();
+    List<String> notes = new ArrayList<>();
+    if (options == null) {
+      rows.append(row(count, 0, html(words.text("questions.yes")), ""));
+      rows.append(row(count, 1, html(words.text("questions.no")), ""));
+    } else {
+      for (int o : count.byVotes()) {
+        String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
+        rows.append(row(count, o, name, decision(count, o)));
       }
+      notes.add(words.text("result.places", Map.of("choose", count.rule().choose())));
     }
-    String abstained = q.mayAbstain() ? "Abstained: " + DisplayText.count(q.abstain()) + ". " : "";
-    return html
-        + "<p class=\"note\">%sRule: %s.</p>\n</li>\n".formatted(abstained, count.rule().summary());
-  }
-
-  private static String words(String text, @Nullable Map<String, String> translations) {
-    StringBuilder html = new StringBuilder("<p dir=\"auto\">" + SafeText.html(text) + "</p>\n");
-    if (translations != null) {
-      translations.forEach(
-          (language, other) ->
-              html.append(
-                  "<p class=\"note\" lang=\"%s\" dir=\"auto\">%s</p>\n"
-                      .formatted(SafeText.html(language), SafeText.html(other))));
+    notes.add(words.rule(count.rule()));
+    if (q.mayAbstain()) {
+      notes.add(words.text("result.abstained", Map.of("count", q.abstain())));
     }
-    return html.toString();
-  }
-
-  /** The bar, votes and decision of a motion or an option. */
-  private static String row(QuestionCount count, int index, String label, String against) {
-    Majority majority = count.rule().majority();
-    String at = DisplayText.percent(majority.numerator(), majority.denominator());
-    String rest = count.voting() == 0 || against.isEmpty() ? "absent" : "no";
-    return "%s\n<p class=\"counts\">%s <strong class=\"decision\">%s</strong> %s</p>\n"
+    return """
+        <section class="%s">
+        <table class="votes">
+        <thead><tr><td colspan="3"><div><h3>%d. %s</h3>%s</div></td></tr></thead>
+        <tbody>
+        %s</tbody>
+        </table>
+        <p class="note">%s</p>
+        </section>
+        """
         .formatted(
-            bar(
-                count.votes().get(index),
-                count.voting(),
-                rest,
-                "<line x1=\"%s%%\" x2=\"%s%%\" y2=\"100%%\"/>".formatted(at, at)),
-            share(label, count, index),
-            count.decisions().get(index),
-            against);
+            count.votes().size() > ROWS_KEPT_TOGETHER ? "question" : "question whole",
+            q.number(),
+            signed(inLanguage(q.text(), q.translations())),
+            options == null ? decision(count, 0) : "",
+            rows,
+            html(String.join(" ", notes)));
   }
 
-  private static String share(String label, QuestionCount count, int index) {
+  /** The bar is in SVG, which browsers print even with backgrounds off. */
+  private String row(QuestionCount count, int index, String name, String decision) {
     long votes = count.votes().get(index);
-    return "<span>%s %s (%s%%)</span>"
+    String share =
+        count.voting() == 0 ? "" : words.share(votes, count.voting(), count.rule().majority());
+    return """
+        <tr><th scope="row">%s<svg aria-hidden="true"><rect width="100%%" height="100%%"/><rect class="votes" width="%s%%" height="100%%"/></svg></th>\
+        <td class="figure"><span>%s</span> <span class="note">%s</span></td><td class="decision">%s</td></tr>
+        """
         .formatted(
-            label,
-            DisplayText.count(votes),
-            DisplayText.percent(votes, count.voting(), count.rule().majority()));
+            name, DisplayText.percent(votes, count.voting()), words.number(votes), share, decision);
   }
 
-  /** Drawn in SVG, which browsers print even with backgrounds off. The figures are beside it. */
-  private static String bar(long part, long whole, String restClass, String marks) {
-    return "<svg aria-hidden=\"true\"><rect class=\"%s\" width=\"100%%\" height=\"100%%\"/><rect class=\"yes\" width=\"%s%%\" height=\"100%%\"/>%s</svg>"
-        .formatted(restClass, DisplayText.percent(part, whole), marks);
+  private String decision(QuestionCount count, int index) {
+    boolean won = count.decisions().get(index) == Decision.CARRIED;
+    return "<strong class=\"%s\">%s</strong>"
+        .formatted(won ? "won" : "other", html(words.text("result." + count.decisionWord(index))));
   }
 
-  private static String authority(Authority a) {
-    String part = a.used() ? "Used" : "Not used";
+  private String authority(Authority a) {
+    String part = words.text(a.used() ? "report.used" : "report.unused");
     if (a.excluded()) {
       String positions = a.evidence().stream().map(Object::toString).collect(joining(", "));
       part =
-          "<strong>Excluded</strong>: signed a wrong opening, at log position "
-              + positions
-              + (a.used() ? ". Its right opening was used." : "");
+          words.text("report.excluded", Map.of("positions", positions))
+              + (a.used() ? " " + words.text("report.usedAfterAll") : "");
     }
-    return "<tr><td>%d</td><td dir=\"auto\">%s</td><td>%s</td></tr>\n"
-        .formatted(a.number(), SafeText.html(a.name()), part);
+    return "<tr><th scope=\"row\">%d. <bdi>%s</bdi></th><td>%s</td></tr>\n"
+        .formatted(a.number(), html(a.name()), html(part));
+  }
+
+  private String inLanguage(String first, @Nullable Map<String, String> translations) {
+    return translations == null ? first : translations.getOrDefault(language, first);
+  }
+
+  /** A text of the definition, marked with its language and kept to its own direction. */
+  private String signed(String text) {
+    String lang = language.isEmpty() ? "" : " lang=\"" + html(language) + "\"";
+    return "<bdi" + lang + ">" + html(text) + "</bdi>";
   }
 }

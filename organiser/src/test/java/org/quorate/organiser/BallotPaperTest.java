@@ -109,6 +109,20 @@ class BallotPaperTest {
   }
 
   @Test
+  void anElectionInFrenchAloneGetsFrenchAnswers() throws IOException {
+    String french =
+        FILE.substring(0, FILE.indexOf("[[question]]"))
+                .replaceFirst(
+                    "languages = .*\ntitle = .*", "languages = ['fr']\ntitle = 'Assemblée'")
+            + "questions = ['Fusionner ?']";
+    Path page = dir.resolve("page.html");
+    PagePreview.write(Files.writeString(dir.resolve("french.toml"), french), List.of(), page);
+    String html = Files.readString(page);
+    assertTrue(html.contains("data-languages=\"fr\""));
+    assertTrue(html.contains("questions.yes&quot;:&quot;Oui"));
+  }
+
+  @Test
   void theSignersSeeEveryRuleAndEveryTranslation() throws IOException {
     Definition definition = Definition.decode(read(FILE).encode());
     assertEquals(

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,9 +20,11 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Languages;
 import org.quorate.protocol.Majority;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
 import tools.jackson.databind.JsonNode;
 
 class ResultFilesTest {
@@ -81,12 +85,11 @@ class ResultFilesTest {
             "A &amp; B",
             "=&lt;script&gt;$1 {{title}}&lt;/script&gt;",
             "8 of 10 members (80.0%)",
-            "Yes 6 (75.0%)",
-            "No 2 (25.0%)",
             "wrong opening, at log position 11",
             manifest.idHex())) {
       assertTrue(page.contains(part), part);
     }
+    assertTrue(shown(page).contains("1. Merge? Carried Yes 6 75.0% No 2 25.0%"), shown(page));
     assertFalse(page.matches("(?s).*(<script|src=|href=|url\\().*"));
   }
 
@@ -140,10 +143,69 @@ class ResultFilesTest {
             + ",officer,2030-05-02T10:00:00Z",
         Files.readAllLines(other.resolve("result.csv")).get(3).replace("\"", ""));
     String page = Files.readString(other.resolve("result.html"));
-    assertTrue(page.contains("Yes 5,999 (59.99%)</span> <strong class=\"decision\">lost"), page);
+    assertTrue(shown(page).contains("Merge? Lost Yes 5,999 59.99% No 4,001"), shown(page));
     assertFalse(page.contains("<script"));
     assertTrue(
         ResultFiles.text(result).matches("(?s).*5,999 +4,001 +10  lost +1. Merge.*at least 3/5.*"));
+  }
+
+  @Test
+  void eachLanguageGetsAPageWithCandidatesOnceAndInOrderOfVotes(@TempDir Path other)
+      throws IOException {
+    List<String> names = List.of("Ada", "Bo", "Cy");
+    List<Wording> translations =
+        Stream.of("fr", "de", "es", "cy", "it")
+            .map(tag -> new Wording(tag, "Title " + tag, List.of("Board " + tag), List.of(names)))
+            .toList();
+    Manifest board =
+        LocalElection.offline(3, 4)
+            .members(10)
+            .questions(List.of("Board"))
+            .rules(List.of(QuestionRule.among(names, 1, Majority.PLURALITY)))
+            .languages(new Languages("en", translations))
+            .create(other)
+            .folder()
+            .manifest();
+    Instant midnight = Instant.parse("2090-05-15T00:00:00Z");
+    Proceedings extended =
+        new Proceedings(midnight, Amendment.Counts.NONE, Proceedings.EndedBy.DEADLINE, midnight);
+    ElectionResult result = ElectionResult.of(board, counted(8, List.of(2L, 1L, 5L), extended));
+
+    ResultFiles.write(result, other);
+
+    String english = shown(Files.readString(other.resolve("result.html")));
+    assertTrue(
+        english.contains("Cy 5 62.5% Elected Ada 2 25.0% Not elected Bo 1 12.5% Not elected"),
+        english);
+    assertEquals(english.indexOf("Ada"), english.lastIndexOf("Ada"));
+    assertTrue(english.contains("closed on 14 May 2090, 24:00 (UTC), after an extension"), english);
+    assertTrue(english.matches(".*I declare .* Name Office Signature Date.*"), english);
+    String french = shown(Files.readString(other.resolve("result.fr.html")));
+    assertTrue(
+        french.matches(".*Title fr .*14 mai 2090.*Board fr Cy 5 62,5 % Élu.*modèle d’IA.*"),
+        french);
+    String italian = shown(Files.readString(other.resolve("result.it.html")));
+    assertTrue(italian.contains("Board it Cy 5 62.5% Elected"), italian);
+    assertTrue(ResultFiles.text(result).matches("(?s).*5 +elected +Cy.*2 +not elected +Ada.*"));
+  }
+
+  @Test
+  void noBallotsIsNoTie(@TempDir Path other) throws IOException {
+    ResultFiles.write(ElectionResult.of(manifest, counted(0, List.of(0L, 0L), ENDED)), other);
+    for (String name : List.of("result.html", "result.csv", "result.json")) {
+      String text = Files.readString(other.resolve(name)).toLowerCase(Locale.ROOT);
+      assertTrue(text.contains("no votes") && !text.contains("tied"), text);
+    }
+  }
+
+  private static Outcome counted(long ballots, List<Long> yes, Proceedings ending) {
+    return new Outcome(
+        Outcome.State.FINAL, ballots, yes, List.of(1, 3), List.of(), List.of(), 10L, ROOT, ending);
+  }
+
+  /** A page's words, on one line. */
+  private static String shown(String html) {
+    return html.replaceAll("<[^>]*>", " ").replaceAll("(?U)\\s+", " ");
   }
 
   @Test

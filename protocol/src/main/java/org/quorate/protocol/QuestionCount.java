@@ -2,8 +2,10 @@ package org.quorate.protocol;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
  * One question's votes and what they decide, in whole numbers only.
@@ -28,6 +30,23 @@ public record QuestionCount(
     public String toString() {
       return name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
+  }
+
+  /** The options' indices, the most votes first. Those that are level keep the ballot's order. */
+  public List<Integer> byVotes() {
+    return IntStream.range(0, votes.size())
+        .boxed()
+        .sorted(Comparator.comparing(votes::get, Comparator.reverseOrder()))
+        .toList();
+  }
+
+  /** A decision as people say it: a motion is carried, and a candidate is elected. */
+  public String decisionWord(int index) {
+    Decision decision = decisions.get(index);
+    if (rule.hasOptions() && (decision == Decision.CARRIED || decision == Decision.LOST)) {
+      return decision == Decision.CARRIED ? "elected" : "not elected";
+    }
+    return decision.toString();
   }
 
   /** Decides every question, from the tally's count of each answer. */

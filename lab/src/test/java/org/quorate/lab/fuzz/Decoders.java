@@ -498,7 +498,8 @@ final class Decoders {
             [[question]]
             text = { en = "q", fr = "q" }
             majority = "more than 2/3"
-            options = ["a", { en = "b", fr = "c" }]
+            description = { en = "d", fr = "e" }
+            options = ["a", { en = "b", fr = "c" }, { text = "f", link = "https://g.example/h" }]
             choose = 2
             """),
         input ->
