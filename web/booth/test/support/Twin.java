@@ -4,7 +4,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.quorate.client.casting.Route;
+import org.quorate.client.member.Standing;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.election.ElectionFolder;
@@ -32,7 +32,7 @@ final class Twin {
     try (HttpNetwork real = HttpNetwork.client(1);
         VotingClient client = new VotingClient(manifest, real, 1)) {
       SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
-      VotingClient home = client.atHome(link, Route.RELAY, roundTrip);
+      VotingClient home = client.atHome(link, roundTrip, new Standing());
       boolean[] answers = manifest.parameters().layout().unmarked();
       Visit visit = home.arrive(Credential.parse(manifest, args[1]), _ -> {});
       link.awaitReplyTo("/members/");

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ import org.quorate.authority.counting.LocalCounting;
 import org.quorate.authority.counting.Opener;
 import org.quorate.authority.counting.Shard;
 import org.quorate.authority.identity.Authority;
-import org.quorate.authority.issuing.AuthorityLinks;
 import org.quorate.authority.issuing.BoardRelay;
 import org.quorate.authority.issuing.CastingServer;
 import org.quorate.authority.issuing.CloseWatch;
@@ -49,6 +47,8 @@ import org.quorate.net.Metrics;
 import org.quorate.net.Network;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
+import org.quorate.net.Sockets;
+import org.quorate.protocol.CastingLimits;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Parameters;
 import org.slf4j.Logger;
@@ -61,10 +61,10 @@ public final class AuthorityNode implements AutoCloseable {
   /** How often a server expires sessions and asks the board whether it has closed. */
   private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
 
-  /** While voters queue for longer than this, a counter in their process keeps to one core. */
-  private static final Duration VOTERS_FIRST = Duration.ofMillis(10);
-
-  /** Otherwise it takes one more core for each this many entries that it is behind. */
+  /**
+   * While members wait in a line, a counter in their process keeps to one core. Otherwise it takes
+   * one more for each this many entries that it is behind.
+   */
   private static final int BACKLOG_PER_CORE = 4096;
 
   /**
@@ -241,7 +241,8 @@ public final class AuthorityNode implements AutoCloseable {
       String address, CounterFiles counterFiles, BoardWatch board, ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
-    CastingServer casting = servers().contains(address) ? startCasting(routes, metrics) : null;
+    CastingServer casting =
+        servers().contains(address) ? startCasting(address, routes, metrics) : null;
     Supplier<Health> outside =
         HealthChecks.of(
             network.place(address, self.keys().tls()), config.certificate(), board, metrics);
@@ -259,43 +260,51 @@ public final class AuthorityNode implements AutoCloseable {
     }
     HaltGate gate = new HaltGate(counting);
     Supplier<Health> health =
-        () -> (casting == null ? counting.get() : gate.health()).and(around.get());
+        () ->
+            (casting == null ? counting.get() : gate.health())
+                .and(around.get())
+                .noting(casting == null ? "" : casting.describeLine());
     Parameters parameters = self.parameters();
     int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(CastingServer.peerKeys(self.definition()))
-            .withCrowding(() -> casting != null && casting.isCrowded());
+            .withCrowding(() -> casting != null && casting.hasLine());
     own(
         network.listen(
             options, gate.around(routes.observed(metrics, self.manifest().idHex(), health))));
   }
 
-  private CastingServer startCasting(Routes routes, Metrics metrics) {
-    LongSupplier uptime = () -> System.nanoTime() - startedAt;
-    AuthorityLinks peers = new AuthorityLinks(self, network, uptime);
-    int sessions = SessionTable.capacityForHeap();
-    CastingServer casting =
-        own(new CastingServer(self, hours, peers, config.threads(), sessions, uptime, metrics));
+  private CastingServer startCasting(String address, Routes routes, Metrics metrics) {
     BallotPoster poster = new BallotPoster(self.manifest(), network);
-    casting.addTo(routes, new BoardRelay(poster::post, poster::lookUp));
-    doChores(casting, new CloseWatch(self, network, hours));
-    watch(peers);
+    // The other sockets are for members who are reading, or are past the gate.
+    int places = Sockets.limit() * 3 / 4;
+    CastingServer casting =
+        own(
+            new CastingServer(
+                self,
+                address,
+                hours,
+                network,
+                new BoardRelay(poster::post, poster::lookUp),
+                new CastingServer.Capacity(
+                    config.threads(), SessionTable.capacityForHeap(), places),
+                () -> System.nanoTime() - startedAt,
+                metrics));
+    casting.addTo(routes);
+    repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
+    repeat(CHORES_EVERY, casting::doChores);
+    repeat(CHORES_EVERY, new CloseWatch(self, network, hours)::poll);
     return casting;
   }
 
-  private void watch(AuthorityLinks peers) {
+  private void repeat(Duration every, Runnable task) {
     if (!closed) {
-      peers.watch();
-      network.after(AuthorityLinks.WATCH_EVERY, () -> watch(peers));
-    }
-  }
-
-  private void doChores(CastingServer casting, CloseWatch watch) {
-    if (!closed) {
-      casting.expire();
-      watch.poll();
-      network.after(CHORES_EVERY, () -> doChores(casting, watch));
+      try {
+        task.run();
+      } finally {
+        network.after(every, () -> repeat(every, task));
+      }
     }
   }
 
@@ -304,7 +313,7 @@ public final class AuthorityNode implements AutoCloseable {
     if (casting == null || hours.phase() != VotingHours.Phase.OPEN) {
       return Integer.MAX_VALUE;
     }
-    return casting.delay().compareTo(VOTERS_FIRST) > 0 ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
+    return casting.hasLine() ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
   }
 
   private Counter newCounter(

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.casting.Route;
-import org.quorate.client.casting.Verdict;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Standing;
+import org.quorate.client.member.Verdict;
 import org.quorate.client.terminal.BoardNotice;
 import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.TerminalVote;
@@ -99,7 +99,7 @@ public final class VoteCommand implements Callable<Integer> {
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
       spec.commandLine().getErr().println(BoardNotice.deadline(manifest, network));
-      VotingClient hers = client.atHome(network, Route.RELAY, ROUND_TRIP);
+      VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
       return report(new TerminalVote(manifest, hers, dialogue, wording).run(code, given, data));
     }
   }

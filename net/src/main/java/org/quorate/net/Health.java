@@ -56,6 +56,11 @@ public record Health(State state, String cause) {
     return state == State.READY;
   }
 
+  /** A process that is ready may still have something to say, such as that it is busy. */
+  public Health noting(String note) {
+    return ready() ? new Health(state, note) : this;
+  }
+
   /** The worse of the two. */
   public Health and(Health other) {
     return other.state.compareTo(state) > 0 ? other : this;
@@ -64,7 +69,7 @@ public record Health(State state, String cause) {
   /** The answer to {@code GET /health}. */
   public Response response() {
     return ready()
-        ? Response.text(200, "ok\n")
+        ? Response.text(200, cause.isEmpty() ? "ok\n" : "ok\n" + cause + "\n")
         : Response.text(503, state.label() + ": " + cause + "\n");
   }
 

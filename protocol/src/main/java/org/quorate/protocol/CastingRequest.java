@@ -7,7 +7,7 @@ import org.quorate.base.ByteWriter;
  * A voter's request to an authority, signed whole with her credential. It names its recipient, step
  * and session, so it is of no use anywhere else. Decoding does not authenticate it.
  *
- * @param session the session id E; for {@link Step#OPEN}, her stamp and pass
+ * @param session the session id E; for {@link Step#OPEN}, her stamp
  * @param body an order, a {@link MaskRequest}, a commit or a response
  */
 public record CastingRequest(
@@ -49,7 +49,7 @@ public record CastingRequest(
   public static int maxBytes(Parameters parameters) {
     int frame = Sizes.HEADER + 2 + Integer.BYTES + Sizes.POINT + Sizes.SIGNATURE;
     int proof = Math.max(CommitRequest.maxBytes(parameters), RespondRequest.bytes(parameters));
-    return frame + Math.max(proof, MaskRequest.maxBytes(parameters));
+    return frame + Math.max(proof, OpenRequest.maxBytes(parameters));
   }
 
   public byte[] encode() {

@@ -11,7 +11,8 @@ import org.quorate.base.ByteWriter;
  *
  * @param openReply an encoded {@link OpenReply}; empty in the reply to a mask request
  * @param notes each authority's {@link MaskNote}, wrapped if she asked for that
- * @param standby her encoded {@link StandbyProofs} for authorities that seem to be away, or empty
+ * @param standby her encoded {@link StandbyProofs} for exactly the authorities that the session
+ *     goes without, or empty
  */
 public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[] standby) {
   /** Reads the reply to a request of this step. */
@@ -41,10 +42,12 @@ public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[
   }
 
   public byte[] encode() {
+    int bytes = notes.values().stream().mapToInt(note -> 3 + note.length).sum();
+    bytes += 5 + openReply.length + standby.length;
     ByteWriter out =
         openReply.length == 0
-            ? Format.DELIVERY.writer()
-            : Format.OPEN_DELIVERY.writer().u16(openReply.length).raw(openReply);
+            ? Format.DELIVERY.sized(bytes)
+            : Format.OPEN_DELIVERY.sized(bytes).u16(openReply.length).raw(openReply);
     out.u8(notes.size());
     notes.forEach((authority, note) -> out.u8(authority).u16(note.length).raw(note));
     return out.u16(standby.length).raw(standby).bytes();

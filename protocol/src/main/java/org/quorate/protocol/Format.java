@@ -29,6 +29,7 @@ enum Format {
   OPEN_DELIVERY(0x26, "delivery", 1024),
   RELAY_FRAME(0x27, "relay frame", 8192),
   RELAY_REPLY(0x28, "reply to a relay frame", 8192),
+  GREETING(0x29, "greeting", 128),
   AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
   PUBLIC_SUMS(0x31, "public sums", 1024),
   PRIVATE_SUMS(0x32, "private sums", 192),
@@ -86,6 +87,11 @@ enum Format {
 
   ByteWriter writer(int version) {
     return new ByteWriter(typicalBytes).u8(version).u8(tag);
+  }
+
+  /** As {@link #writer()}, with room for so many more bytes. */
+  ByteWriter sized(int bytes) {
+    return new ByteWriter(Sizes.HEADER + bytes).u8(VERSION).u8(tag);
   }
 
   int latestVersion() {

@@ -19,7 +19,6 @@ enum Label {
   MASK,
   SIGMA,
   WRAP,
-  PASS,
   CHALLENGE,
   VOTER_CHALLENGE,
   SEALER_SESSION,
@@ -27,6 +26,7 @@ enum Label {
   // Signatures.
   TABLE,
   MANIFEST,
+  TICKET,
   REQUEST,
   SLOT,
   SEAL,

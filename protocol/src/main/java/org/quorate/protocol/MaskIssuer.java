@@ -1,11 +1,9 @@
 package org.quorate.protocol;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.ByteWriter;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
@@ -55,12 +53,6 @@ public final class MaskIssuer {
                   : Wrapping.wrap(drawn.wrapping, drawn.serial, plain);
             })
         .results();
-  }
-
-  /** What lets a member open a session at this authority in the grace period. */
-  public byte[] pass(int member) {
-    ByteWriter input = Label.PASS.begin().raw(manifest.idBytes()).raw(secrets.seed()).u32(member);
-    return Arrays.copyOf(Hashes.hash(input), MaskNote.PASS_BYTES);
   }
 
   private static List<byte[]> points(MaskJob job) {

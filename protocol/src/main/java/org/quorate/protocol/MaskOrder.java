@@ -24,26 +24,18 @@ public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
     return recipients.stream().collect(Collectors.toMap(j -> j, j -> plain(j)));
   }
 
-  /** Whether the recipient must ask other authorities. */
-  public boolean needsRelay(int recipient) {
-    return wanted.size() > (wanted.contains(recipient) ? 1 : 0);
-  }
-
   static int maxBytes(Parameters parameters) {
     return 2 + parameters.authorities() + WrapKey.BYTES;
   }
 
-  /**
-   * Refuses an order that would show a mask to a relay, or that asks any but the sealer to be one.
-   */
-  static MaskOrder read(Parameters parameters, ByteReader in, int recipient, int sealer) {
+  static MaskOrder read(Parameters parameters, ByteReader in) {
     MaskOrder order =
         new MaskOrder(AuthoritySet.read(parameters, in), in.flag() ? WrapKey.read(in) : null);
     if (order.wanted.isEmpty()) {
       throw in.malformed("it wants no mask");
     }
-    if (order.needsRelay(recipient) && (order.key == null || recipient != sealer)) {
-      throw in.malformed("only the sealer relays, and only wrapped masks");
+    if (order.key == null && order.wanted.size() > 1) {
+      throw in.malformed("only wrapped masks are relayed");
     }
     return order;
   }

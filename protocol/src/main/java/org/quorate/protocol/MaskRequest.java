@@ -12,18 +12,13 @@ public record MaskRequest(int sealer, MaskOrder order) {
         request.body(),
         in -> {
           int sealer = parameters.checkAuthority(in.u8());
-          return new MaskRequest(
-              sealer, MaskOrder.read(parameters, in, request.recipient(), sealer));
+          return new MaskRequest(sealer, MaskOrder.read(parameters, in));
         });
   }
 
   /** The job that this request gives each authority that it wants. */
   public MaskJob job(CastingRequest request) {
     return new MaskJob(request.member(), sealer, request.session(), order.key());
-  }
-
-  static int maxBytes(Parameters parameters) {
-    return 1 + MaskOrder.maxBytes(parameters);
   }
 
   byte[] encode() {

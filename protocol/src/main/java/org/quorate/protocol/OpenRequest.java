@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 
@@ -7,29 +9,42 @@ import org.quorate.base.ByteWriter;
  * What a voter says in step 1.
  *
  * @param stamp larger than in any earlier open of hers, so that a late one displaces none
- * @param pass this sealer's pass for the grace period, or {@link MaskNote#NO_PASS}
+ * @param order she goes without every authority that it does not want
  */
-public record OpenRequest(long stamp, byte[] pass, MaskOrder order) {
+public record OpenRequest(long stamp, MaskOrder order, @Nullable Ticket ticket) {
+  /** Fills the field that later steps use for the session id. */
+  private static final byte[] PADDING = new byte[Sizes.POINT - Long.BYTES];
+
   /** Reads the content of a request whose step is open. */
   public static OpenRequest of(Parameters parameters, CastingRequest request) {
-    int sealer = request.recipient();
-    MaskOrder order =
-        ByteReader.whole(
-            "open", request.body(), in -> MaskOrder.read(parameters, in, sealer, sealer));
+    ByteReader field = new ByteReader("open", request.session());
+    long stamp = field.u64();
+    if (!Arrays.equals(field.raw(PADDING.length), PADDING)) {
+      throw field.malformed("its stamp is not followed by zeros");
+    }
     return ByteReader.whole(
         "open",
-        request.session(),
-        in -> new OpenRequest(in.u64(), in.raw(MaskNote.PASS_BYTES), order));
+        request.body(),
+        in ->
+            new OpenRequest(
+                stamp,
+                MaskOrder.read(parameters, in),
+                in.flag() ? Ticket.read(parameters, in) : null));
   }
 
   /** The request for the sealer's own mask alone, unwrapped. */
   public static OpenRequest plain(long stamp, int sealer) {
-    return new OpenRequest(stamp, MaskNote.NO_PASS, MaskOrder.plain(sealer));
+    return new OpenRequest(stamp, MaskOrder.plain(sealer), null);
+  }
+
+  static int maxBytes(Parameters parameters) {
+    return MaskOrder.maxBytes(parameters) + 1 + Ticket.BYTES;
   }
 
   MemberMessage.Draft draft(MemberKey key, int sealer) {
-    byte[] field = new ByteWriter().u64(stamp).raw(pass).bytes();
-    byte[] body = order.write(new ByteWriter()).bytes();
-    return CastingRequest.draft(key, CastingRequest.Step.OPEN, sealer, field, body);
+    byte[] field = new ByteWriter().u64(stamp).raw(PADDING).bytes();
+    ByteWriter body = order.write(new ByteWriter()).flag(ticket != null);
+    byte[] bytes = (ticket == null ? body : ticket.write(body)).bytes();
+    return CastingRequest.draft(key, CastingRequest.Step.OPEN, sealer, field, bytes);
   }
 }

@@ -123,7 +123,9 @@ public final class Sealer {
 
   private Parsed parseCommit(Call call) {
     byte[] body = own(call, Step.COMMIT).body();
-    return new Parsed(call.session, CommitRequest.decode(manifest.parameters(), body));
+    CommitRequest commit = CommitRequest.decode(manifest.parameters(), body);
+    call.session.requireSlots(commit.slots());
+    return new Parsed(call.session, commit);
   }
 
   /** T, X, Y and Z, or nothing if a residue differs. */

@@ -1,6 +1,7 @@
 package org.quorate.protocol;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
@@ -27,6 +28,7 @@ public final class SealerSession {
   private final SessionName name;
   private @Nullable BeforeCommit beforeCommit;
   private @Nullable BeforeResponse beforeResponse;
+  private List<Integer> standby = List.of();
   private boolean ended;
 
   SealerSession(SessionName name, BeforeCommit secrets) {
@@ -41,6 +43,23 @@ public final class SealerSession {
   /** E. */
   public byte[] id() {
     return name.id().clone();
+  }
+
+  /**
+   * Fixes the slots that are not fresh. Call it before she can read a mask, or a coercer's program
+   * could let her masks choose them.
+   */
+  public synchronized void goWithout(Collection<Integer> authorities) {
+    standby = List.copyOf(authorities);
+  }
+
+  /** Refuses a commit that has any other slots than those. */
+  synchronized void requireSlots(List<Slot> slots) {
+    for (int j = 1; j <= slots.size(); j++) {
+      if (slots.get(j - 1).isFresh() == standby.contains(j)) {
+        throw Refusal.INVALID.because("this session goes without exactly " + standby);
+      }
+    }
   }
 
   public synchronized boolean ended() {

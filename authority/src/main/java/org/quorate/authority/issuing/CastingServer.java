@@ -2,119 +2,123 @@ package org.quorate.authority.issuing;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.authority.issuing.CastingSteps.Job;
+import org.quorate.authority.line.Gate;
+import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.base.Futures;
+import org.quorate.client.member.Held;
+import org.quorate.client.reading.LineStatus;
 import org.quorate.net.Handler;
 import org.quorate.net.Metrics;
+import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.net.WaitingLine;
+import org.quorate.protocol.Ballot;
+import org.quorate.protocol.CastingLimits;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.CastingRequest.Step;
 import org.quorate.protocol.Definition;
+import org.quorate.protocol.MaskOrder;
 import org.quorate.protocol.MaskRequest;
 import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.Parameters;
 import org.quorate.protocol.RelayFrame;
 
 /**
- * The front of a mask and seal server. On the event loop it refuses all that can be refused without
- * curve arithmetic, changing nothing, and queues the rest for {@link CastingSteps} in one of three
- * lanes: for voters who are waiting, for voters who are still reading, and for suspects.
+ * The front of a mask and seal server. On the event loop it refuses what is plainly wrong, changing
+ * nothing. It holds every other request until {@link CastingSteps} or the board has answered it.
  */
 public final class CastingServer implements AutoCloseable {
-  /** Requests waiting. Shedding opens keeps a queue far shorter unless it is flooded. */
-  private static final int QUEUE_CAPACITY = 16_384;
-
-  /** The least time between batches. A lone request does not wait for it. */
-  private static final Duration GATHER = Duration.ofMillis(4);
-
-  /** The same for voters who are not waiting, whose work can be done in full batches. */
-  private static final Duration GATHER_AHEAD = Duration.ofMillis(25);
-
-  private static final Duration CROWDED = LoadShedder.TARGET.multipliedBy(10);
-
-  /** Bad signatures that a connection may send before it moves to the slow lane. */
+  /** Bad signatures that a connection may send before its requests move to the suspects' lane. */
   private static final int FORGERIES_PER_SECOND = 20;
 
   private static final int FORGERY_BURST = 32;
-  private static final int SLOW_CAPACITY = 256;
 
-  /** The slow lane rests this many times as long as it works: a quarter of one core. */
-  private static final int SLOW_REST_FACTOR = 3;
+  private static final Response OUT_OF_HOURS = Response.text(410, "voting is not open");
+  private static final Response NOT_HERS =
+      Response.text(421, "this server carries only ballots that it has just sealed; ask a replica");
 
-  /** Longer than any turn, or any pause of a member between sealers. */
-  private static final Duration LINE_LASTS = Duration.ofSeconds(45);
-
-  private static final Response CLOSED = Response.text(410, "the election is closed");
-
-  private static final Response TRY_ANOTHER = Response.busy(Duration.ofMillis(500));
+  /**
+   * How large a server is.
+   *
+   * @param threads cores for curve arithmetic
+   * @param sessions how many it keeps
+   * @param places how many members it can hold in its line
+   */
+  public record Capacity(int threads, int sessions, int places) {}
 
   private final Authority self;
   private final VotingHours hours;
-  private final AuthorityLinks peers;
+  private final BoardRelay board;
   private final LongSupplier uptime;
   private final Metrics metrics;
   private final SessionTable sessions;
   private final RecentSeals seals;
   private final RateLimit forgeries;
-  private final LinkShares links;
-  private final WaitingLine line;
   private final List<Pin> pins;
+  private final Held held = new Held();
+  private final WorkLoop work;
+  private final AuthorityLinks peers;
+  private final Doorway door;
+  private final LineReport report;
   private final CastingSteps steps;
-  private final WorkQueue prompt;
-  private final WorkQueue ahead;
-  private final WorkQueue slow;
-  private volatile long turnedAwayAt = -LINE_LASTS.toNanos();
 
-  /** {@code uptime} counts nanoseconds from zero. */
+  /**
+   * Starts its threads.
+   *
+   * @param address this server's, as first listed
+   * @param nanos counts from zero
+   */
   public CastingServer(
       Authority self,
+      String address,
       VotingHours hours,
-      AuthorityLinks peers,
-      int threads,
-      int sessionCapacity,
-      LongSupplier uptime,
+      Network network,
+      BoardRelay board,
+      Capacity capacity,
+      LongSupplier nanos,
       Metrics metrics) {
     this.self = self;
     this.hours = hours;
-    this.peers = peers;
-    this.uptime = uptime;
+    this.board = board;
+    this.uptime = () -> nanos.getAsLong() / 1_000_000;
     this.metrics = metrics;
-    sessions = new SessionTable(sessionCapacity, uptime);
-    line = new WaitingLine(uptime);
-    seals = new RecentSeals(uptime);
-    forgeries = new RateLimit(FORGERIES_PER_SECOND, FORGERY_BURST, uptime);
-    links = new LinkShares(self.parameters().authorities(), self.parameters().maxStandby());
+    sessions = new SessionTable(capacity.sessions, nanos);
+    seals = new RecentSeals(nanos);
+    forgeries = new RateLimit(FORGERIES_PER_SECOND, FORGERY_BURST, nanos);
     pins = self.definition().authorities().stream().map(peer -> Pin.of(peer.pin())).toList();
-    steps = new CastingSteps(self, hours, peers, sessions, seals, forgeries, uptime);
-    DistributionSummary sizes = sizes("quorate.booth.batch", "Requests in a batch");
-    prompt = new WorkQueue("cast", threads, QUEUE_CAPACITY, GATHER, uptime, sizes, steps::run);
-    ahead =
-        new WorkQueue(
-            "cast-ahead", threads, QUEUE_CAPACITY, GATHER_AHEAD, uptime, sizes, steps::run);
-    DistributionSummary suspects = sizes("quorate.booth.slow.batch", "The same, in the slow lane");
-    slow =
-        new WorkQueue(
-            "cast-slow", 1, SLOW_CAPACITY, Duration.ZERO, uptime, suspects, this::runSlow);
+    Gate<Entrant> gate = new Gate<>(capacity.threads, capacity.places, new Random());
+    work = new WorkLoop(self.parameters().authorities(), gate);
+    peers = new AuthorityLinks(self, address, network, work, uptime);
+    door = new Doorway(self, hours, work, uptime, metrics);
+    report = new LineReport(work, peers, uptime, metrics);
+    steps = new CastingSteps(self, work, door, peers, sessions, seals, forgeries, nanos);
+    DistributionSummary sizes =
+        DistributionSummary.builder("quorate.booth.batch")
+            .description("Requests and frames in a round")
+            .register(metrics.registry());
     metrics.gauge("quorate.booth.sessions", "Live sessions", sessions::liveSessions);
-    metrics.gauge("quorate.booth.members", "Members with a session", sessions::members);
-    metrics.gauge("quorate.booth.delay.seconds", "Queueing delay", () -> delay().toNanos() / 1e9);
     metrics.gauge("quorate.booth.silent", "Authorities found silent", () -> peers.silent().size());
+    metrics.gauge(
+        "quorate.deadline.seconds", "When voting closes", () -> hours.closes().getEpochSecond());
+    work.start(
+        capacity.threads,
+        jobs -> {
+          sizes.record(jobs.size());
+          steps.run(jobs);
+        });
   }
 
   /** The keys that may send frames. */
@@ -124,32 +128,52 @@ public final class CastingServer implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  public void addTo(Routes routes, BoardRelay board) {
-    routes.get("/ready", _ -> ready().now());
-    routes.post(
-        AuthorityLinks.PATH, counted("relay", request -> relay(request).thenApply(this::withLoad)));
+  public void addTo(Routes routes) {
+    Greeter greeter = new Greeter(self, hours, peers, report, board);
+    routes.get(
+        Greeter.PATH,
+        holding("hello", (request, waiting) -> pass(greeter.greet(request.path()), waiting)));
     for (Step step : Step.values()) {
       String name = step.name().toLowerCase(Locale.ROOT);
-      routes.post("/" + name, counted(name, request -> handle(step, false, request)));
-      routes.post("/ahead/" + name, counted(name, request -> handle(step, true, request)));
+      Lane lane = step == Step.OPEN ? Lane.ARRIVING : Lane.STARTED;
+      routes.post("/" + name, holding(name, (http, waiting) -> take(step, lane, http, waiting)));
+      routes.post(
+          "/ahead/" + name,
+          holding(name, (http, waiting) -> take(step, Lane.AHEAD, http, waiting)));
     }
-    board.addTo(routes, self.parameters(), sessions, seals);
+    routes.post("/ballots", holding("post", this::post));
+    routes.post(AuthorityLinks.PATH, counted("relay", this::relay));
+    routes.get(LineStatus.PATH, _ -> Response.json(report.status()).now());
   }
 
-  /** How long the requests of waiting voters queue just now. */
-  public Duration delay() {
-    return prompt.admission().delay();
+  public boolean hasLine() {
+    return report.hasLine();
   }
 
-  /** Whether even started sessions wait so long that new handshakes should be held back. */
-  public boolean isCrowded() {
-    return delay().compareTo(CROWDED) > 0;
+  /** The line in words, or nothing if there is none. */
+  public String describeLine() {
+    return report.describe();
   }
 
-  /** Erases the sessions that can no longer finish. Call it every second or so. */
-  public void expire() {
-    if (hours.phase() == VotingHours.Phase.CLOSED) {
+  /** Call it every {@link CastingLimits#TICK}, from one timer. */
+  public void tick() {
+    Response closed = hours.closed();
+    if (closed != null) {
+      door.answerAll(closed);
+      peers.answerAll(closed);
+    }
+    work.tellGate(door::keepHours);
+    peers.tick();
+    report.refresh();
+    held.tick(uptime.getAsLong());
+  }
+
+  /** Erases the sessions that can no longer finish, and tries masks. Call it every second or so. */
+  public void doChores() {
+    if (hours.phase() == VotingHours.Phase.CLOSED || hours.closed() != null) {
       sessions.endAll();
+    } else if (hours.phase() == VotingHours.Phase.OPEN) {
+      peers.startTrial();
     }
     sessions.expire();
     seals.expire();
@@ -157,13 +181,26 @@ public final class CastingServer implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(prompt, ahead, slow).forEach(WorkQueue::close);
+    work.close();
     steps.close();
     sessions.endAll();
   }
 
-  private DistributionSummary sizes(String name, String description) {
-    return DistributionSummary.builder(name).description(description).register(metrics.registry());
+  private Handler holding(String step, BiConsumer<Request, Waiting> serve) {
+    return counted(
+        step,
+        request -> {
+          Waiting waiting = new Waiting(request.hold());
+          serve.accept(request, waiting);
+          if (!waiting.reply.isDone()) {
+            held.add(waiting, uptime.getAsLong());
+          }
+          return waiting.reply;
+        });
+  }
+
+  private static void pass(CompletableFuture<Response> reply, Waiting waiting) {
+    Futures.then(reply, (answer, _) -> waiting.answer(answer == null ? CastingSteps.FULL : answer));
   }
 
   private Handler counted(String step, Handler handler) {
@@ -183,150 +220,95 @@ public final class CastingServer implements AutoCloseable {
         "quorate.booth.replies", "Replies given", "step", step, "status", Integer.toString(status));
   }
 
-  /** Whether a new voter is welcome, and when voting closes by this authority's knowledge. */
-  private Response ready() {
-    Response refusal = outOfHours();
-    if (refusal != null) {
-      return refusal;
-    }
-    if (prompt.admission().isFull() || ahead.admission().isFull()) {
-      return turnAway();
-    }
-    if (ThreadLocalRandom.current().nextDouble() >= peers.welcome()) {
-      return TRY_ANOTHER;
-    }
-    byte[] closes = ByteBuffer.allocate(Long.BYTES).putLong(hours.closes().toEpochMilli()).array();
-    return Response.ok(closes).withHeader("cache-control", "no-store");
-  }
-
-  private CompletableFuture<Response> handle(Step step, boolean early, Request http) {
+  private void take(Step step, Lane usual, Request http, Waiting waiting) {
     long connection = http.caller().connection();
-    WorkQueue usual = early ? ahead : prompt;
-    CastingRequest request;
     try {
-      request = CastingRequest.decode(self.parameters(), http.body());
-      Response refusal = refusal(step, request, usual);
+      CastingRequest request = CastingRequest.decode(self.parameters(), http.body());
+      Response refusal = refusal(step, request);
+      Lane lane = forgeries.isEmpty(connection) ? Lane.SUSPECT : usual;
       if (refusal != null) {
-        return refusal.now();
+        waiting.answer(refusal);
+      } else if (!work.add(lane, new Job.Signed(request, connection, waiting))) {
+        waiting.answer(CastingSteps.FULL);
       }
     } catch (IllegalArgumentException e) {
-      return Response.text(400, "not a casting request: " + e.getMessage()).now();
+      waiting.answer(Response.text(400, "not a casting request: " + e.getMessage()));
     }
-    Job job =
-        new CastingSteps.Signed(
-            request, early, connection, uptime.getAsLong(), new CompletableFuture<>());
-    boolean open = step == Step.OPEN;
-    if (forgeries.isEmpty(connection)) {
-      return slow.submit(job, open);
-    }
-    if (open && early) {
-      prompt.admission().queued(true);
-      Futures.then(job.reply(), (_, _) -> prompt.admission().finished(true));
-    }
-    return usual.submit(job, open);
   }
 
-  private @Nullable Response refusal(Step step, CastingRequest request, WorkQueue lane) {
+  /** An open that comes out of hours is held at the gate. */
+  private @Nullable Response refusal(Step step, CastingRequest request) {
+    Parameters parameters = self.parameters();
     if (request.step() != step || request.recipient() != self.number()) {
       return Response.text(400, "the request names another step or another authority");
     }
-    Response outOfHours = outOfHours();
-    if (outOfHours != null) {
-      return outOfHours;
+    Response closed = hours.closed();
+    if (closed != null) {
+      return closed;
     }
     if (steps.isTooHot(request.member())) {
       return CastingSteps.TOO_OFTEN;
     }
     if (step == Step.OPEN) {
-      return openRefusal(request.member(), OpenRequest.of(self.parameters(), request), lane);
+      OpenRequest open = OpenRequest.of(parameters, request);
+      List<Integer> wanted = wrapped(open.order()).wanted();
+      if (!wanted.contains(self.number())
+          || wanted.size() < parameters.authorities() - parameters.maxStandby()) {
+        return Response.text(400, "an open must want its sealer's mask, and enough for a ballot");
+      }
+      return sessions.isFresh(request.member(), open.stamp()) ? null : CastingSteps.STALE_OPEN;
     }
-    boolean needsSession =
-        step != Step.MASK
-            || MaskRequest.of(self.parameters(), request).order().needsRelay(self.number());
-    return needsSession && sessions.find(request.member(), request.session()) == null
+    if (!hours.givesMasks()) {
+      return OUT_OF_HOURS;
+    }
+    if (step == Step.MASK) {
+      var _ = wrapped(MaskRequest.of(parameters, request).order());
+      return null;
+    }
+    return sessions.find(request.member(), request.session()) == null
         ? CastingSteps.NO_SESSION
         : null;
   }
 
-  private @Nullable Response outOfHours() {
-    return switch (hours.phase()) {
-      case EARLY ->
-          CastingSteps.later(
-              425, hours.untilOpening(), "the election opens at " + self.definition().opens());
-      case CLOSED -> CLOSED;
-      default -> null;
-    };
-  }
-
-  private @Nullable Response openRefusal(int member, OpenRequest open, WorkQueue lane) {
-    if (hours.phase() == VotingHours.Phase.GRACE
-        && !hasLine()
-        && !steps.isPass(member, open.pass())) {
-      return CLOSED;
+  private static MaskOrder wrapped(MaskOrder order) {
+    if (order.key() == null) {
+      throw new IllegalArgumentException("a server gives only wrapped masks");
     }
-    if (!sessions.isFresh(member, open.stamp())) {
-      return CastingSteps.STALE_OPEN;
+    return order;
+  }
+
+  /** Each seal buys one post, so that nobody can spend this server's standing on junk. */
+  private void post(Request http, Waiting waiting) {
+    Ballot ballot = Ballot.decode(self.parameters(), http.body());
+    if (!seals.spend(ballot.seal())) {
+      waiting.answer(NOT_HERS);
+      return;
     }
-    // Most of an open's cost is the other authorities' masks, and theirs fill this prompt lane.
-    if (!prompt.admission().admitsOpen()
-        || (lane.equals(ahead) && !ahead.admission().admitsOpen())) {
-      return turnAway();
-    }
-    line.admitted();
-    return null;
+    work.tellGate(Gate::posting);
+    waiting.tell(() -> work.askGate(gate -> gate.beatForPost(uptime.getAsLong())));
+    CompletableFuture<Response> verdict = board.poster().apply(ballot.member(), http.body());
+    Futures.then(
+        verdict,
+        (reply, _) -> {
+          work.tellGate(gate -> gate.posted(reply != null, uptime.getAsLong()));
+          waiting.answer(reply == null ? CastingSteps.FULL : reply.thenClose());
+        });
+    waiting.hold.onLeave(() -> verdict.cancel(false));
   }
 
-  /**
-   * She queues here only if she would anywhere, since each sealer that she tries costs a handshake.
-   */
-  private Response turnAway() {
-    turnedAwayAt = uptime.getAsLong();
-    return peers.areMostlyShedding() ? line.refuse() : TRY_ANOTHER;
-  }
-
-  /** Those whom it turned away have no pass yet, so it lets everyone in until they are back. */
-  private boolean hasLine() {
-    return uptime.getAsLong() - turnedAwayAt < LINE_LASTS.toNanos();
-  }
-
-  private Response withLoad(Response reply) {
-    return prompt.admission().isShedding() || ahead.admission().isShedding()
-        ? reply.withHeader(AuthorityLinks.SHEDDING, "1")
-        : reply;
-  }
-
+  /** A probe queues too, so that it takes as long as a member's mask would. */
   private CompletableFuture<Response> relay(Request http) {
     Pin caller = http.caller().pin();
     RelayFrame frame = caller == null ? null : RelayFrame.decode(self.parameters(), http.body());
-    if (frame == null || !pins.get(frame.sealer() - 1).equals(caller)) {
-      return Response.text(403, "a frame is taken only on its sealer's own link").now();
+    if (frame == null || !pins.get(frame.sender() - 1).equals(caller)) {
+      return Response.text(403, "a frame is taken only on its sender's own link").now();
     }
-    int masks = frame.jobs().size();
-    Response outOfHours = masks == 0 ? null : outOfHours();
-    if (outOfHours != null) {
-      return outOfHours.now();
+    if (!frame.jobs().isEmpty() && !hours.givesMasks()) {
+      return OUT_OF_HOURS.now();
     }
-    // A probe queues too, so that it takes as long as a voter's mask would.
-    Job job = new CastingSteps.Relayed(frame, uptime.getAsLong(), new CompletableFuture<>());
-    CompletableFuture<Response> reply =
-        links.enter(frame.sealer(), masks + 1, peers.silent())
-            ? prompt
-                .submit(job, false)
-                .whenComplete((_, _) -> links.leave(frame.sealer(), masks + 1))
-            : slow.submit(job, false);
-    return reply.thenApply(this::withSilent);
-  }
-
-  private Response withSilent(Response reply) {
-    List<String> silent = peers.silent().stream().map(String::valueOf).toList();
-    return silent.isEmpty()
-        ? reply
-        : reply.withHeader(AuthorityLinks.FINDS_SILENT, String.join(",", silent));
-  }
-
-  private void runSlow(List<Job> jobs) {
-    long start = System.nanoTime();
-    steps.run(jobs);
-    LockSupport.parkNanos(SLOW_REST_FACTOR * (System.nanoTime() - start));
+    Job.Masks job = new Job.Masks(frame.jobs(), http.hold(), new CompletableFuture<>());
+    return work.addFrame(frame.sender(), job)
+        ? job.reply().thenApply(reply -> Response.ok(reply.encode()))
+        : CastingSteps.FULL.now();
   }
 }

@@ -1,21 +1,24 @@
 package org.quorate.authority.issuing;
 
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.quorate.authority.identity.Authority;
+import org.quorate.authority.issuing.AuthorityLinks.Wish;
+import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.net.Response;
 import org.quorate.protocol.Authentic;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.CastingRequest.Step;
 import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Delivery;
 import org.quorate.protocol.MaskIssuer;
 import org.quorate.protocol.MaskJob;
 import org.quorate.protocol.MaskNote;
@@ -26,51 +29,35 @@ import org.quorate.protocol.Result;
 import org.quorate.protocol.SealReply;
 import org.quorate.protocol.Sealer;
 import org.quorate.protocol.SealerSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Does the arithmetic for a batch of requests: one signature check for all of them, then one call
- * for each step. No state changes for a request until its signature has verified. Each step's
- * replies go out as soon as they are ready, the ones nearest to a ballot first.
+ * Does the arithmetic for one round: one signature check for all its requests, then one call for
+ * each step. No state changes for a request until its signature has verified. Each step's replies
+ * go out as soon as they are ready, the ones nearest to a ballot first.
  */
 final class CastingSteps implements AutoCloseable {
-  /** Requests that one credential may make, which caps it at a small part of one core. */
-  static final int REQUESTS_PER_SECOND = 100;
+  /** Requests that one credential may make. Her old ticket cannot then hog a line. */
+  static final int REQUESTS_PER_SECOND = 10;
 
-  static final int REQUEST_BURST = 200;
+  static final int REQUEST_BURST = 40;
 
   static final Response NO_SESSION =
       Response.text(404, "no such session at this step; open a new one");
   static final Response STALE_OPEN =
       Response.text(409, "this open is a copy, or later ones have overtaken it");
-  static final Response TOO_OFTEN =
-      later(429, Duration.ofMillis(250), "this credential asks too often");
+  static final Response TOO_OFTEN = Response.text(429, "this credential asks too often");
+  static final Response FULL = Response.busy(Duration.ofSeconds(1));
 
+  private static final Logger LOG = LoggerFactory.getLogger(CastingSteps.class);
   private static final byte[] NONE = {};
 
-  /** Queued work, and where its reply goes. */
-  sealed interface Job {
-    long queuedAt();
-
-    CompletableFuture<Response> reply();
-  }
-
-  /** A member's request. {@code ahead} says that she is not waiting for it yet. */
-  record Signed(
-      CastingRequest request,
-      boolean ahead,
-      long connection,
-      long queuedAt,
-      CompletableFuture<Response> reply)
-      implements Job {}
-
-  /** A frame from the sealer that it names. */
-  record Relayed(RelayFrame frame, long queuedAt, CompletableFuture<Response> reply)
-      implements Job {}
-
-  private record Ready(Signed job, Authentic authentic) {}
+  private record Ready(Job.Signed job, Authentic authentic) {}
 
   private final Authority self;
-  private final VotingHours hours;
+  private final WorkLoop work;
+  private final Doorway door;
   private final AuthorityLinks peers;
   private final Authenticator authenticator;
   private final MaskIssuer masks;
@@ -83,14 +70,16 @@ final class CastingSteps implements AutoCloseable {
 
   CastingSteps(
       Authority self,
-      VotingHours hours,
+      WorkLoop work,
+      Doorway door,
       AuthorityLinks peers,
       SessionTable sessions,
       RecentSeals seals,
       RateLimit forgeries,
-      LongSupplier uptime) {
+      LongSupplier nanos) {
     this.self = self;
-    this.hours = hours;
+    this.work = work;
+    this.door = door;
     this.peers = peers;
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
     this.masks = new MaskIssuer(self.manifest(), self.number(), self.secrets());
@@ -99,43 +88,50 @@ final class CastingSteps implements AutoCloseable {
     this.sessions = sessions;
     this.seals = seals;
     this.forgeries = forgeries;
-    this.credentials = new RateLimit(REQUESTS_PER_SECOND, REQUEST_BURST, uptime);
-  }
-
-  /** A refusal that says when to come back. */
-  static Response later(int status, Duration wait, String why) {
-    Response busy = Response.busy(wait, why);
-    return new Response(status, busy.type(), busy.body(), busy.headers());
+    this.credentials = new RateLimit(REQUESTS_PER_SECOND, REQUEST_BURST, nanos);
   }
 
   boolean isTooHot(int member) {
     return credentials.isEmpty(member);
   }
 
-  /** Whether this authority gave the member this pass, which it did only before the close. */
-  boolean isPass(int member, byte[] pass) {
-    return MessageDigest.isEqual(masks.pass(member), pass);
-  }
-
-  /** Completes each job's reply, now or when the other authorities have answered. */
+  /** Work for anyone who has left is skipped. */
   void run(List<Job> jobs) {
-    List<Signed> signed = new ArrayList<>();
-    List<Relayed> frames = new ArrayList<>();
+    List<Job.Signed> signed = new ArrayList<>();
+    List<Job.Masks> frames = new ArrayList<>();
+    List<Runnable> chores = new ArrayList<>();
     for (Job job : jobs) {
       switch (job) {
-        case Signed request -> signed.add(request);
-        case Relayed frame -> frames.add(frame);
+        case Job.Signed request -> signed.add(request);
+        case Job.Masks frame -> frames.add(frame);
+        case Job.Chore(Runnable task) -> chores.add(task);
       }
     }
-    Map<Step, List<Ready>> ready = authenticate(signed);
-    advance(ready.getOrDefault(Step.RESPOND, List.of()), sealer::respond, this::sealed);
-    advance(ready.getOrDefault(Step.COMMIT, List.of()), sealer::commit, CommitReply::encode);
-    MaskOrders orders = new MaskOrders(self, peers);
-    open(ready.getOrDefault(Step.OPEN, List.of()), orders);
-    ready.getOrDefault(Step.MASK, List.of()).forEach(request -> order(request.job, orders));
-    orders.relay();
-    issue(frames, orders);
-    stock.used();
+    signed.removeIf(request -> request.waiting().hold.hasLeft());
+    frames.removeIf(frame -> frame.hold().hasLeft());
+    Map<Step, List<Ready>> ready = new EnumMap<>(Step.class);
+    try {
+      authenticate(signed, ready);
+      advance(ready.getOrDefault(Step.RESPOND, List.of()), sealer::respond, this::sealed);
+      advance(ready.getOrDefault(Step.COMMIT, List.of()), sealer::commit, CommitReply::encode);
+      ready.getOrDefault(Step.OPEN, List.of()).forEach(this::enter);
+    } catch (RuntimeException e) {
+      // As when a damaged roll awaits repair. The frames need no roll.
+      signed.forEach(request -> request.waiting().reply.completeExceptionally(e));
+      ready.clear();
+    }
+    try {
+      List<Wish> wishes = open(door.admit());
+      ready.getOrDefault(Step.MASK, List.of()).forEach(request -> wishes.add(fetch(request.job)));
+      if (!wishes.isEmpty()) {
+        peers.order(wishes);
+      }
+      issue(frames);
+      chores.forEach(Runnable::run);
+    } catch (RuntimeException e) {
+      LOG.error("a round of casting failed", e);
+      frames.forEach(frame -> frame.reply().completeExceptionally(e));
+    }
   }
 
   @Override
@@ -143,85 +139,120 @@ final class CastingSteps implements AutoCloseable {
     stock.close();
   }
 
-  private Map<Step, List<Ready>> authenticate(List<Signed> jobs) {
+  private void authenticate(List<Job.Signed> jobs, Map<Step, List<Ready>> byStep) {
+    if (jobs.isEmpty()) {
+      return;
+    }
     List<Result<Authentic>> results =
-        authenticator.authenticate(jobs.stream().map(Signed::request).toList());
-    Map<Step, List<Ready>> byStep = new EnumMap<>(Step.class);
+        authenticator.authenticate(jobs.stream().map(Job.Signed::request).toList());
     for (int i = 0; i < jobs.size(); i++) {
-      Signed job = jobs.get(i);
+      Job.Signed job = jobs.get(i);
       if (!results.get(i).ok()) {
-        forgeries.charge(job.connection);
-        job.reply.complete(refusal(results.get(i)));
-      } else if (!credentials.take(job.request.member())) {
-        job.reply.complete(TOO_OFTEN);
+        forgeries.charge(job.connection());
+        job.waiting().answer(refusal(results.get(i)));
+      } else if (!credentials.take(job.request().member())) {
+        job.waiting().answer(TOO_OFTEN);
       } else {
         byStep
-            .computeIfAbsent(job.request.step(), _ -> new ArrayList<>())
+            .computeIfAbsent(job.request().step(), _ -> new ArrayList<>())
             .add(new Ready(job, results.get(i).value()));
       }
     }
-    return byStep;
   }
 
-  private void open(List<Ready> ready, MaskOrders orders) {
-    var results = sealer.open(ready.stream().map(Ready::authentic).toList());
-    for (int i = 0; i < ready.size(); i++) {
-      Signed job = ready.get(i).job;
-      if (!results.get(i).ok()) {
-        job.reply.complete(refusal(results.get(i)));
-        continue;
-      }
+  private void enter(Ready ready) {
+    OpenRequest open = OpenRequest.of(self.parameters(), ready.job.request());
+    door.enter(new Entrant(ready.authentic, open, ready.job.waiting()));
+  }
+
+  private List<Wish> open(List<Entrant> admitted) {
+    List<Wish> wishes = new ArrayList<>();
+    if (admitted.isEmpty()) {
+      return wishes;
+    }
+    var results = sealer.open(admitted.stream().map(Entrant::request).toList());
+    stock.used();
+    for (int i = 0; i < admitted.size(); i++) {
+      Entrant entrant = admitted.get(i);
       Sealer.Opened opened = results.get(i).value();
-      OpenRequest open = OpenRequest.of(self.parameters(), job.request);
+      SealerSession session = opened.session();
       // Installing is atomic: of two copies of an open, one loses here.
-      if (!sessions.install(open.stamp(), opened.session())) {
-        job.reply.complete(STALE_OPEN);
+      if (!sessions.install(entrant.open().stamp(), session)) {
+        door.turnBack(entrant, STALE_OPEN);
         continue;
       }
-      MaskJob mask =
-          new MaskJob(
-              job.request.member(), self.number(), opened.session().id(), open.order().key());
-      orders.add(
-          new MaskOrders.Order(mask, opened.reply().encode(), !job.ahead, job.reply),
-          open.order().wanted());
+      var order = entrant.open().order();
+      wishes.add(
+          new Wish(
+              new MaskJob(session.member(), self.number(), session.id(), order.key()),
+              order.wanted(),
+              true,
+              entrant.waiting(),
+              (notes, leftOut) -> deliver(entrant, opened, notes, leftOut)));
+    }
+    return wishes;
+  }
+
+  private void deliver(
+      Entrant entrant,
+      Sealer.Opened opened,
+      SortedMap<Integer, byte[]> notes,
+      List<Integer> leftOut) {
+    List<Integer> wanted = entrant.open().order().wanted();
+    List<Integer> standby =
+        IntStream.rangeClosed(1, self.parameters().authorities())
+            .filter(j -> leftOut.contains(j) || !wanted.contains(j))
+            .boxed()
+            .toList();
+    opened.session().goWithout(standby);
+    Waiting waiting = entrant.waiting();
+    Runnable reply =
+        () -> {
+          try {
+            int member = opened.session().member();
+            byte[] proofs =
+                standby.isEmpty() ? NONE : self.election().standbyProofs(member, standby).encode();
+            waiting.answer(
+                Response.ok(new Delivery(opened.reply().encode(), notes, proofs).encode()));
+          } catch (RuntimeException damagedTable) {
+            waiting.reply.completeExceptionally(damagedTable);
+          }
+        };
+    // The tables are on disk, and this may be an event loop.
+    if (standby.isEmpty()) {
+      reply.run();
+    } else if (!work.add(Lane.STARTED, new Job.Chore(reply))) {
+      waiting.answer(FULL);
     }
   }
 
-  private void order(Signed job, MaskOrders orders) {
-    MaskRequest request = MaskRequest.of(self.parameters(), job.request);
-    boolean wantsProofs = !job.ahead && request.sealer() == self.number();
-    orders.add(
-        new MaskOrders.Order(request.job(job.request), NONE, wantsProofs, job.reply),
-        request.order().wanted());
+  /** Masks for a session at any sealer, which she could not get there. */
+  private Wish fetch(Job.Signed job) {
+    MaskRequest request = MaskRequest.of(self.parameters(), job.request());
+    return new Wish(
+        request.job(job.request()),
+        request.order().wanted(),
+        false,
+        job.waiting(),
+        (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes, NONE).encode())));
   }
 
-  /** Issues this authority's masks, for other sealers' voters and for its own. */
-  private void issue(List<Relayed> frames, MaskOrders orders) {
+  private void issue(List<Job.Masks> frames) {
     List<MaskJob> jobs = new ArrayList<>();
-    frames.forEach(relayed -> jobs.addAll(relayed.frame.jobs()));
-    jobs.addAll(orders.ownJobs());
-    peers.issued(jobs.size());
+    frames.forEach(frame -> jobs.addAll(frame.jobs()));
     List<Integer> silent = peers.silent();
-    boolean inTime = hours.phase() == VotingHours.Phase.OPEN;
     List<byte[]> notes =
-        masks
-            .issue(
-                jobs,
-                (job, mask) ->
-                    new MaskNote(
-                        inTime ? masks.pass(job.member()) : MaskNote.NO_PASS,
-                        silent,
-                        mask.encode()))
-            .stream()
-            .map(note -> note.ok() ? note.value() : NONE)
-            .toList();
+        jobs.isEmpty()
+            ? List.of()
+            : masks.issue(jobs, (_, mask) -> new MaskNote(silent, mask.encode())).stream()
+                .map(note -> note.ok() ? note.value() : NONE)
+                .toList();
     int at = 0;
-    for (Relayed relayed : frames) {
-      int end = at + relayed.frame.jobs().size();
-      relayed.reply.complete(Response.ok(RelayFrame.encodeReply(notes.subList(at, end))));
+    for (Job.Masks frame : frames) {
+      int end = at + frame.jobs().size();
+      frame.reply().complete(new RelayFrame.Reply(silent, notes.subList(at, end)));
       at = end;
     }
-    orders.finish(notes.subList(at, notes.size()));
   }
 
   private byte[] sealed(SealReply reply) {
@@ -235,24 +266,24 @@ final class CastingSteps implements AutoCloseable {
       Function<List<Sealer.Call>, List<Result<T>>> step,
       Function<T, byte[]> encode) {
     List<Sealer.Call> calls = new ArrayList<>();
-    List<Signed> jobs = new ArrayList<>();
+    List<Waiting> waiting = new ArrayList<>();
     for (Ready each : ready) {
-      CastingRequest request = each.job.request;
+      CastingRequest request = each.job.request();
       SealerSession session = sessions.find(request.member(), request.session());
       if (session == null) {
-        each.job.reply.complete(NO_SESSION);
+        each.job.waiting().answer(NO_SESSION);
       } else {
         calls.add(new Sealer.Call(session, each.authentic));
-        jobs.add(each.job);
+        waiting.add(each.job.waiting());
       }
     }
-    List<Result<T>> results = step.apply(calls);
+    List<Result<T>> results = calls.isEmpty() ? List.of() : step.apply(calls);
     for (int i = 0; i < calls.size(); i++) {
       sessions.releaseIfEnded(calls.get(i).session());
       Result<T> result = results.get(i);
-      jobs.get(i)
-          .reply
-          .complete(result.ok() ? Response.ok(encode.apply(result.value())) : refusal(result));
+      waiting
+          .get(i)
+          .answer(result.ok() ? Response.ok(encode.apply(result.value())) : refusal(result));
     }
   }
 

@@ -37,19 +37,19 @@ public final class CloseWatch {
 
   /** Asks the next replica, without waiting. Call it from one timer. */
   public void poll() {
-    if (hours.isBoardClosed()) {
+    if (hours.closed() != null) {
       return;
     }
     int replicas = self.definition().replicas().size();
     var worker = Endpoints.worker(self.definition(), 1 + turn % replicas, turn / replicas);
     turn++;
-    ask(worker, "/extension", reply -> hours.extendTo(board.readExtension(reply)));
+    ask(worker, "/extension", reply -> hours.extendTo(board.readExtension(reply), reply.body()));
     ask(
         worker,
         "/close",
         reply -> {
           board.readClose(reply);
-          hours.boardClosed();
+          hours.boardClosed(reply.body());
         });
   }
 

@@ -19,7 +19,7 @@ import org.quorate.protocol.SealerSession;
  * after it. Thread-safe and bounded: when the table is full, its oldest session ends.
  */
 public final class SessionTable {
-  /** Time for a member to read every question between open and commit. */
+  /** Time for a member to look over her answers between open and Cast. */
   static final Duration LIFETIME = Duration.ofMinutes(30);
 
   static final int PER_MEMBER = 4;
@@ -33,7 +33,6 @@ public final class SessionTable {
     final long stamp;
     final long opened;
     final SealerSession session;
-    boolean lookedUp;
 
     Live(long stamp, long opened, SealerSession session) {
       this.stamp = stamp;
@@ -97,17 +96,6 @@ public final class SessionTable {
     return null;
   }
 
-  /** True once for each session: a look-up is relayed only for a member who has just opened one. */
-  synchronized boolean spendLookUp(int member) {
-    for (Live live : of(member)) {
-      if (!live.lookedUp) {
-        live.lookedUp = true;
-        return true;
-      }
-    }
-    return false;
-  }
-
   synchronized void releaseIfEnded(SealerSession session) {
     for (Live live : of(session.member())) {
       if (live.session.equals(session) && session.ended()) {
@@ -131,10 +119,6 @@ public final class SessionTable {
 
   synchronized int liveSessions() {
     return byAge.size();
-  }
-
-  synchronized int members() {
-    return byMember.size();
   }
 
   private List<Live> of(int member) {

@@ -1,15 +1,14 @@
 package org.quorate.authority.issuing;
 
 import java.time.Clock;
-import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.quorate.net.Response;
 import org.quorate.protocol.Definition;
 
 /** When voters are served, by this authority's own clock. Thread-safe. */
 public final class VotingHours {
-  /**
-   * Where the election stands. In {@code GRACE}, started sessions may finish but none may start.
-   */
+  /** Where the election stands. In {@code GRACE}, only members who arrived in time are served. */
   public enum Phase {
     EARLY,
     OPEN,
@@ -20,7 +19,8 @@ public final class VotingHours {
   private final Definition definition;
   private final Clock clock;
   private volatile Instant closes;
-  private volatile boolean boardClosed;
+  private volatile byte[] extension = {};
+  private volatile @Nullable Response closed;
 
   public VotingHours(Definition definition, Clock clock) {
     this.definition = definition;
@@ -40,24 +40,35 @@ public final class VotingHours {
     return closes;
   }
 
-  Duration untilOpening() {
-    return Duration.between(clock.instant(), definition.opens());
+  Instant now() {
+    return clock.instant();
   }
 
-  boolean isBoardClosed() {
-    return boardClosed;
+  boolean givesMasks() {
+    return phase() == Phase.OPEN || phase() == Phase.GRACE;
+  }
+
+  /** The latest extension with its proof, or no bytes. */
+  byte[] extension() {
+    return extension;
+  }
+
+  /** The answer that proves the close, once the board has certified it. */
+  @Nullable Response closed() {
+    return closed;
   }
 
   /** The board has certified an extension. */
-  synchronized void extendTo(Instant deadline) {
-    if (!boardClosed && deadline.isAfter(closes)) {
+  synchronized void extendTo(Instant deadline, byte[] proof) {
+    if (closed == null && deadline.isAfter(closes)) {
       closes = deadline;
+      extension = proof;
     }
   }
 
-  /** The board has certified its close entry, so no new session could lead to a counted ballot. */
-  synchronized void boardClosed() {
-    boardClosed = true;
+  /** The board has certified its close entry, so no session could lead to a counted ballot. */
+  synchronized void boardClosed(byte[] proof) {
+    closed = Response.bytes(410, proof).thenClose();
     Instant now = clock.instant();
     if (now.isBefore(closes)) {
       closes = now;

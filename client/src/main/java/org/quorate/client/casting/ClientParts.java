@@ -1,54 +1,85 @@
 package org.quorate.client.casting;
 
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.member.Standing;
 import org.quorate.client.reading.Directory;
 import org.quorate.net.Network;
 import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Policy;
 
-/** What a client's voters share. None of it can put a slot on standby. */
+/**
+ * What the voters of one client share. None of it can put a slot on standby.
+ *
+ * @param home the standing of the one member whose client this is, or null in a booth
+ * @param roundTrip what is known of the link, in milliseconds
+ * @param silent the authorities that the latest greeting named
+ * @param deadline the latest that has been proven
+ */
 record ClientParts(
-    Manifest manifest,
-    VoterSetting setting,
-    VoterArithmetic curve,
-    Servers servers,
-    BoardClient board,
-    Posting posting,
-    RetryBudget rounds,
-    ClientTotals counters) {
+    Common common,
+    Directory network,
+    Policy policy,
+    @Nullable Standing home,
+    int roundTrip,
+    AtomicReference<List<Integer>> silent,
+    AtomicReference<Instant> deadline) {
+
+  /** What every client in a process shares: arithmetic, and what is gathered for reports. */
+  record Common(
+      Manifest manifest,
+      VoterArithmetic curve,
+      ForkWatch forks,
+      ClientTotals totals,
+      Set<CompletableFuture<?>> running,
+      AtomicBoolean closed) {}
 
   static ClientParts ofBooth(Manifest manifest, Network sockets, VoterArithmetic curve) {
     Directory network = Directory.of(sockets, manifest);
-    ClientTotals counters = new ClientTotals();
-    BoardClient board =
-        new BoardClient(
-            manifest, manifest.policy(), network, new ForkWatch(manifest, network), counters);
-    return new ClientParts(
-        manifest,
-        VoterSetting.BOOTH,
-        curve,
-        new Servers(network),
-        board,
-        new Posting(manifest, network, board, counters),
-        new RetryBudget(System::nanoTime),
-        counters);
+    Common common =
+        new Common(
+            manifest,
+            curve,
+            new ForkWatch(manifest, network),
+            new ClientTotals(),
+            ConcurrentHashMap.newKeySet(),
+            new AtomicBoolean());
+    return knowingNothing(common, network, manifest.policy(), null, 0);
   }
 
-  /** The same booth, with other connections. */
+  /** The same client, with other connections. */
   ClientParts over(Network sockets) {
-    Directory other = servers.directory().over(sockets);
-    return with(setting, servers.over(other), board.over(other), other, rounds);
+    return new ClientParts(
+        common, network.over(sockets), policy, home, roundTrip, silent, deadline);
   }
 
-  /** A member at home, who shares only arithmetic and what is gathered for reports. */
-  ClientParts apart(Network sockets, VoterSetting home) {
-    Directory own = servers.directory().apart(sockets);
-    BoardClient hers =
-        new BoardClient(manifest, manifest.policy().apart(), own, board.forks(), counters);
-    return with(home, Servers.atHome(own), hers, own, new RetryBudget(System::nanoTime));
+  ClientParts atHome(Network sockets, Standing standing, int knownRoundTrip) {
+    return knowingNothing(common, network.apart(sockets), policy.apart(), standing, knownRoundTrip);
   }
 
-  private ClientParts with(
-      VoterSetting where, Servers via, BoardClient at, Network network, RetryBudget budget) {
-    Posting post = new Posting(manifest, network, at, counters);
-    return new ClientParts(manifest, where, curve, via, at, post, budget, counters);
+  Manifest manifest() {
+    return common.manifest;
+  }
+
+  ClientTotals totals() {
+    return common.totals;
+  }
+
+  private static ClientParts knowingNothing(
+      Common common, Directory network, Policy policy, @Nullable Standing home, int roundTrip) {
+    return new ClientParts(
+        common,
+        network,
+        policy,
+        home,
+        roundTrip,
+        new AtomicReference<>(List.of()),
+        new AtomicReference<>(common.manifest.definition().closes()));
   }
 }

@@ -5,35 +5,22 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Totals over all of a client's voters, for reports. No decision reads them. */
 final class ClientTotals {
   enum Event {
+    HELLOS,
     OPENS,
-    SEALER_HEDGES,
-    BUSY_SEALERS,
-    DIRECT_MASKS,
+    FETCHES,
+    COME_BACKS,
     DIRECT_POSTS,
-    BAD_NOTES,
-    RESTARTS,
-    ROUNDS_FAILED,
+    DIRECT_LOOK_UPS,
+    CANCELLED,
     LIES_CAUGHT,
     BALLOTS_MADE,
     STANDBY_SLOTS,
-    CLEAR_SLOTS,
-    BOARD_REQUESTS,
-    BOARD_HEDGES,
-    BOARD_FAILURES,
-    SPILLED_POSTS,
-    RETRIES_HELD,
-    // Microseconds spent in each stage, summed over voters and their retries.
-    ENTER_US,
-    OPEN_US,
-    MASKS_US,
-    SEAL_US,
-    POST_US
+    CLEAR_SLOTS
   }
 
   private final Map<Event, LongAdder> totals = new EnumMap<>(Event.class);
@@ -46,11 +33,6 @@ final class ClientTotals {
 
   void count(Event event) {
     add(event, 1);
-  }
-
-  /** Adds the time since {@code began}, a value of {@link System#nanoTime}. */
-  void time(Event stage, long began) {
-    add(stage, TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began));
   }
 
   void add(Event event, long amount) {

@@ -1,54 +1,56 @@
 package org.quorate.client.casting;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import org.quorate.client.member.BallotMaker;
+import org.quorate.client.member.Verdict;
+import org.quorate.protocol.BallotLayout;
 
-/**
- * One member's time at the ballot, in the phases of the voting page. From her arrival the client
- * has been opening a session and gathering her masks. No method blocks.
- */
+/** One member's time at the ballot, in the phases of the voting page. No method blocks. */
 public final class Visit {
-  private final Intent intent;
-  private final UnaryOperator<boolean[]> checked;
+  private final VotingClient client;
+  private final int member;
+  private final BallotLayout layout;
+  private final ErrandRunner<BallotMaker> runner;
   private final CompletableFuture<Prepared> prepared;
-  private final Function<byte[], CompletableFuture<Verdict>> post;
 
-  Visit(
-      Intent intent,
-      UnaryOperator<boolean[]> checked,
-      CompletableFuture<Prepared> prepared,
-      Function<byte[], CompletableFuture<Verdict>> post) {
-    this.intent = intent;
-    this.checked = checked;
-    this.prepared = prepared;
-    this.post = post;
+  Visit(VotingClient client, int member, BallotLayout layout, ErrandRunner<BallotMaker> runner) {
+    this.client = client;
+    this.member = member;
+    this.layout = layout;
+    this.runner = runner;
+    prepared = VotingClient.linked(runner.result, runner.result.thenApply(made -> made.get()));
   }
 
-  /** She is shown these answers, so the client commits to them. She may still change them. */
-  public void review(boolean[] answers) {
-    intent.review(checked.apply(answers));
+  /** Completes when a sealer has first answered her, with the time by its clock. */
+  public CompletableFuture<Instant> greeted() {
+    return runner.greeted;
+  }
+
+  /**
+   * She is shown these answers, so the client opens a session and commits to them. She may still
+   * change them. The future completes once it has first committed.
+   */
+  public CompletableFuture<?> review(boolean[] answers) {
+    boolean[] shown = layout.check(answers.clone());
+    runner.tell(maker -> maker.review(shown));
+    return runner.committed;
   }
 
   /** She presses Cast. The ballot is finished and posted, without being saved. */
   public CompletableFuture<Verdict> cast(boolean[] answers) {
-    return seal(answers)
-        .thenCompose(
-            made ->
-                switch (made) {
-                  case Prepared.Ballot(byte[] ballot) -> post.apply(ballot);
-                  case Prepared.Refused(Verdict verdict) ->
-                      CompletableFuture.completedFuture(verdict);
-                });
+    return VotingClient.thenCompose(seal(answers), made -> client.post(member, made));
   }
 
   /** She presses Cast. The ballot is finished, for the caller to save and then post. */
   public CompletableFuture<Prepared> seal(boolean[] answers) {
-    intent.cast(checked.apply(answers));
+    boolean[] chosen = layout.check(answers.clone());
+    runner.hurry();
+    runner.tell(maker -> maker.cast(chosen));
     return prepared;
   }
 
-  /** What {@link #seal} gives. It completes sooner if the board shows that she needs no ballot. */
+  /** What {@link #seal} gives. It completes sooner if the log shows that she needs no ballot. */
   public CompletableFuture<Prepared> prepared() {
     return prepared;
   }

@@ -6,11 +6,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quorate.base.Batcher;
 import org.quorate.base.Futures;
+import org.quorate.client.member.Answer;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;
@@ -24,27 +25,21 @@ import org.quorate.protocol.Voter;
 import org.quorate.protocol.Voter.In;
 import org.quorate.protocol.VoterSession;
 
-/**
- * The voters' curve arithmetic, batched across all who are at the same step.
- *
- * <p>When this process is short of CPU, new voters wait at {@link #admit} and those already in a
- * session go first, so that sessions do not grow stale in the queue.
- */
+/** The voters' curve arithmetic, batched across all who are at the same step. */
 final class VoterArithmetic implements AutoCloseable {
-
   /** Steps of any kind per batch: enough to fill vector lanes, and a few milliseconds of work. */
   private static final int MAX_BATCH = 96;
 
   /** The least time between batches under load. A voter pays it at each step. */
   private static final Duration GATHER = Duration.ofMillis(1);
 
-  /** Voters let in per pass through the queue. Enough for 10,000 a second at 12 ms a pass. */
-  private static final int ADMITTED = 128;
+  /** The same for voters who have not pressed Cast, whose work can wait for fuller batches. */
+  private static final Duration GATHER_AHEAD = Duration.ofMillis(10);
 
   private record Job<I, O>(Operation<I, O> operation, I input, CompletableFuture<O> output) {}
 
   /** One batch-shaped function, with a single-item face. */
-  private final class Operation<I, O> {
+  final class Operation<I, O> {
     private final Function<List<I>, List<O>> work;
 
     private Operation(Function<List<I>, List<O>> work) {
@@ -52,21 +47,22 @@ final class VoterArithmetic implements AutoCloseable {
       operations.add(this);
     }
 
-    O run(I input) throws InterruptedException {
+    /** {@code ahead} says that she is not waiting for it yet. */
+    CompletableFuture<O> run(I input, boolean ahead) {
       Job<I, O> job = new Job<>(this, input, new CompletableFuture<>());
       Futures.then(
-          batcher.submit(job),
+          (ahead ? forReaders : forWaiters).submit(job),
           (_, failure) -> {
             if (failure != null) {
               job.output.completeExceptionally(failure);
             }
           });
-      return Futures.await(job.output);
+      return job.output;
     }
 
     /** Does this operation's jobs in a batch, and lets their voters go on at once. */
     @SuppressWarnings("unchecked") // A job with this operation has its types.
-    void runOwn(List<Job<?, ?>> batch) {
+    private void runOwn(List<Job<?, ?>> batch) {
       List<Job<I, O>> own = new ArrayList<>();
       for (Job<?, ?> job : batch) {
         if (job.operation.equals(this)) {
@@ -82,71 +78,45 @@ final class VoterArithmetic implements AutoCloseable {
     }
   }
 
-  /** A step of {@link Voter}, for one session. */
-  final class SessionStep<I, O> {
-    private final Operation<In<I>, Step<O>> operation;
-
-    private SessionStep(Function<List<In<I>>, List<Step<O>>> work) {
-      operation = new Operation<>(work);
-    }
-
-    Step<O> run(VoterSession session, I input) throws InterruptedException {
-      return operation.run(new In<>(session, input));
-    }
-  }
-
   private final Voter voter;
   private final RandomGenerator choices;
-  private final Semaphore entrance;
   private final List<Operation<?, ?>> operations = new ArrayList<>();
-  private final Batcher<Job<?, ?>, Boolean> batcher;
-  private final Operation<Credential, MemberKey> derive;
-  private final Operation<Boolean, UnwrapKey> drawKeys;
-  final SessionStep<OpenRequest, byte[]> open;
-  final SessionStep<byte[], byte[]> takeOpen;
-  final SessionStep<Map<Integer, MaskOrder>, Map<Integer, byte[]>> requestMasks;
-  final SessionStep<Voter.Wrapped, Map<Integer, byte[]>> unwrap;
-  final SessionStep<Map<Integer, byte[]>, List<Blame>> takeMasks;
-  final SessionStep<byte[], List<Integer>> takeStandby;
-  final SessionStep<boolean[], byte[]> commit;
-  final SessionStep<byte[], byte[]> respond;
-  final SessionStep<byte[], byte[]> finish;
+  private final Batcher<Job<?, ?>, Boolean> forWaiters;
+  private final Batcher<Job<?, ?>, Boolean> forReaders;
+
+  /** Checks a reply that may hold a proof. */
+  final Operation<Supplier<Answer>, Answer> judge;
+
+  final Operation<Credential, MemberKey> derive;
+  final Operation<Boolean, UnwrapKey> drawKey;
+  final Operation<In<OpenRequest>, Step<byte[]>> open;
+  final Operation<In<byte[]>, Step<byte[]>> takeOpen;
+  final Operation<In<Map<Integer, MaskOrder>>, Step<Map<Integer, byte[]>>> requestMasks;
+  final Operation<In<Voter.Wrapped>, Step<Map<Integer, byte[]>>> unwrap;
+  final Operation<In<Map<Integer, byte[]>>, Step<List<Blame>>> takeMasks;
+  final Operation<In<byte[]>, Step<List<Integer>>> takeStandby;
+  final Operation<In<boolean[]>, Step<byte[]>> commit;
+  final Operation<In<byte[]>, Step<byte[]>> respond;
+  final Operation<In<byte[]>, Step<byte[]>> finish;
 
   VoterArithmetic(Manifest manifest, int threads, RandomGenerator choices) {
     this.choices = choices;
     voter = new Voter(manifest);
-    entrance = new Semaphore(ADMITTED, true);
     // A batch runs them in this order, so that no cheap step waits for a dear one.
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
-    open = new SessionStep<>(voter::open);
-    takeOpen = new SessionStep<>(voter::takeOpen);
-    requestMasks = new SessionStep<>(voter::requestMasks);
-    respond = new SessionStep<>(voter::respond);
-    drawKeys = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
-    takeStandby = new SessionStep<>(voter::takeStandby);
-    takeMasks = new SessionStep<>(voter::takeMasks);
-    finish = new SessionStep<>(voter::finish);
-    commit = new SessionStep<>(voter::commit);
-    unwrap = new SessionStep<>(voter::unwrap);
-    // The entrance bounds the queue: a voter has at most one step in it per sealer.
-    batcher =
-        new Batcher<Job<?, ?>, Boolean>(
-                "voter", threads, MAX_BATCH, Integer.MAX_VALUE, GATHER, this::work)
-            .elastic();
-  }
-
-  /** Waits for her turn, first come first served, and derives her key. */
-  MemberKey admit(Credential credential) throws InterruptedException {
-    entrance.acquire();
-    try {
-      return derive.run(credential);
-    } finally {
-      entrance.release();
-    }
-  }
-
-  UnwrapKey drawKey() throws InterruptedException {
-    return drawKeys.run(true);
+    open = new Operation<>(voter::open);
+    takeOpen = new Operation<>(voter::takeOpen);
+    requestMasks = new Operation<>(voter::requestMasks);
+    respond = new Operation<>(voter::respond);
+    drawKey = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
+    judge = new Operation<>(checks -> checks.stream().map(Supplier::get).toList());
+    takeStandby = new Operation<>(voter::takeStandby);
+    takeMasks = new Operation<>(voter::takeMasks);
+    finish = new Operation<>(voter::finish);
+    commit = new Operation<>(voter::commit);
+    unwrap = new Operation<>(voter::unwrap);
+    forWaiters = batcher("voter", threads, GATHER);
+    forReaders = batcher("voter-ahead", threads, GATHER_AHEAD);
   }
 
   VoterSession begin(MemberKey key, int sealer) {
@@ -155,7 +125,15 @@ final class VoterArithmetic implements AutoCloseable {
 
   @Override
   public void close() {
-    batcher.close();
+    forWaiters.close();
+    forReaders.close();
+  }
+
+  /** The voters bound the queue: each has at most two steps in it. */
+  private Batcher<Job<?, ?>, Boolean> batcher(String name, int threads, Duration gather) {
+    return new Batcher<Job<?, ?>, Boolean>(
+            name, threads, MAX_BATCH, Integer.MAX_VALUE, gather, this::work)
+        .elastic();
   }
 
   private List<Boolean> work(List<Job<?, ?>> jobs) {

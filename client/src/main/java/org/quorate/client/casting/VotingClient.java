@@ -1,37 +1,49 @@
 package org.quorate.client.casting;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.client.member.BallotMaker;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Posting;
+import org.quorate.client.member.Standing;
+import org.quorate.client.member.Verdict;
+import org.quorate.client.member.World;
+import org.quorate.client.reading.Endpoints;
 import org.quorate.group.Entropy;
 import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.protocol.Ballot;
+import org.quorate.protocol.CastingLimits;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
+import org.quorate.protocol.Slot;
 import org.quorate.tlog.ForkEvidence;
 
 /**
  * The members' side of an election, for one member or for thousands at once.
  *
  * <p>No method blocks unless it says so, and no voter gives up by herself: her future completes
- * with a proven outcome, or is cancelled, which stops her. Each runs on her own virtual thread. A
- * new client is a booth, whose voters share connections, CPU, verified heads and measures of load.
- * {@link #atHome} gives a member her own.
+ * with a proven outcome, or is cancelled, which stops her. A new client is a booth, whose voters
+ * share connections and verified heads. {@link #atHome} gives a member her own.
  */
 public final class VotingClient implements AutoCloseable {
+  /** One member in so many checks that her sealer's replica shows the same log as another. */
+  private static final int COMPARES_HEADS = 32;
+
   private final ClientParts parts;
-  private final Set<CompletableFuture<?>> running;
-  private final AtomicBoolean closed;
+  private volatile CompletableFuture<?> comparison = completedFuture(true);
 
   /**
    * Starts a client. The caller closes the network.
@@ -48,205 +60,223 @@ public final class VotingClient implements AutoCloseable {
    * generator. Whoever knows its output and a ballot's casting messages can read the answers.
    */
   public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
-    this(
-        ClientParts.ofBooth(manifest, network, new VoterArithmetic(manifest, threads, choices)),
-        ConcurrentHashMap.newKeySet(),
-        new AtomicBoolean());
+    this(ClientParts.ofBooth(manifest, network, new VoterArithmetic(manifest, threads, choices)));
   }
 
-  private VotingClient(ClientParts parts, Set<CompletableFuture<?>> running, AtomicBoolean closed) {
+  private VotingClient(ClientParts parts) {
     this.parts = parts;
-    this.running = running;
-    this.closed = closed;
   }
 
   /** This same client, with its voters' requests going through other connections. */
   public VotingClient over(Network other) {
-    return new VotingClient(parts.over(other), running, closed);
+    return new VotingClient(parts.over(other));
   }
 
-  /** As {@link #atHome(Network, Route, Duration)}, through her sealer and on a quick link. */
+  /** As {@link #atHome(Network, Duration, Standing)}, for her first visit, on a quick link. */
   public VotingClient atHome(Network own) {
-    return atHome(own, Route.RELAY, Duration.ZERO);
+    return atHome(own, Duration.ZERO, new Standing());
   }
 
   /**
    * A client for one member on her own device, which sends what the voting page sends. It is cheap
-   * to make. It shares this client's arithmetic and totals, and no connection or measure of load.
+   * to make, and shares only this client's arithmetic and totals.
    *
    * @param roundTrip what she knows of her link beforehand
+   * @param standing what she has kept from before a reload
    */
-  public VotingClient atHome(Network own, Route route, Duration roundTrip) {
-    long known = Math.min(roundTrip.toNanos(), SessionTiming.LONGEST_ROUND_TRIP);
-    VoterSetting home = new VoterSetting(true, route == Route.RELAY, known);
-    return new VotingClient(parts.apart(own, home), running, closed);
+  public VotingClient atHome(Network own, Duration roundTrip, Standing standing) {
+    return new VotingClient(parts.atHome(own, standing, (int) roundTrip.toMillis()));
   }
 
-  /** A member arrives. Her session opens and her masks are gathered while she reads. */
+  /** A member arrives, and finds a sealer while she reads. */
   public Visit arrive(Credential credential, Observer observer) {
-    Intent intent = new Intent();
-    return new Visit(
-        intent,
-        this::checked,
-        make(credential, intent, observer),
-        ballot -> start(() -> postFirst(credential.member(), ballot, anyReplica())));
+    return visit(credential, observer, null);
   }
 
-  /**
-   * Makes one ballot and posts it, starting at the preferred replica (from 1) unless this client's
-   * other voters have crowded it.
-   */
-  public CompletableFuture<Verdict> vote(Credential credential, boolean[] answers, int replica) {
-    return vote(credential, answers, replica, SaveHook.NONE);
+  /** Makes one ballot and posts it. */
+  public CompletableFuture<Verdict> vote(Credential credential, boolean[] answers) {
+    return visit(credential, Observer.NONE, answers).cast(answers);
   }
 
-  /** Makes one ballot, has it saved, and posts those same bytes until the verdict is final. */
-  public CompletableFuture<Verdict> vote(
-      Credential credential, boolean[] answers, int replica, SaveHook save) {
-    checkReplica(replica);
-    Intent intent = Intent.toCast(checked(answers));
-    return start(
-        () ->
-            switch (new BallotMaker(parts, credential, intent, Observer.NONE, _ -> {}).make()) {
-              case Prepared.Refused(Verdict verdict) -> verdict;
-              case Prepared.Ballot(byte[] ballot) -> {
-                Futures.await(save.save(ballot.clone()));
-                yield postFirst(credential.member(), ballot, replica);
-              }
-            });
-  }
-
-  /** Makes a ballot without posting it. The board is asked about her only if authorities fail. */
+  /** Makes a ballot without posting it, and without asking whether she has one already. */
   public CompletableFuture<Prepared> prepare(Credential credential, boolean[] answers) {
-    return make(credential, Intent.toCast(checked(answers)), Observer.NONE);
+    return visit(credential, Observer.NONE, answers).prepared();
   }
 
-  /** Posts these bytes, which may be anything, until the verdict is final. */
+  /** As {@link #post(int, Prepared, Observer)}, telling nobody of delays. */
+  public CompletableFuture<Verdict> post(int member, Prepared made) {
+    return post(member, made, Observer.NONE);
+  }
+
+  /** Posts a ballot that was just made, through its sealer, until the verdict is final. */
+  public CompletableFuture<Verdict> post(int member, Prepared made, Observer observer) {
+    return switch (made) {
+      case Prepared.Refused(Verdict verdict) -> completedFuture(verdict);
+      case Prepared.Ballot(byte[] ballot, var sealer) -> {
+        CompletableFuture<Verdict> verdict =
+            post(
+                member,
+                ballot,
+                observer,
+                world -> Posting.throughSealer(world, standing(), member, sealer));
+        yield linked(verdict, verdict.thenApply(known -> compareHeads(member, known)));
+      }
+    };
+  }
+
+  /** Posts these bytes, which may be anything, to replicas, beginning with this one. */
   public CompletableFuture<Verdict> post(int member, byte[] ballot, int replica) {
     checkReplica(replica);
-    return start(() -> parts.posting().post(member, ballot, replica));
+    return post(
+        member, ballot, Observer.NONE, world -> Posting.direct(world, standing(), member, replica));
   }
 
-  /** For drills: as {@link #post}, by a member who never reads the first reply. */
-  public CompletableFuture<Verdict> postLosingFirstReply(int member, byte[] ballot, int replica) {
+  /** Already voted, revoked or closed; empty when f + 1 replicas are open and have no ballot. */
+  public CompletableFuture<Optional<Verdict>> lookUp(int member, int replica) {
     checkReplica(replica);
-    return start(
-        () -> {
-          Optional<Verdict> earlier = parts.posting().earlier(member, ballot, replica);
-          if (earlier.isPresent()) {
-            return earlier.get();
-          }
-          parts.board().postUnheard(member, ballot, replica);
-          return parts.board().post(member, ballot, replica);
-        });
-  }
-
-  /** For drills: opens a session, takes masks, commits half of the time, and walks away. */
-  public CompletableFuture<Void> abandon(Credential credential) {
-    Intent intent = new Intent();
-    if (ThreadLocalRandom.current().nextBoolean()) {
-      intent.review(parts.manifest().parameters().layout().unmarked());
-    }
-    CompletableFuture<Prepared> made =
-        make(credential, intent, _ -> intent.awaited().complete(true));
-    return CompletableFuture.anyOf(made, intent.awaited()).thenRun(() -> made.cancel(false));
+    return lookUp(member, null, replica);
   }
 
   /** Completes when this client at home has no request left that could follow a receipt. */
   public CompletableFuture<?> quiet() {
-    return parts.posting().compared();
-  }
-
-  /** Already voted, or closed; empty when f + 1 replicas have no ballot of hers and are open. */
-  public CompletableFuture<Optional<Verdict>> lookUp(int member, int replica) {
-    checkReplica(replica);
-    return start(() -> parts.board().lookUp(member, replica));
+    return comparison;
   }
 
   /** A replica chosen at random, for a member who prefers none. */
   public int anyReplica() {
-    return parts.board().anyReplica();
+    return 1 + ThreadLocalRandom.current().nextInt(replicas());
   }
 
-  /** Totals of opens, restarts, standby slots, hedges and the like, by name. */
+  /** Totals of opens, fetches, standby slots and the like, by name. */
   public Map<String, Long> counters() {
-    return parts.counters().snapshot();
+    return parts.totals().snapshot();
   }
 
   /** Conflicting certified heads found so far among those that this client has been shown. */
   public List<ForkEvidence> forks() {
-    return parts.board().forks().evidence();
+    return parts.common().forks().evidence();
   }
 
   /** Blocks for a few seconds at most, to compare her head with every replica's; see forks. */
   public void compareHeads() throws IOException {
-    parts.board().forks().compareWithAllReplicas();
+    parts.common().forks().compareWithAllReplicas();
   }
 
-  /** Cancels every voter, those of {@link #over} views too. */
+  /** Cancels every voter, those of {@link #over} and {@link #atHome} too. */
   @Override
   public void close() {
-    closed.set(true);
-    running.forEach(voter -> voter.cancel(false));
-    parts.board().forks().close();
-    parts.curve().close();
+    ClientParts.Common common = parts.common();
+    common.closed().set(true);
+    common.running().forEach(voter -> voter.cancel(false));
+    common.forks().close();
+    common.curve().close();
   }
 
-  private CompletableFuture<Prepared> make(
-      Credential credential, Intent intent, Observer observer) {
-    CompletableFuture<Prepared> result = new CompletableFuture<>();
-    Consumer<Verdict> onVoted = earlier -> result.complete(new Prepared.Refused(earlier));
-    return start(
-        result, () -> new BallotMaker(parts, credential, intent, observer, onVoted).make());
+  /** Makes cancelling a derived future cancel its source too. */
+  static <T> CompletableFuture<T> linked(
+      CompletableFuture<?> source, CompletableFuture<T> derived) {
+    Futures.then(derived, (_, _) -> source.cancel(false));
+    return derived;
   }
 
-  private Verdict postFirst(int member, byte[] ballot, int preferred) throws InterruptedException {
-    long began = System.nanoTime();
-    Verdict verdict = parts.posting().post(member, ballot, parts.board().firstChoice(preferred));
-    parts.counters().time(ClientTotals.Event.POST_US, began);
+  /** One errand after another. Cancelling the result stops whichever is running. */
+  static <T, U> CompletableFuture<U> thenCompose(
+      CompletableFuture<T> first, Function<T, CompletableFuture<U>> next) {
+    CompletableFuture<CompletableFuture<U>> second = first.thenApply(next);
+    CompletableFuture<U> both = linked(first, second.thenCompose(running -> running));
+    var _ = second.thenAccept(running -> linked(running, both));
+    return both;
+  }
+
+  private Visit visit(Credential credential, Observer observer, boolean @Nullable [] cast) {
+    int member = credential.member();
+    List<Integer> silent = Objects.requireNonNull(parts.silent().get());
+    var layout = parts.manifest().parameters().layout();
+    boolean[] chosen = cast == null ? null : layout.check(cast.clone());
+    ErrandRunner<BallotMaker> runner =
+        new ErrandRunner<>(
+            new ReplyJudge(parts, member, null),
+            credential,
+            observer,
+            world -> new BallotMaker(world, standing(), member, silent));
+    if (chosen != null) {
+      runner.tell(maker -> maker.cast(chosen));
+    }
+    return new Visit(this, member, layout, runner.start());
+  }
+
+  /**
+   * In version 1 all of a member's ballots have the same standby masks, so a second one would show
+   * how it differs from the first. She may have voted elsewhere since this one was begun.
+   */
+  private CompletableFuture<Verdict> post(
+      int member, byte[] ballot, Observer observer, Function<World, Posting> errand) {
+    CompletableFuture<Optional<Verdict>> earlier =
+        parts.manifest().definition().version() == 1 && hasStandby(ballot)
+            ? lookUp(member, ballot, anyReplica())
+            : completedFuture(Optional.empty());
+    return thenCompose(
+        earlier,
+        known -> {
+          CompletableFuture<Optional<Verdict>> verdict =
+              known.isPresent() ? completedFuture(known) : run(member, ballot, observer, errand);
+          return linked(verdict, verdict.thenApply(Optional::get));
+        });
+  }
+
+  private CompletableFuture<Optional<Verdict>> lookUp(
+      int member, byte @Nullable [] ballot, int replica) {
+    return run(
+        member, ballot, Observer.NONE, world -> Posting.lookUp(world, standing(), member, replica));
+  }
+
+  private CompletableFuture<Optional<Verdict>> run(
+      int member, byte @Nullable [] ballot, Observer observer, Function<World, Posting> errand) {
+    var result =
+        new ErrandRunner<>(new ReplyJudge(parts, member, ballot), null, observer, errand)
+            .start()
+            .result;
+    return linked(
+        result, result.thenApply(end -> end.map(said -> ((Prepared.Refused) said).verdict())));
+  }
+
+  private Verdict compareHeads(int member, Verdict verdict) {
+    if (verdict instanceof Verdict.Receipt
+        && ThreadLocalRandom.current().nextInt(COMPARES_HEADS) == 0) {
+      var worker = Endpoints.worker(parts.manifest().definition(), anyReplica(), member);
+      comparison =
+          parts
+              .network()
+              .send(worker, Request.get("/checkpoint"), Duration.ofMillis(CastingLimits.GIVE_UP))
+              .thenAcceptAsync(
+                  head -> parts.common().forks().saw(parts.policy().verify(head.body())),
+                  Thread::startVirtualThread)
+              .handle((_, _) -> true);
+    }
     return verdict;
   }
 
-  private boolean[] checked(boolean[] answers) {
-    return parts.manifest().parameters().layout().check(answers.clone());
+  private boolean hasStandby(byte[] ballot) {
+    try {
+      return !Ballot.decode(parts.manifest().parameters(), ballot).slots().stream()
+          .allMatch(Slot::isFresh);
+    } catch (IllegalArgumentException noBallot) {
+      return false;
+    }
+  }
+
+  /** In a booth each errand is some other member's. */
+  private Standing standing() {
+    return Objects.requireNonNullElseGet(parts.home(), Standing::new);
+  }
+
+  private int replicas() {
+    return parts.manifest().definition().replicas().size();
   }
 
   private void checkReplica(int replica) {
-    int replicas = parts.manifest().definition().replicas().size();
-    if (replica < 1 || replica > replicas) {
-      throw new IllegalArgumentException("replicas are numbered from 1 to " + replicas);
+    if (replica < 1 || replica > replicas()) {
+      throw new IllegalArgumentException("replicas are numbered from 1 to " + replicas());
     }
-  }
-
-  private <T> CompletableFuture<T> start(Callable<T> voter) {
-    return start(new CompletableFuture<>(), voter);
-  }
-
-  /** Runs a voter on her own thread, which stops if anything else completes her result. */
-  // The callback only cleans up, and futures are told apart by identity.
-  @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
-  private <T> CompletableFuture<T> start(CompletableFuture<T> result, Callable<T> voter) {
-    running.add(result);
-    Thread thread =
-        Thread.ofVirtual()
-            .start(
-                () -> {
-                  try {
-                    result.complete(voter.call());
-                  } catch (Throwable failure) {
-                    result.completeExceptionally(failure);
-                  }
-                });
-    result.whenComplete(
-        (_, _) -> {
-          running.remove(result);
-          if (!thread.equals(Thread.currentThread())) {
-            thread.interrupt();
-          }
-        });
-    if (closed.get()) {
-      result.cancel(false);
-    }
-    return result;
   }
 }

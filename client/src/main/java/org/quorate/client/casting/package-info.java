@@ -1,2 +1,2 @@
-/** The member's client, at home or in a booth. */
+/** Runs a member's errands on a real network, with real cryptography. */
 package org.quorate.client.casting;

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,13 +15,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.Observer.Delay;
 import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Verdict;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Observer.Delay;
+import org.quorate.client.member.Verdict;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.protocol.Beat;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -68,7 +69,7 @@ public final class TerminalVote {
    * @param code null to ask for it
    * @param answers null to ask for them
    * @param data holds a folder for each election and member
-   * @throws IllegalStateException if t authorities say that it is too early or the code is unknown
+   * @throws IllegalStateException if it is too early, or t authorities do not know the code
    */
   public Ending run(@Nullable String code, boolean @Nullable [] answers, Path data)
       throws IOException, InterruptedException {
@@ -84,9 +85,7 @@ public final class TerminalVote {
             case Verdict.Revoked _, Verdict.Closed _, Verdict.Invalid _ -> null;
           };
       if (proof == null) {
-        if (verdict instanceof Verdict.Invalid) {
-          Files.deleteIfExists(folder.resolve(BALLOT));
-        }
+        // Her ballot stays even if it was refused: refusals are unsigned, and a second could leak.
         return new Ending(verdict, null);
       }
       folder.write(RECEIPT, proof);
@@ -109,59 +108,57 @@ public final class TerminalVote {
 
   private Verdict decide(Credential credential, boolean @Nullable [] answers, DataFolder folder)
       throws IOException, InterruptedException {
+    int member = credential.member();
     if (Files.exists(folder.resolve(BALLOT))) {
       dialogue.say("This computer has already made your ballot. Its answers stand.");
-      return post(credential, Files.readAllBytes(folder.resolve(BALLOT)));
+      byte[] saved = Files.readAllBytes(folder.resolve(BALLOT));
+      return await(client.post(member, saved, client.anyReplica()));
     }
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
-    Visit visit = client.arrive(credential, delay -> explain(delay, refusal));
+    Observer observer = (delay, quote) -> explain(delay, quote, refusal);
+    Visit visit = client.arrive(credential, observer);
     try {
       CompletableFuture<Prepared> prepared =
           visit.prepared().applyToEither(refusal, first -> first);
-      Optional<Verdict> known = firstLook(credential, prepared);
-      if (known.isPresent()) {
-        return known.get();
+      awaitGreeting(visit, prepared, observer);
+      if (!prepared.isDone()) {
+        var _ =
+            visit.seal(
+                answers != null
+                    ? answers
+                    : dialogue.askAnswers(manifest.parameters().layout(), wording, visit::review));
       }
-      var _ =
-          visit.seal(
-              answers != null
-                  ? answers
-                  : dialogue.askAnswers(manifest.parameters().layout(), wording, visit::review));
-      return switch (Futures.await(prepared)) {
-        case Prepared.Refused(Verdict verdict) -> verdict;
-        case Prepared.Ballot(byte[] ballot) -> {
-          folder.write(BALLOT, ballot);
-          yield post(credential, ballot);
-        }
-      };
+      Prepared made = Futures.await(prepared);
+      if (made instanceof Prepared.Refused(Verdict verdict)) {
+        return verdict;
+      }
+      folder.write(BALLOT, ((Prepared.Ballot) made).bytes());
+      return await(client.post(member, made, observer));
     } finally {
       visit.leave();
     }
   }
 
   /** Spares her the questions if she has voted, or has come outside the voting hours. */
-  private Optional<Verdict> firstLook(Credential credential, CompletableFuture<Prepared> prepared)
+  private void awaitGreeting(Visit visit, CompletableFuture<Prepared> prepared, Observer observer)
       throws InterruptedException {
-    long millis = FIRST_LOOK.toMillis();
-    Optional<Verdict> known =
+    Object first =
         Futures.await(
-            client
-                .lookUp(credential.member(), client.anyReplica())
-                .completeOnTimeout(Optional.empty(), millis, TimeUnit.MILLISECONDS));
-    if (known.isEmpty() && Instant.now().isBefore(definition.opens())) {
-      Futures.await(
-          prepared.thenRun(() -> {}).completeOnTimeout(null, millis, TimeUnit.MILLISECONDS));
+            CompletableFuture.anyOf(visit.greeted(), prepared)
+                .completeOnTimeout(true, FIRST_LOOK.toMillis(), TimeUnit.MILLISECONDS));
+    if (first instanceof Instant theirs && theirs.isBefore(definition.opens())) {
+      observer.delayed(Delay.AUTHORITIES_SAY_EARLY, Beat.NOT_MOVING);
     }
-    return known;
   }
 
-  private Verdict post(Credential credential, byte[] ballot) throws InterruptedException {
+  private Verdict await(CompletableFuture<Verdict> post) throws InterruptedException {
     dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
     dialogue.say("If this is interrupted, run the same command again.");
-    return Futures.await(client.post(credential.member(), ballot, client.anyReplica()));
+    return Futures.await(post);
   }
 
-  private void explain(Delay delay, CompletableFuture<Prepared> refusal) {
+  /** One authority's word that it is too early stops her only if her own clock agrees. */
+  private void explain(Delay delay, int quote, CompletableFuture<Prepared> refusal) {
     String why =
         switch (delay) {
           case AUTHORITIES_SAY_EARLY ->
@@ -172,10 +169,16 @@ public final class TerminalVote {
                   + "; come back then";
           case CODE_NOT_RECOGNISED -> "the authorities do not know this code; tell the organiser";
           case AUTHORITIES_SAY_CLOSED -> "Voting time is over. Waiting for the board to prove it.";
-          case AUTHORITIES_BUSY -> "The authorities are busy. Still trying.";
+          case IN_LINE ->
+              quote == Beat.NOT_MOVING
+                  ? "You are in a line."
+                  : "You are in a line. The wait is about %d s.".formatted(quote / 1000 + 1);
+          case BOARD_IS_SLOW -> "The board is slow to answer. Still waiting.";
           case TOO_FEW_AUTHORITIES -> "Too few authorities answer. Still trying.";
         };
-    if (delay == Delay.AUTHORITIES_SAY_EARLY || delay == Delay.CODE_NOT_RECOGNISED) {
+    boolean early =
+        delay == Delay.AUTHORITIES_SAY_EARLY && Instant.now().isBefore(definition.opens());
+    if (early || delay == Delay.CODE_NOT_RECOGNISED) {
       refusal.completeExceptionally(new IllegalStateException(why));
     } else if (told.add(delay)) {
       dialogue.say(why);

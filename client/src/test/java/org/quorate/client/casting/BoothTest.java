@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.casting.FakeCluster.Call;
-import org.quorate.client.casting.Observer.Delay;
+import org.quorate.client.member.Observer.Delay;
 import org.quorate.group.Scalar;
 import org.quorate.net.Response;
 import org.quorate.protocol.CastingRequest;

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.quorate.client.casting.Verdict;
+import org.quorate.client.member.Verdict;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.lab.independent.Recording.Amended;
 import org.quorate.protocol.Credential;

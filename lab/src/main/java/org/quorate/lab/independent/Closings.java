@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.quorate.client.casting.Verdict;
+import org.quorate.client.member.Verdict;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.lab.independent.Electorate.Holder;

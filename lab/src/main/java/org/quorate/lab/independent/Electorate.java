@@ -20,11 +20,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.quorate.client.casting.Observer;
 import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Verdict;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Verdict;
 import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.lab.independent.Recording.Vote;
 import org.quorate.net.HttpNetwork;
@@ -150,7 +150,7 @@ final class Electorate implements AutoCloseable {
   private Verdict inBooth(Holder her) throws Exception {
     boolean[] answers = recording.paper.draw(random());
     long began = System.currentTimeMillis();
-    return note(her, answers, began, NONE, booth().vote(her.code, answers, client.anyReplica()));
+    return note(her, answers, began, NONE, booth().vote(her.code, answers));
   }
 
   /** Makes a ballot now, and returns the step that posts it. */
@@ -160,7 +160,7 @@ final class Electorate implements AutoCloseable {
     return switch (booth().prepare(her.code, answers).get()) {
       case Prepared.Refused(Verdict verdict) ->
           () -> note(her, answers, began, NONE, CompletableFuture.completedFuture(verdict));
-      case Prepared.Ballot(byte[] ballot) -> {
+      case Prepared.Ballot(byte[] ballot, var _) -> {
         if (spoil) {
           ballot[random().nextInt(6, ballot.length)] ^= 1;
         }

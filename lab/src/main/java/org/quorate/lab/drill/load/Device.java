@@ -1,11 +1,21 @@
 package org.quorate.lab.drill.load;
 
 import org.quorate.client.casting.VotingClient;
+import org.quorate.net.Network;
 
 /** What a visitor votes on. */
 interface Device {
+  record Booth(VotingClient client, Network network) implements Device {}
+
   /** The client of the page that she has open now. */
   VotingClient client();
+
+  Network network();
+
+  /** The client of a second device of hers. */
+  default VotingClient another() {
+    return client();
+  }
 
   /** She loads the page again. A booth keeps its connections, so nothing changes there. */
   default void reload() {}

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.Verdict;
+import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.AttemptRecord.Kind;

@@ -8,25 +8,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.Route;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Standing;
 import org.quorate.lab.drill.report.Counters;
 import org.quorate.net.ClientScope;
 import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
 
 /** The devices of a generator's voters at home, and a count of their connections. */
 final class Homes {
   private final HttpNetwork network;
   private final VotingClient shared;
-  private final Route route;
   private final Duration roundTrip;
   private final Set<Home> present = ConcurrentHashMap.newKeySet();
   private final LongSummaryStatistics connections = new LongSummaryStatistics();
 
-  Homes(HttpNetwork network, VotingClient shared, Route route, Duration roundTrip) {
+  Homes(HttpNetwork network, VotingClient shared, Duration roundTrip) {
     this.network = network;
     this.shared = shared;
-    this.route = route;
     this.roundTrip = roundTrip;
   }
 
@@ -49,8 +48,11 @@ final class Homes {
   }
 
   private final class Home implements Device {
+    /** What a page keeps across a reload, besides her ballot. */
+    private final Standing standing = new Standing();
+
     private ClientScope own = network.withOwnConnections();
-    private VotingClient client = shared.atHome(own, route, roundTrip);
+    private VotingClient client = shared.atHome(own, roundTrip, standing);
     private int made;
 
     @Override
@@ -58,12 +60,21 @@ final class Homes {
       return client;
     }
 
-    /** What a page keeps across a reload, besides her ballot, must pass to the new client here. */
+    @Override
+    public synchronized Network network() {
+      return own;
+    }
+
+    @Override
+    public synchronized VotingClient another() {
+      return shared.atHome(own, roundTrip, new Standing());
+    }
+
     @Override
     public synchronized void reload() {
       hangUp();
       own = network.withOwnConnections();
-      client = shared.atHome(own, route, roundTrip);
+      client = shared.atHome(own, roundTrip, standing);
     }
 
     synchronized void leave() {

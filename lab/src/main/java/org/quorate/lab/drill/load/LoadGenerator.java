@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.casting.Route;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.Endpoints;
@@ -129,9 +128,9 @@ public final class LoadGenerator implements AutoCloseable {
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
     Visitors visitors =
         new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
-    List<VotingClient> boothClients = booths.stream().map(client::over).toList();
-    Homes homes =
-        new Homes(network, client, workload.direct() ? Route.DIRECT : Route.RELAY, roundTrip);
+    List<Device.Booth> boothDevices =
+        booths.stream().map(own -> new Device.Booth(client.over(own), own)).toList();
+    Homes homes = new Homes(network, client, roundTrip);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());
@@ -143,7 +142,7 @@ public final class LoadGenerator implements AutoCloseable {
       if (atHome()) {
         homes.visit(device -> visitors.visit(arrival, device));
       } else {
-        var _ = visitors.visit(arrival, () -> boothClients.get(arrival.booth()));
+        var _ = visitors.visit(arrival, boothDevices.get(arrival.booth()));
       }
       ticker.tick();
     }

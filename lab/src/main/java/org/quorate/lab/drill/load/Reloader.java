@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Verdict;
+import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
 
 /**
@@ -20,21 +20,24 @@ final class Reloader {
   private final LoadClock clock;
   private final Runnable reload;
   private final Supplier<CompletableFuture<Prepared>> makeAgain;
+  private final Function<Prepared, CompletableFuture<Verdict>> postNew;
   private final Function<byte[], CompletableFuture<Verdict>> post;
   private final CompletableFuture<Verdict> outcome = new CompletableFuture<>();
   private CompletableFuture<?> step = outcome;
   private int page;
   private byte @Nullable [] saved;
 
-  /** Cancelling a future of {@code makeAgain} or {@code post} must stop its work. */
+  /** Cancelling a future of any of these must stop its work. */
   Reloader(
       LoadClock clock,
       Runnable reload,
       Supplier<CompletableFuture<Prepared>> makeAgain,
+      Function<Prepared, CompletableFuture<Verdict>> postNew,
       Function<byte[], CompletableFuture<Verdict>> post) {
     this.clock = clock;
     this.reload = reload;
     this.makeAgain = makeAgain;
+    this.postNew = postNew;
     this.post = post;
   }
 
@@ -69,7 +72,7 @@ final class Reloader {
       case Prepared.Refused refused -> outcome.complete(refused.verdict());
       case Prepared.Ballot ballot -> {
         saved = ballot.bytes();
-        await(post.apply(ballot.bytes()), outcome::complete);
+        await(postNew.apply(ballot), outcome::complete);
       }
     }
   }

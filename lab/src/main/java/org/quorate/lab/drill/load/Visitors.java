@@ -8,10 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.quorate.client.casting.Observer;
 import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Verdict;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.history.AttemptRecord.Kind;
 import org.quorate.lab.drill.history.AttemptRecord.Outcome;
@@ -73,14 +73,12 @@ final class Visitors {
 
   /** Starts a visit without blocking. The future completes when its attempts are recorded. */
   CompletableFuture<Void> visit(Arrival arrival, Device device) {
-    Visit visit = new Visit(arrival, device.client());
+    Visit visit = new Visit(arrival, device);
     return switch (arrival.behaviour()) {
       case VOTE ->
           firstVisit(
               arrival,
-              Schedule.reloads(workload, arrival.member())
-                  ? visit.voteReloading(device)
-                  : visit.vote());
+              Schedule.reloads(workload, arrival.member()) ? visit.voteReloading() : visit.vote());
       case LOSE_REPLY -> firstVisit(arrival, visit.loseReply());
       case RACE -> firstVisit(arrival, visit.race());
       case AMEND -> firstVisit(arrival, visit.amend());
@@ -124,15 +122,17 @@ final class Visitors {
 
   private final class Visit {
     private final Arrival arrival;
+    private final Device device;
     private final VotingClient client;
     private final int member;
     private final Credential credential;
     private final String answers;
     private final int replica;
 
-    Visit(Arrival arrival, VotingClient client) {
+    Visit(Arrival arrival, Device device) {
       this.arrival = arrival;
-      this.client = client;
+      this.device = device;
+      this.client = device.client();
       member = arrival.member();
       credential = credentials.apply(member);
       answers = Schedule.answers(workload, member);
@@ -143,13 +143,11 @@ final class Visitors {
     }
 
     CompletableFuture<Void> vote() {
-      if (workload.readingS() == 0) {
-        return begin(Kind.FIRST, answers).endWith(client.vote(credential, bits(answers), replica));
-      }
-      return begin(Kind.FIRST, answers).endWith(readAndCast().thenCompose(b -> post(b, replica)));
+      return begin(Kind.FIRST, answers)
+          .endWith(readAndCast().thenCompose(made -> post(client, made)));
     }
 
-    CompletableFuture<Void> voteReloading(Device device) {
+    CompletableFuture<Void> voteReloading() {
       Reloader reloader =
           new Reloader(
               clock,
@@ -157,32 +155,36 @@ final class Visitors {
                 reloads.increment();
                 device.reload();
               },
-              () -> device.client().arrive(credential, Observer.NONE).seal(bits(answers)),
+              () -> device.client().prepare(credential, bits(answers)),
+              made -> post(device.client(), made),
               ballot -> device.client().post(member, ballot, replica));
       return begin(Kind.FIRST, answers)
           .endWith(readAndCast(made -> reloader.cast(arrival.castMicros(), made)));
     }
 
     CompletableFuture<Void> loseReply() {
-      Function<byte[], CompletableFuture<Verdict>> post =
-          ballot -> client.postLosingFirstReply(member, ballot, replica);
+      VotingClient deaf = client.over(new LostReply(device.network()));
       return begin(Kind.FIRST, answers)
-          .endWith(readAndCast().thenCompose(ballot -> unlessRefused(ballot, post)));
+          .endWith(readAndCast().thenCompose(made -> post(deaf, made)));
     }
 
-    /** Makes two ballots, one after the other, and then posts both at once. */
+    /**
+     * Makes a ballot on each of two devices, and then posts both at once, to different replicas.
+     */
     CompletableFuture<Void> race() {
       String other = Schedule.secondAnswers(workload, member);
+      VotingClient rival = device.another();
       Pending first = begin(Kind.RACE, answers);
       Pending second = begin(Kind.RACE, other);
       CompletableFuture<List<Prepared>> both =
           prepare(answers)
-              .thenCompose(a -> prepare(other).thenApply(b -> List.of(a, b)))
+              .thenCompose(
+                  a -> rival.prepare(credential, bits(other)).thenApply(b -> List.of(a, b)))
               .thenCombine(clock.at(arrival.castMicros()), (ballots, _) -> ballots);
       int otherReplica = replica % workload.replicas() + 1;
       return CompletableFuture.allOf(
-          first.endWith(both.thenCompose(ballots -> post(ballots.get(0), replica))),
-          second.endWith(both.thenCompose(ballots -> post(ballots.get(1), otherReplica))));
+          first.endWith(both.thenCompose(ballots -> post(client, ballots.get(0), replica))),
+          second.endWith(both.thenCompose(ballots -> post(rival, ballots.get(1), otherReplica))));
     }
 
     /** The registrar posts as she does. A new code votes once it is logged, or at once if added. */
@@ -205,7 +207,7 @@ final class Visitors {
                 return vote;
               });
       return CompletableFuture.allOf(
-          begin(Kind.FIRST, answers).endWith(ballot.thenCompose(b -> post(b, replica))),
+          begin(Kind.FIRST, answers).endWith(ballot.thenCompose(made -> post(client, made))),
           amendment.revoke() == Amendment.NONE ? voteWith(amendment.activate()) : spare,
           spare);
     }
@@ -217,12 +219,20 @@ final class Visitors {
       return recorder
           .begin(
               new Arrival(now, now, Behaviour.VOTE, spare, arrival.booth()), Kind.NEW_CODE, other)
-          .endWith(client.vote(credentials.apply(spare), bits(other), replica));
+          .endWith(device.another().vote(credentials.apply(spare), bits(other)));
     }
 
+    /** Half of them leave as they arrive, and half once they have committed. */
     CompletableFuture<Void> abandon() {
       Pending attempt = begin(Kind.ABANDON, answers);
-      return client.abandon(credential).thenRun(() -> attempt.end(Outcome.ABANDONED, null));
+      var visit = client.arrive(credential, Observer.NONE);
+      CompletableFuture<?> far = member % 2 == 0 ? visit.review(bits(answers)) : visit.greeted();
+      return CompletableFuture.anyOf(far, visit.prepared())
+          .thenRun(
+              () -> {
+                visit.leave();
+                attempt.end(Outcome.ABANDONED, null);
+              });
     }
 
     CompletableFuture<Void> repeat() {
@@ -232,7 +242,7 @@ final class Visitors {
               firstVisits
                   .getOrDefault(member, CompletableFuture.completedFuture(true))
                   .thenCompose(_ -> repeatBallot(other))
-                  .thenCompose(ballot -> post(ballot, replica)));
+                  .thenCompose(made -> post(client, made, replica)));
     }
 
     private CompletableFuture<Prepared> repeatBallot(String other) {
@@ -265,12 +275,13 @@ final class Visitors {
 
     private <T> CompletableFuture<T> readAndCast(
         Function<CompletableFuture<Prepared>, CompletableFuture<T>> atCast) {
-      var visit = client.arrive(credential, Observer.NONE);
       long reading = arrival.castMicros() - arrival.atMicros();
-      if (reading > 0) {
-        long review = arrival.castMicros() - Math.min(REVIEW_MICROS, reading / 4);
-        var _ = clock.at(review).thenRun(() -> visit.review(bits(answers)));
+      if (reading == 0) {
+        return atCast.apply(prepare(answers));
       }
+      var visit = client.arrive(credential, Observer.NONE);
+      long review = arrival.castMicros() - Math.min(REVIEW_MICROS, reading / 4);
+      var _ = clock.at(review).thenRun(() -> visit.review(bits(answers)));
       return clock
           .at(arrival.castMicros())
           .thenCompose(_ -> atCast.apply(visit.seal(bits(answers))));
@@ -284,8 +295,12 @@ final class Visitors {
       return client.prepare(credential, bits(chosen));
     }
 
-    private CompletableFuture<Verdict> post(Prepared prepared, int to) {
-      return unlessRefused(prepared, ballot -> client.post(member, ballot, to));
+    private CompletableFuture<Verdict> post(VotingClient from, Prepared made) {
+      return workload.direct() ? post(from, made, replica) : from.post(member, made);
+    }
+
+    private CompletableFuture<Verdict> post(VotingClient from, Prepared made, int to) {
+      return unlessRefused(made, ballot -> from.post(member, ballot, to));
     }
   }
 }

@@ -54,10 +54,7 @@ final class AuthorityLies {
         Lie.FALSE_SILENCE,
         new FalseSilence(
             new ForgedNotes(
-                manifest,
-                number,
-                secrets,
-                mask -> new MaskNote(MaskNote.NO_PASS, others, mask.encode()))));
+                manifest, number, secrets, mask -> new MaskNote(others, mask.encode()))));
   }
 
   private static int numberOf(Manifest manifest, AuthoritySecrets secrets) {
@@ -131,7 +128,7 @@ final class AuthorityLies {
     @Override
     public CompletableFuture<Response> incoming(Request request, Handler honest) {
       String step = ForgedNotes.step(request);
-      if (step.equals("ballots") || request.path().startsWith("/members/")) {
+      if (step.equals("ballots")) {
         int status = REFUSALS.get(ThreadLocalRandom.current().nextInt(REFUSALS.size()));
         return Response.text(status, "the board refuses this ballot").now();
       }
@@ -169,11 +166,11 @@ final class AuthorityLies {
   /** Answers other authorities, with notes that call all of them silent, and never a voter. */
   private record FalseSilence(ForgedNotes notes) implements Meddler {
     private static final Set<String> VOTERS =
-        Set.of("ready", "open", "mask", "commit", "respond", "ballots");
+        Set.of("open", "mask", "commit", "respond", "ballots");
 
     @Override
     public CompletableFuture<Response> incoming(Request request, Handler honest) {
-      return VOTERS.contains(ForgedNotes.step(request)) || request.path().startsWith("/members/")
+      return VOTERS.contains(ForgedNotes.step(request)) || request.path().startsWith("/hello/")
           ? Meddler.silence()
           : notes.incoming(request, honest);
     }

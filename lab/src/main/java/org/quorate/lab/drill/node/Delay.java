@@ -5,15 +5,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
+import org.quorate.net.Hold;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 
-/** Makes all that a node sends late, requests and replies alike. */
+/** Makes all that a node sends late, requests, beats and replies alike. */
 record Delay(Network timers, Supplier<Duration> late) implements Meddler {
   @Override
   public CompletableFuture<Response> incoming(Request request, Handler honest) {
-    return honest.handle(request).thenCompose(reply -> pause(late.get()).thenApply(_ -> reply));
+    Hold slow = new Hold(beat -> timers.after(late.get(), () -> request.hold().beat(beat)));
+    request.hold().onLeave(slow::leave);
+    return honest
+        .handle(request.withHold(slow))
+        .thenCompose(reply -> pause(late.get()).thenApply(_ -> reply));
   }
 
   @Override

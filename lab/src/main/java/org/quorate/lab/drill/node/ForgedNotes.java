@@ -49,16 +49,17 @@ final class ForgedNotes implements Meddler {
   public CompletableFuture<Response> incoming(Request request, Handler honest) {
     CompletableFuture<Response> reply = honest.handle(request);
     return switch (step(request)) {
-      case "relay" -> reply.thenApply(real -> real.status() == 200 ? frame(request) : real);
+      case "relay" -> reply.thenApply(real -> real.status() == 200 ? frame(request, real) : real);
       case "open", "mask" ->
           reply.thenApply(real -> real.status() == 200 ? delivery(request, real) : real);
       default -> reply;
     };
   }
 
-  private Response frame(Request request) {
-    return Response.ok(
-        RelayFrame.encodeReply(notes(RelayFrame.decode(parameters, request.body()).jobs())));
+  private Response frame(Request request, Response real) {
+    RelayFrame frame = RelayFrame.decode(parameters, request.body());
+    List<Integer> silent = frame.decodeReply(parameters, real.body()).silent();
+    return Response.ok(new RelayFrame.Reply(silent, notes(frame.jobs())).encode());
   }
 
   private Response delivery(Request http, Response real) {

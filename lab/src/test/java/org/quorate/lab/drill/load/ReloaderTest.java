@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Verdict;
+import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
 
 /** Her Cast lies so far in the past that the reloads that are due all happen at once. */

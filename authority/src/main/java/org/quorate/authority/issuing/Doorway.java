@@ -1,0 +1,104 @@
+package org.quorate.authority.issuing;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.quorate.authority.identity.Authority;
+import org.quorate.authority.line.Gate;
+import org.quorate.authority.line.Rounds;
+import org.quorate.net.Metrics;
+import org.quorate.net.Response;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.Ticket;
+
+/** Takes members to the {@link Gate} and through it, by their tickets and the hours. */
+final class Doorway {
+  private final Authority self;
+  private final VotingHours hours;
+  private final WorkLoop work;
+  private final LongSupplier uptime;
+  private final Counter admitted;
+
+  Doorway(Authority self, VotingHours hours, WorkLoop work, LongSupplier uptime, Metrics metrics) {
+    this.self = self;
+    this.hours = hours;
+    this.work = work;
+    this.uptime = uptime;
+    admitted = metrics.counter("quorate.line.admitted", "Members let in to open a session");
+  }
+
+  /** Tells the gate what time it is. */
+  void keepHours(Gate<Entrant> gate) {
+    switch (hours.phase()) {
+      case EARLY -> gate.admitBefore(Long.MIN_VALUE, Beat.Cause.EARLY);
+      case OPEN -> gate.admitBefore(Long.MAX_VALUE, Beat.Cause.LATE);
+      case GRACE -> gate.admitBefore(hours.closes().toEpochMilli(), Beat.Cause.LATE);
+      case CLOSED -> gate.admitBefore(Long.MIN_VALUE, Beat.Cause.LATE);
+    }
+  }
+
+  /** Gives her a place. With no ticket, or a bad one, she has just arrived. */
+  void enter(Entrant entrant) {
+    int member = entrant.request().request().member();
+    long now = uptime.getAsLong();
+    long time = hours.now().toEpochMilli();
+    Ticket ticket = entrant.open().ticket();
+    boolean counts =
+        ticket != null
+            && ticket.time() < time
+            && work.askGate(
+                gate -> {
+                  keepHours(gate);
+                  return gate.needsTickets(now);
+                })
+            && ticket.isFor(self.manifest(), member);
+    Gate.Spot<Entrant> spot =
+        new Gate.Spot<>(
+            member,
+            entrant.open().stamp(),
+            ticket != null && counts ? ticket.time() : time,
+            now,
+            entrant);
+    entrant
+        .waiting()
+        .tell(() -> work.askGate(gate -> gate.beat(spot.ticket(), uptime.getAsLong())));
+    work.askGate(gate -> gate.enter(spot, now)).forEach(Doorway::displace);
+    entrant.waiting().hold.onLeave(() -> work.tellGate(gate -> gate.leave(spot)));
+  }
+
+  /** Lets in this round's members. Each must reach the relay, or be turned back. */
+  List<Entrant> admit() {
+    List<Entrant> entrants =
+        work.askGate(
+            gate -> {
+              keepHours(gate);
+              return gate.admit(Rounds.OPENS, uptime.getAsLong());
+            });
+    admitted.increment(entrants.size());
+    for (Entrant entrant : entrants) {
+      long since = uptime.getAsLong();
+      entrant.waiting().tell(() -> Gate.beatForMasks(uptime.getAsLong() - since));
+    }
+    return entrants;
+  }
+
+  void turnBack(Entrant admittedOne, Response why) {
+    work.tellGate(Gate::masked);
+    admittedOne.waiting().answer(why);
+  }
+
+  /** Gives everyone in the line this answer. */
+  void answerAll(Response answer) {
+    work.askGate(Gate::drain).forEach(entrant -> entrant.waiting().answer(answer));
+  }
+
+  private static void displace(Gate.Displaced<Entrant> out) {
+    Beat comeBack = out.comeBack();
+    out.open()
+        .waiting()
+        .answer(
+            comeBack == null
+                ? CastingSteps.STALE_OPEN
+                : Response.bytes(Beat.COME_BACK, comeBack.encode()).thenClose());
+  }
+}

@@ -1,0 +1,72 @@
+package org.quorate.authority.issuing;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.identity.Authority;
+import org.quorate.client.reading.Proven;
+import org.quorate.net.Response;
+import org.quorate.net.Sockets;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.Greeting;
+import org.quorate.protocol.Ticket;
+
+/** Answers a member's hello: with her ticket, or with proof that she needs none. */
+record Greeter(
+    Authority self, VotingHours hours, AuthorityLinks peers, LineReport line, BoardRelay board) {
+  static final String PATH = "/hello/";
+
+  private static final Pattern ASKED = Pattern.compile(PATH + "([0-9]{1,9})(/look-up)?");
+
+  /** The look-up is the first work to be dropped, since her post would find her ballot too. */
+  CompletableFuture<Response> greet(String path) {
+    Matcher asked = ASKED.matcher(path);
+    int member = asked.matches() ? Integer.parseInt(asked.group(1)) : -1;
+    if (member < 0 || member >= self.parameters().members()) {
+      throw new IllegalArgumentException("the path must hold the index of a member of the roll");
+    }
+    boolean reading = asked.group(2) != null;
+    Response closed = hours.closed();
+    Response otherwise = closed != null ? closed : greeting(member, reading);
+    if (closed == null && (!reading || line.hasLine())) {
+      return otherwise.now();
+    }
+    return board
+        .finder()
+        .apply(member)
+        .handle((reply, _) -> proven(member, reply).orElse(otherwise));
+  }
+
+  private Response greeting(int member, boolean reading) {
+    long now = hours.now().toEpochMilli();
+    Ticket ticket = Ticket.issue(self.manifest(), self.number(), self.secrets(), member, now);
+    Response reply =
+        Response.ok(new Greeting(ticket, peers.silent(), hours.extension()).encode())
+            .withHeader("cache-control", "no-store");
+    return reading && Sockets.areShort() ? reply.thenClose() : reply;
+  }
+
+  /** It checks the proof, or one lying replica could spoil her hello. */
+  private Optional<Response> proven(int member, @Nullable Response reply) {
+    if (reply == null || (reply.status() != 200 && reply.status() != 403)) {
+      return Optional.empty();
+    }
+    try {
+      Proven proven = Proven.decode(reply.body());
+      byte[] entry = proven.entry();
+      boolean voted = reply.status() == 200;
+      if (voted
+          ? Entry.kind(entry) != Entry.Kind.BALLOT || Entry.member(entry) != member
+          : Amendment.claimed(entry).revoke() != member) {
+        return Optional.empty();
+      }
+      var _ = proven.verify(self.manifest().policy());
+      return Optional.of(Response.bytes(voted ? 409 : 403, reply.body()).thenClose());
+    } catch (IllegalArgumentException unproven) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package org.quorate.authority.issuing;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.net.Hold;
+import org.quorate.protocol.CastingRequest;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.RelayFrame;
+
+/** Work for a server's arithmetic threads. */
+sealed interface Job {
+  /** A member's request, not yet authenticated. */
+  record Signed(CastingRequest request, long connection, Waiting waiting) implements Job {}
+
+  /** Masks to issue for a sealer, which may be this one. */
+  record Masks(List<MaskJob> jobs, Hold hold, CompletableFuture<RelayFrame.Reply> reply)
+      implements Job {}
+
+  /** Something else that is too slow for an event loop. */
+  record Chore(Runnable task) implements Job {}
+}

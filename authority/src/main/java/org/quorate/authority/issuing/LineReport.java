@@ -1,0 +1,117 @@
+package org.quorate.authority.issuing;
+
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.quorate.authority.line.Gate;
+import org.quorate.client.reading.LineStatus;
+import org.quorate.net.Metrics;
+import org.quorate.net.Sockets;
+import org.quorate.protocol.Beat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Shows a server's line to its operator. */
+final class LineReport {
+  private static final Logger LOG = LoggerFactory.getLogger(LineReport.class);
+  private static final long LOG_EVERY = 10_000;
+
+  private final WorkLoop work;
+  private final AuthorityLinks peers;
+  private final LongSupplier uptime;
+  private volatile LineStatus latest = new LineStatus(0, 0, 0, 0, "", false, List.of());
+  private long loggedAt = -LOG_EVERY;
+  private boolean logged;
+
+  LineReport(WorkLoop work, AuthorityLinks peers, LongSupplier uptime, Metrics metrics) {
+    this.work = work;
+    this.peers = peers;
+    this.uptime = uptime;
+    metrics.gauge("quorate.line.waiting", "Members held in the line", () -> latest.waiting());
+    metrics.gauge("quorate.line.away", "Members told to come back", () -> latest.away());
+    metrics.gauge(
+        "quorate.line.longest.wait.seconds",
+        "How long the longest held has been here",
+        () -> latest.longestWaitMs() / 1e3);
+    metrics.gauge(
+        "quorate.line.quoted.wait.seconds",
+        "What a member who joins now is quoted",
+        () -> latest.quotedWaitMs() < 0 ? Double.NaN : latest.quotedWaitMs() / 1e3);
+    for (String what : List.of("cpu", "authorities", "board", "hours", "sockets")) {
+      Gauge.builder("quorate.line.short", () -> isShortOf(what) ? 1 : 0)
+          .description("Whether members are waiting for this")
+          .tag("of", what)
+          .strongReference(true)
+          .register(metrics.registry());
+    }
+  }
+
+  LineStatus status() {
+    return latest;
+  }
+
+  boolean hasLine() {
+    return !latest.shortOf().isEmpty();
+  }
+
+  /** The line in words, or nothing if there is none. */
+  String describe() {
+    LineStatus line = latest;
+    if (line.shortOf().isEmpty()) {
+      return "";
+    }
+    return "%d members are waiting, the longest here for %d s. %s %s%s"
+        .formatted(
+            line.waiting() + line.away(),
+            line.longestWaitMs() / 1000,
+            line.quotedWaitMs() < 0
+                ? "The line is not moving."
+                : "A newcomer waits about " + line.quotedWaitMs() / 1000 + " s.",
+            switch (line.shortOf()) {
+              case "cpu" -> "The authorities are short of CPU.";
+              case "authorities" -> "Too few authorities give masks.";
+              case "board" -> "The board is slow to give receipts.";
+              default -> "They have come outside the voting hours.";
+            },
+            line.shortOfSockets() ? " This server is short of sockets." : "");
+  }
+
+  /** Call it from one timer. */
+  void refresh() {
+    long now = uptime.getAsLong();
+    latest = work.askGate(gate -> read(gate, now));
+    if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
+      loggedAt = now;
+      logged = hasLine();
+      if (logged) {
+        LOG.warn(describe());
+      } else {
+        LOG.info("No members are waiting now.");
+      }
+    }
+  }
+
+  private boolean isShortOf(String what) {
+    return what.equals("sockets") ? latest.shortOfSockets() : latest.shortOf().equals(what);
+  }
+
+  private LineStatus read(Gate<Entrant> gate, long now) {
+    Beat back = gate.beatAtBack(now);
+    boolean line = gate.hasLine(now);
+    String shortOf =
+        switch (back.cause()) {
+          case WORK, CROWD -> "cpu";
+          case AUTHORITIES -> "authorities";
+          case BOARD -> "board";
+          case EARLY, LATE -> "hours";
+        };
+    return new LineStatus(
+        gate.waiting(),
+        gate.away(now),
+        gate.longestWait(now),
+        line ? back.quote() : 0,
+        line ? shortOf : "",
+        Sockets.areShort() || gate.away(now) > 0,
+        peers.silent());
+  }
+}

@@ -1,0 +1,147 @@
+package org.quorate.authority.issuing;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.quorate.authority.line.Gate;
+import org.quorate.authority.line.Rounds;
+import org.quorate.authority.line.Rounds.Lane;
+
+/** Runs a server's {@link Rounds} on its arithmetic threads, and guards its {@link Gate}. */
+final class WorkLoop implements AutoCloseable {
+  private final Rounds<Job> rounds;
+  private final Gate<Entrant> gate;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition due = lock.newCondition();
+
+  /** When an idle thread will next look by itself. Only one keeps that watch. */
+  private long watchedUntil = Long.MAX_VALUE;
+
+  private boolean closed;
+
+  WorkLoop(int authorities, Gate<Entrant> gate) {
+    this.rounds = new Rounds<>(authorities);
+    this.gate = gate;
+  }
+
+  void start(int threads, Consumer<List<Job>> round) {
+    for (int i = 0; i < threads; i++) {
+      Thread.ofPlatform().daemon().name("cast-" + i).start(() -> run(round));
+    }
+  }
+
+  /** False if the lane is full. */
+  boolean add(Lane lane, Job job) {
+    return queue(() -> rounds.add(lane, job));
+  }
+
+  /** False if that authority has far too many masks waiting. */
+  boolean addFrame(int authority, Job.Masks frame) {
+    return queue(() -> rounds.addFrame(authority, frame, frame.jobs().size()));
+  }
+
+  <T> T askGate(Function<Gate<Entrant>, T> question) {
+    lock.lock();
+    try {
+      return question.apply(gate);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Makes a change that may let members in. */
+  void tellGate(Consumer<Gate<Entrant>> change) {
+    lock.lock();
+    try {
+      change.accept(gate);
+      wakeIfDue();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      due.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean queue(BooleanSupplier add) {
+    lock.lock();
+    try {
+      boolean added = !closed && add.getAsBoolean();
+      wakeIfDue();
+      return added;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void wakeIfDue() {
+    long at = dueAt();
+    if (at < watchedUntil) {
+      watchedUntil = at;
+      due.signal();
+    }
+  }
+
+  private static long millis() {
+    return Math.floorDiv(System.nanoTime(), 1_000_000);
+  }
+
+  private long dueAt() {
+    return rounds.dueAt(gate.admissible(Rounds.OPENS));
+  }
+
+  private void run(Consumer<List<Job>> round) {
+    try {
+      while (true) {
+        List<Job> jobs;
+        lock.lock();
+        try {
+          if (!awaitRound()) {
+            return;
+          }
+          jobs = rounds.take(millis());
+          // Members at the gate are this thread's to let in.
+          watchedUntil = rounds.dueAt(0);
+          if (watchedUntil != Long.MAX_VALUE) {
+            due.signal();
+          }
+        } finally {
+          lock.unlock();
+        }
+        round.accept(jobs);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** False once it is closed. */
+  private boolean awaitRound() throws InterruptedException {
+    while (!closed) {
+      long at = dueAt();
+      long now = millis();
+      if (at <= now) {
+        return true;
+      }
+      watchedUntil = at;
+      if (at == Long.MAX_VALUE) {
+        due.await();
+      } else {
+        var _ = due.await(at - now, TimeUnit.MILLISECONDS);
+      }
+    }
+    return false;
+  }
+}

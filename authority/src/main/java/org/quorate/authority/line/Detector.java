@@ -1,0 +1,245 @@
+package org.quorate.authority.line;
+
+import static org.quorate.protocol.CastingLimits.AGREEMENT;
+import static org.quorate.protocol.CastingLimits.LATE;
+import static org.quorate.protocol.CastingLimits.PEER_PROBE_EVERY;
+import static org.quorate.protocol.CastingLimits.SILENT;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one judge of silence. It does not measure by the clock, but by how far the authorities that a
+ * ballot needs have got: a server is as far behind as its oldest unanswered frame is older than
+ * frames that they have all answered. So when everything is slow, or this server is, nobody is
+ * behind.
+ *
+ * @param <S> a server's address
+ */
+public final class Detector<S> {
+  /** An authority that was silent is reported until it has kept up for this long. */
+  private static final int RECOVERY = 2_000;
+
+  /** How often to try a server outside its cell that has refused a frame. */
+  private static final int RETRY_EVERY = 500;
+
+  /** How long an authority is reported after a bad mask. */
+  private static final int BAD_MASK_REMEMBERED = 60_000;
+
+  private static final long FAR = Long.MAX_VALUE / 4;
+
+  /** One server of one authority. */
+  public static final class PeerLink<S> {
+    public final int authority;
+    public final S server;
+
+    /** When each unanswered frame was sent, oldest first. */
+    private final List<Long> unanswered = new ArrayList<>();
+
+    private long sentAt = -FAR;
+    private boolean failed;
+
+    PeerLink(int authority, S server) {
+      this.authority = authority;
+      this.server = server;
+    }
+  }
+
+  private final class Party {
+    List<PeerLink<S>> links = List.of();
+
+    /** This sealer's own servers there. It looks further only when these are late. */
+    List<PeerLink<S>> cell = List.of();
+
+    /** When the newest frame that it has answered was sent. */
+    long answered = -FAR;
+
+    /** The authorities that it named in that answer. */
+    List<Integer> names = List.of();
+
+    long behind;
+    long silentSince = FAR;
+    long reportedUntil = -FAR;
+    long badUntil = -FAR;
+  }
+
+  private final int self;
+  private final int threshold;
+  private final int needed;
+  private final RandomGenerator random;
+  private final List<Party> parties = new ArrayList<>();
+  private double cellFrom;
+  private double cellTo = 1;
+
+  /** The authorities that a ballot needs have all answered a frame sent at this time or later. */
+  private long settled = -FAR;
+
+  private volatile List<Integer> reported = List.of();
+
+  /** {@code needed} is how many authorities' masks a ballot takes. */
+  public Detector(int self, int authorities, int threshold, int needed, RandomGenerator random) {
+    this.self = self;
+    this.threshold = threshold;
+    this.needed = needed;
+    this.random = random;
+    for (int j = 1; j <= authorities; j++) {
+      parties.add(new Party());
+    }
+  }
+
+  /**
+   * Says that this server is one of so many of its authority. It takes the same fraction of each
+   * other authority's servers, so all get an even load, and links do not grow with the machines.
+   */
+  public void standAt(int index, int count) {
+    cellFrom = (double) index / count;
+    cellTo = (index + 1.0) / count;
+    parties.forEach(this::findCell);
+  }
+
+  /** An authority's servers now. For this server's own authority, itself alone. */
+  public void setServers(int authority, List<S> servers) {
+    Party party = party(authority);
+    List<PeerLink<S>> known = party.links;
+    party.links =
+        servers.stream()
+            .map(
+                server ->
+                    known.stream()
+                        .filter(link -> link.server.equals(server))
+                        .findFirst()
+                        .orElseGet(() -> new PeerLink<>(authority, server)))
+            .toList();
+    findCell(party);
+  }
+
+  /** The authorities that this server's notes name, in order. Thread-safe. */
+  public List<Integer> reported() {
+    return reported;
+  }
+
+  /** That authority's mask failed a trial. */
+  public void gaveBadMask(int authority, long now) {
+    party(authority).badUntil = now + BAD_MASK_REMEMBERED;
+  }
+
+  /** Where a frame for this authority should go, or null if all its servers are silent. */
+  @Nullable PeerLink<S> choose(int authority) {
+    Party party = party(authority);
+    int count = party.links.size();
+    PeerLink<S> own =
+        party.links.get(Math.min(count - 1, (int) (random.nextDouble(cellFrom, cellTo) * count)));
+    PeerLink<S> best = own;
+    for (int i = 0, from = random.nextInt(count); i < count && isLate(best); i++) {
+      PeerLink<S> other = party.links.get((from + i) % count);
+      best = !isLate(other) || (behind(best) > SILENT && behind(other) <= SILENT) ? other : best;
+    }
+    return behind(best) > SILENT ? null : best;
+  }
+
+  /** The servers that are due an empty frame, so that their lateness is always known. */
+  List<PeerLink<S>> toProbe(long now) {
+    List<PeerLink<S>> due = new ArrayList<>();
+    for (Party party : parties) {
+      boolean looksFurther = party.cell.stream().anyMatch(this::isLate);
+      for (PeerLink<S> link : party.links) {
+        long idle = now - link.sentAt;
+        boolean watched = looksFurther || party.cell.contains(link);
+        boolean owes =
+            !link.unanswered.isEmpty()
+                && (link.failed || now - link.unanswered.getFirst() > SILENT);
+        long every = party.cell.contains(link) || !link.failed ? PEER_PROBE_EVERY : RETRY_EVERY;
+        if ((watched || link.failed) && !owes && idle >= every) {
+          due.add(link);
+        }
+      }
+    }
+    return due;
+  }
+
+  void sent(PeerLink<S> link, long now) {
+    link.unanswered.add(now);
+    link.sentAt = now;
+  }
+
+  void answered(PeerLink<S> link, long sentAt, List<Integer> names) {
+    link.unanswered.remove(Long.valueOf(sentAt));
+    link.failed = false;
+    Party party = party(link.authority);
+    if (sentAt >= party.answered) {
+      party.answered = sentAt;
+      party.names = names;
+    }
+  }
+
+  void failed(PeerLink<S> link, long sentAt) {
+    link.unanswered.remove(Long.valueOf(sentAt));
+    link.failed = link.authority != self;
+  }
+
+  /** Brings its verdicts up to date. */
+  void judge(long now) {
+    long[] answered = parties.stream().mapToLong(party -> party.answered).toArray();
+    Arrays.sort(answered);
+    // Its own answers count only as far as they go: a busy sealer must not blame the others.
+    settled = Math.min(party(self).answered, answered[answered.length - needed]);
+    List<Integer> names = new ArrayList<>();
+    for (int j = 1; j <= parties.size(); j++) {
+      Party party = party(j);
+      party.behind = j == self ? 0 : party.links.stream().mapToLong(this::behind).min().orElse(FAR);
+      party.silentSince = party.behind > SILENT ? Math.min(party.silentSince, now) : FAR;
+      if (party.behind > (now < party.reportedUntil ? SILENT / 2 : SILENT)) {
+        party.reportedUntil = now + RECOVERY;
+      }
+      if (now < party.reportedUntil || now < party.badUntil) {
+        names.add(j);
+      }
+    }
+    reported = List.copyOf(names);
+  }
+
+  boolean isLate(PeerLink<S> link) {
+    return behind(link) > LATE;
+  }
+
+  /** Whether all its servers are late. */
+  boolean isLate(int authority) {
+    return party(authority).behind > LATE;
+  }
+
+  boolean givesBadMasks(int authority, long now) {
+    return now < party(authority).badUntil;
+  }
+
+  /** Whether new notes from t authorities would name it. */
+  boolean isAgreedSilent(int authority) {
+    return parties.stream()
+            .filter(party -> party.behind <= SILENT && party.names.contains(authority))
+            .count()
+        >= threshold;
+  }
+
+  /** Whether it has been silent here for so long that the others will not come to agree. */
+  boolean isGivenUp(int authority, long now) {
+    return now - party(authority).silentSince >= AGREEMENT;
+  }
+
+  private long behind(PeerLink<S> link) {
+    return link.failed
+        ? FAR
+        : link.unanswered.isEmpty() ? 0 : Math.max(0, settled - link.unanswered.getFirst());
+  }
+
+  private void findCell(Party party) {
+    int count = party.links.size();
+    int to = Math.min(count, (int) Math.ceil(cellTo * count - 1e-9));
+    party.cell = party.links.subList(Math.min(to, (int) (cellFrom * count + 1e-9)), to);
+  }
+
+  private Party party(int authority) {
+    return parties.get(authority - 1);
+  }
+}

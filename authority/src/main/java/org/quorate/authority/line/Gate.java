@@ -1,0 +1,242 @@
+package org.quorate.authority.line;
+
+import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.CastingLimits.PROBE_STALLED;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.Beat.Cause;
+
+/**
+ * The one place where members wait: the line for opening a session. It lets in the oldest ticket
+ * first, while few enough sessions await their masks and few enough ballots await receipts. So
+ * whatever is short, the line grows here, and nothing behind it is overloaded.
+ *
+ * @param <T> what the server needs to open her session
+ */
+public final class Gate<T> {
+  /** Sessions that may await their masks, for each core: half a second of a busy core's work. */
+  private static final int OPENING_PER_CORE = 96;
+
+  /** Ballots that may await their receipts, for each core. */
+  private static final int POSTING_PER_CORE = 128;
+
+  /** Members who have waited this long are a line. A shorter wait is only a batch gathering. */
+  private static final int LINE_AFTER = 250;
+
+  /** The line is counted off this often, for quotes. */
+  private static final int COUNT_EVERY = 500;
+
+  /** The shortest time that anyone is sent away for, since her return costs a handshake. */
+  private static final int SHORTEST_ABSENCE = 5_000;
+
+  /** A member's place in the line. */
+  public record Spot<T>(int member, long stamp, long ticket, long since, T open) {}
+
+  /** Who lost her place to a newcomer, and why. It may be the newcomer herself. */
+  public record Displaced<T>(T open, @Nullable Beat comeBack) {}
+
+  private final int places;
+  private final int maxOpening;
+  private final int maxPosting;
+  private final RandomGenerator random;
+  private final TreeSet<Spot<T>> line =
+      new TreeSet<>(Comparator.<Spot<T>>comparingLong(Spot::ticket).thenComparingInt(Spot::member));
+
+  /** The longest held first. */
+  private final LinkedHashMap<Integer, Spot<T>> byMember = new LinkedHashMap<>();
+
+  /** When each of those who were sent away is due back. */
+  private final PriorityQueue<Long> away = new PriorityQueue<>();
+
+  private final Pace admissions = new Pace();
+  private final Pace receipts = new Pace();
+  private long[] tickets = {};
+  private long countedAt = Long.MIN_VALUE / 2;
+  private long admitsBefore = Long.MAX_VALUE;
+  private Cause outOfHours = Cause.LATE;
+  private int opening;
+  private int posting;
+
+  /** {@code places} is how many members its sockets can hold. */
+  public Gate(int cores, int places, RandomGenerator random) {
+    this.places = places;
+    this.maxOpening = OPENING_PER_CORE * cores;
+    this.maxPosting = POSTING_PER_CORE * cores;
+    this.random = random;
+  }
+
+  /**
+   * Only tickets from before this time are let in. The others are held, and told why. While voting
+   * is open, the time is {@link Long#MAX_VALUE}.
+   */
+  public void admitBefore(long time, Cause otherwise) {
+    admitsBefore = time;
+    outOfHours = otherwise;
+  }
+
+  /** Whether a ticket could change anything just now. If not, it need not be checked. */
+  public boolean needsTickets(long now) {
+    return hasLine(now) || admitsBefore != Long.MAX_VALUE;
+  }
+
+  /** A credential has one place, which goes to its latest open. */
+  public List<Displaced<T>> enter(Spot<T> spot, long now) {
+    Spot<T> earlier = byMember.get(spot.member);
+    if (earlier != null && earlier.stamp >= spot.stamp) {
+      return List.of(new Displaced<>(spot.open, null));
+    }
+    if (earlier != null) {
+      leave(earlier);
+    }
+    line.add(spot);
+    byMember.put(spot.member, spot);
+    if (line.size() <= places) {
+      return earlier == null ? List.of() : List.of(new Displaced<>(earlier.open, null));
+    }
+    Spot<T> last = line.last();
+    leave(last);
+    return List.of(new Displaced<>(last.open, sendAway(last, now)));
+  }
+
+  /** Harmless if she has been let in or displaced. */
+  @SuppressWarnings("ReferenceEquality") // A later open of hers is another spot.
+  public void leave(Spot<T> spot) {
+    if (byMember.get(spot.member) == spot) {
+      byMember.remove(spot.member);
+      line.remove(spot);
+    }
+  }
+
+  /** How many it would let in now, counting no further than {@code most}. */
+  public int admissible(int most) {
+    int room = posting < maxPosting ? Math.min(most, maxOpening - opening) : 0;
+    int count = 0;
+    for (Spot<T> spot : line) {
+      if (count >= room || spot.ticket >= admitsBefore) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  /** Lets some in. The caller owes one call of {@link #masked} for each. */
+  public List<T> admit(int most, long now) {
+    List<T> admitted = new ArrayList<>();
+    for (int left = admissible(most); left > 0; left--) {
+      admitted.add(line.first().open);
+      leave(line.first());
+    }
+    opening += admitted.size();
+    admissions.moved(admitted.size(), now);
+    return admitted;
+  }
+
+  /** An admitted open has enough masks for a ballot, or has ended. */
+  public void masked() {
+    opening--;
+  }
+
+  /** A ballot is on its way to the board. The caller owes one call of {@link #posted}. */
+  public void posting() {
+    posting++;
+  }
+
+  public void posted(boolean answered, long now) {
+    posting--;
+    receipts.moved(answered ? 1 : 0, now);
+  }
+
+  /** Empties the line, and gives all who were in it. */
+  public List<T> drain() {
+    List<T> all = line.stream().map(Spot::open).toList();
+    line.clear();
+    byMember.clear();
+    away.clear();
+    return all;
+  }
+
+  /** What to tell a member in the line who has this ticket. */
+  public Beat beat(long ticket, long now) {
+    if (ticket >= admitsBefore) {
+      return new Beat(outOfHours, Beat.NOT_MOVING);
+    }
+    if (now - countedAt >= COUNT_EVERY) {
+      countedAt = now;
+      tickets = line.stream().mapToLong(Spot::ticket).toArray();
+    }
+    int found = Arrays.binarySearch(tickets, ticket);
+    return behind(found < 0 ? -found - 1 : found, now);
+  }
+
+  /** What to tell a member who has no ticket yet. */
+  public Beat beatAtBack(long now) {
+    return admitsBefore != Long.MAX_VALUE && admissible(1) == 0 && opening == 0
+        ? new Beat(outOfHours, Beat.NOT_MOVING)
+        : behind((long) line.size() + away(now), now);
+  }
+
+  /** What to tell a member who was let in this long ago, and whose masks have not all come. */
+  public static Beat beatForMasks(long waited) {
+    return waited < PROBE_STALLED ? Beat.WORKING : new Beat(Cause.AUTHORITIES, Beat.NOT_MOVING);
+  }
+
+  /** What to tell a member whose ballot awaits its receipt. */
+  public Beat beatForPost(long now) {
+    int quote = receipts.quote(posting, now);
+    return new Beat(posting < maxPosting && quote >= 0 ? Cause.WORK : Cause.BOARD, quote);
+  }
+
+  public boolean hasLine(long now) {
+    return longestWait(now) >= LINE_AFTER;
+  }
+
+  public long longestWait(long now) {
+    return byMember.isEmpty() ? 0 : now - byMember.firstEntry().getValue().since;
+  }
+
+  public int waiting() {
+    return line.size();
+  }
+
+  /** How many were sent away and are not yet due back. */
+  public int away(long now) {
+    while (!away.isEmpty() && away.element() <= now) {
+      away.remove();
+    }
+    return away.size();
+  }
+
+  private Beat behind(long ahead, long now) {
+    int quote = admissions.quote(ahead, now);
+    Cause cause =
+        posting >= maxPosting
+            ? Cause.BOARD
+            : opening >= maxOpening && quote == Beat.NOT_MOVING ? Cause.AUTHORITIES : Cause.CROWD;
+    return new Beat(cause, quote);
+  }
+
+  /**
+   * She is due back when half of those held and all who are away will have been served. So members
+   * return about as fast as they are let in, and the line never runs dry.
+   */
+  private Beat sendAway(Spot<T> spot, long now) {
+    int turn = admissions.quote(line.size() / 2L + away(now), now);
+    int absence = Math.max(SHORTEST_ABSENCE, turn);
+    if (turn == Beat.NOT_MOVING || turn >= LONGEST_ABSENCE) {
+      absence = random.nextInt(LONGEST_ABSENCE * 3 / 4, LONGEST_ABSENCE);
+    }
+    Beat wait = spot.ticket >= admitsBefore ? beat(spot.ticket, now) : beatAtBack(now);
+    away.add(now + absence);
+    return new Beat(wait.cause(), wait.quote(), absence);
+  }
+}

@@ -1,0 +1,41 @@
+package org.quorate.authority.line;
+
+import java.util.Arrays;
+import org.quorate.protocol.Beat;
+
+/** How fast a line has moved in the last few seconds. */
+final class Pace {
+  private static final int SLICE = 500;
+  private static final int SLICES = 8;
+
+  /** A line that has not moved for this long gives no quote. */
+  private static final int STALLED = 1_500;
+
+  private final int[] counts = new int[SLICES];
+  private long slice;
+  private long movedAt = Long.MIN_VALUE / 2;
+
+  void moved(int count, long now) {
+    advance(now);
+    counts[Math.floorMod(slice, SLICES)] += count;
+    movedAt = count > 0 ? now : movedAt;
+  }
+
+  /** The wait behind so many, or {@link Beat#NOT_MOVING}. */
+  int quote(long ahead, long now) {
+    if (now - movedAt > STALLED) {
+      return Beat.NOT_MOVING;
+    }
+    advance(now);
+    long span = (SLICES - 1) * SLICE + Math.floorMod(now, SLICE);
+    return (int) Math.min(Integer.MAX_VALUE, ahead * span / Arrays.stream(counts).sum());
+  }
+
+  private void advance(long now) {
+    long latest = Math.floorDiv(now, SLICE);
+    for (long next = Math.max(slice, latest - SLICES) + 1; next <= latest; next++) {
+      counts[Math.floorMod(next, SLICES)] = 0;
+    }
+    slice = Math.max(slice, latest);
+  }
+}

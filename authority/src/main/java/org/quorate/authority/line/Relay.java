@@ -1,0 +1,290 @@
+package org.quorate.authority.line;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.quorate.authority.line.Detector.PeerLink;
+import org.quorate.protocol.RelayFrame;
+
+/**
+ * Gets members' masks from the authorities, in frames, and decides when each member's are complete.
+ * It leaves an authority out only if t of the notes that it hands her name that authority.
+ *
+ * @param <S> a server's address
+ * @param <J> what an authority needs to issue one mask
+ */
+public final class Relay<S, J> {
+  /** What it has the server do. No method may call the relay back. */
+  public interface Effects<S, J> {
+    /** Sends a frame. The server later calls {@link #answered} or {@link #failed}. */
+    void send(Frame<S, J> frame);
+
+    /** An order for a session has enough masks for a ballot, or has ended. Once for each. */
+    void masked();
+
+    /** {@code leftOut} are wanted authorities that the session is to go without. */
+    void deliver(J job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut);
+  }
+
+  /** One member's wish for some authorities' masks. */
+  public static final class Order<J> {
+    private final J job;
+    private final List<Integer> wanted;
+    private final boolean forSession;
+    private final SortedMap<Integer, byte[]> notes = new TreeMap<>();
+    private final BitSet answered = new BitSet();
+
+    /** For each authority, how many of those notes name it. */
+    private final int[] named;
+
+    /** Notes that were ordered before it began again are of no use. */
+    private int pass;
+
+    private boolean masked;
+    private boolean ended;
+
+    private Order(J job, List<Integer> wanted, boolean forSession, int authorities) {
+      this.job = job;
+      this.wanted = wanted;
+      this.forSession = forSession;
+      named = new int[authorities + 1];
+    }
+  }
+
+  private record Item<J>(Order<J> order, int pass) {
+    boolean isOwedBy(int authority) {
+      return !order.ended && pass == order.pass && !order.answered.get(authority);
+    }
+  }
+
+  /** Some orders on their way to one server. With none it is a probe. */
+  public static final class Frame<S, J> {
+    public final PeerLink<S> link;
+    private final List<Item<J>> items;
+    private final long sentAt;
+    private boolean moved;
+
+    private Frame(PeerLink<S> link, List<Item<J>> items, long sentAt) {
+      this.link = link;
+      this.items = items;
+      this.sentAt = sentAt;
+    }
+
+    public List<J> jobs() {
+      return items.stream().map(item -> item.order.job).toList();
+    }
+  }
+
+  private final Detector<S> detector;
+  private final Effects<S, J> effects;
+  private final int authorities;
+  private final int threshold;
+  private final int needed;
+  private final Set<Order<J>> orders = new LinkedHashSet<>();
+  private final Set<Frame<S, J>> frames = new LinkedHashSet<>();
+
+  /** For each authority, what no server of it has been sent yet. */
+  private final List<List<Item<J>>> unsent = new ArrayList<>();
+
+  /** {@code needed} is how many authorities' masks a ballot takes. */
+  public Relay(
+      Detector<S> detector, int authorities, int threshold, int needed, Effects<S, J> effects) {
+    this.detector = detector;
+    this.effects = effects;
+    this.authorities = authorities;
+    this.threshold = threshold;
+    this.needed = needed;
+    for (int j = 1; j <= authorities; j++) {
+      unsent.add(new ArrayList<>());
+    }
+  }
+
+  /**
+   * Takes an order, which the next {@link #flush} sends.
+   *
+   * @param forSession whether it opens a session here. Otherwise nobody is left out of it
+   */
+  public Order<J> place(J job, List<Integer> wanted, boolean forSession) {
+    Order<J> order = new Order<>(job, wanted, forSession, authorities);
+    orders.add(order);
+    begin(order);
+    return order;
+  }
+
+  /** Its member has left, so what has not been sent never will be. */
+  public void cancel(Order<J> order) {
+    order.ended = true;
+    orders.remove(order);
+    markMasked(order);
+  }
+
+  /** Ends every order, and gives their jobs. */
+  public List<J> drain() {
+    List<Order<J>> all = List.copyOf(orders);
+    all.forEach(this::cancel);
+    return all.stream().map(order -> order.job).toList();
+  }
+
+  /** Sends what it can. */
+  public void flush(long now) {
+    for (int j = 1; j <= authorities; j++) {
+      int authority = j;
+      List<Item<J>> waiting = unsent.get(j - 1);
+      waiting.removeIf(item -> !item.isOwedBy(authority));
+      while (!waiting.isEmpty()) {
+        PeerLink<S> link = detector.choose(j);
+        if (link == null) {
+          break;
+        }
+        List<Item<J>> some = waiting.subList(0, Math.min(waiting.size(), RelayFrame.MAX_JOBS));
+        send(link, List.copyOf(some), now);
+        some.clear();
+      }
+    }
+  }
+
+  public void answered(Frame<S, J> frame, RelayFrame.Reply reply, long now) {
+    frames.remove(frame);
+    int authority = frame.link.authority;
+    detector.answered(frame.link, frame.sentAt, reply.silent());
+    boolean repeats = false;
+    for (int i = 0; i < frame.items.size(); i++) {
+      Item<J> item = frame.items.get(i);
+      if (item.isOwedBy(authority)) {
+        Order<J> order = item.order;
+        order.answered.set(authority);
+        if (reply.notes().get(i).length > 0) {
+          order.notes.put(authority, reply.notes().get(i));
+          reply.silent().forEach(j -> order.named[j]++);
+        }
+        repeats |= settle(order, now);
+      }
+    }
+    if (repeats) {
+      flush(now);
+    }
+  }
+
+  /** Its orders go out again at the next tick. */
+  public void failed(Frame<S, J> frame) {
+    frames.remove(frame);
+    detector.failed(frame.link, frame.sentAt);
+    move(frame);
+  }
+
+  /** Judges the servers, moves late frames to others that are not late, and probes. */
+  public void tick(long now) {
+    detector.judge(now);
+    for (Frame<S, J> frame : frames) {
+      if (!frame.moved && detector.isLate(frame.link) && !detector.isLate(frame.link.authority)) {
+        move(frame);
+      }
+    }
+    List.copyOf(orders).forEach(order -> settle(order, now));
+    flush(now);
+    detector.toProbe(now).forEach(link -> send(link, List.of(), now));
+  }
+
+  private void move(Frame<S, J> frame) {
+    if (!frame.moved) {
+      frame.moved = true;
+      unsent.get(frame.link.authority - 1).addAll(frame.items);
+    }
+  }
+
+  private void send(PeerLink<S> link, List<Item<J>> items, long now) {
+    Frame<S, J> frame = new Frame<>(link, items, now);
+    detector.sent(link, now);
+    frames.add(frame);
+    effects.send(frame);
+  }
+
+  private void begin(Order<J> order) {
+    Item<J> item = new Item<>(order, order.pass);
+    order.wanted.forEach(j -> unsent.get(j - 1).add(item));
+  }
+
+  /** Delivers the order if there is no more to wait for. True if it has begun again instead. */
+  private boolean settle(Order<J> order, long now) {
+    if (order.forSession && !hasEnough(order)) {
+      return false;
+    }
+    markMasked(order);
+    List<Integer> leftOut = new ArrayList<>();
+    boolean agreed = false;
+    for (int j : order.wanted) {
+      if (order.answered.get(j)) {
+        continue;
+      }
+      if (mayLeaveOut(order, j, leftOut)
+          && (detector.isLate(j) || detector.givesBadMasks(j, now))) {
+        leftOut.add(j);
+      } else if (order.forSession && order.pass == 0 && isNewlySilent(order, j)) {
+        agreed = true;
+      } else if (!detector.isGivenUp(j, now)) {
+        return false;
+      }
+    }
+    if (agreed) {
+      repeat(order);
+      return true;
+    }
+    for (int j : order.wanted) {
+      if (order.answered.get(j)
+          && mayLeaveOut(order, j, leftOut)
+          && detector.givesBadMasks(j, now)) {
+        leftOut.add(j);
+        order.notes.remove(j);
+      }
+    }
+    cancel(order);
+    effects.deliver(order.job, order.notes, leftOut);
+    return false;
+  }
+
+  /**
+   * An authority that she chose to go without counts too, if it is well. Otherwise she could name
+   * the living, wait for the dead, and so keep the gate shut.
+   */
+  private boolean hasEnough(Order<J> order) {
+    int enough = order.answered.cardinality();
+    for (int j = 1; j <= authorities && order.wanted.size() < authorities; j++) {
+      enough += order.wanted.contains(j) || detector.isLate(j) ? 0 : 1;
+    }
+    return enough >= needed;
+  }
+
+  private boolean mayLeaveOut(Order<J> order, int authority, List<Integer> leftOut) {
+    return order.forSession
+        && order.named[authority] >= threshold
+        && order.wanted.size() - leftOut.size() > needed;
+  }
+
+  /** The order's notes were written before their authors found this one silent. */
+  private boolean isNewlySilent(Order<J> order, int authority) {
+    return order.named[authority] < threshold
+        && detector.isLate(authority)
+        && detector.isAgreedSilent(authority);
+  }
+
+  /** New notes will name it. That costs far less than her finding out for herself. */
+  private void repeat(Order<J> order) {
+    order.pass++;
+    order.answered.clear();
+    order.notes.clear();
+    Arrays.fill(order.named, 0);
+    begin(order);
+  }
+
+  private void markMasked(Order<J> order) {
+    if (order.forSession && !order.masked) {
+      order.masked = true;
+      effects.masked();
+    }
+  }
+}

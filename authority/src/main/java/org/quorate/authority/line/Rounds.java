@@ -1,0 +1,135 @@
+package org.quorate.authority.line;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The order of a server's work. Each round takes a fixed share from each lane, and lets a few
+ * members through the {@link Gate}. Every other authority's share is four times those few, so a
+ * server keeps up with peers that are up to four times as fast, and slows down only its own line. A
+ * peer that floods it gets no more than its share.
+ *
+ * @param <J> a request or a frame
+ */
+public final class Rounds<J> {
+  /** Members let in for each round. */
+  public static final int OPENS = 24;
+
+  /** Requests, or masks, that a round takes from a lane. */
+  private static final int SHARE = 4 * OPENS;
+
+  /** Forgeries are checked one by one, at several times the cost. */
+  private static final int SUSPECTS_SHARE = 2;
+
+  /** The least time between rounds that are not full. A lone request does not wait for it. */
+  private static final int GATHER = 4;
+
+  /** The same for members who are not waiting yet, whose work can be done in full batches. */
+  private static final int GATHER_AHEAD = 40;
+
+  /** What a lane holds, in rounds. */
+  private static final int ROUNDS_HELD = 128;
+
+  /** Where a member's request waits. */
+  public enum Lane {
+    /** The steps of members who have a session, and have pressed Cast. */
+    STARTED,
+    /** Opens that are on their way to the gate. */
+    ARRIVING,
+    /** Any step of a member who has not pressed Cast. */
+    AHEAD,
+    /** Requests from a connection that has sent many forgeries. */
+    SUSPECT
+  }
+
+  private record Queued<J>(J job, int size) {}
+
+  private static final class Source<J> {
+    final Queue<Queued<J>> queue = new ArrayDeque<>();
+    final int share;
+    int size;
+
+    Source(int share) {
+      this.share = share;
+    }
+  }
+
+  /** The lanes, and then each authority's frames. */
+  private final List<Source<J>> sources = new ArrayList<>();
+
+  private final Source<J> ahead;
+  private final Source<J> suspects;
+  private long nextRound = Long.MIN_VALUE;
+  private long nextAhead = Long.MIN_VALUE;
+
+  public Rounds(int authorities) {
+    for (Lane lane : Lane.values()) {
+      sources.add(new Source<>(lane == Lane.SUSPECT ? SUSPECTS_SHARE : SHARE));
+    }
+    for (int j = 1; j <= authorities; j++) {
+      sources.add(new Source<>(SHARE));
+    }
+    ahead = source(Lane.AHEAD);
+    suspects = source(Lane.SUSPECT);
+  }
+
+  /** False if the lane is full. */
+  public boolean add(Lane lane, J request) {
+    return add(source(lane), request, 1);
+  }
+
+  /** False if that authority has far too many masks waiting. */
+  public boolean addFrame(int authority, J frame, int masks) {
+    return add(sources.get(Lane.values().length + authority - 1), frame, Math.max(1, masks));
+  }
+
+  /** When the next round is due, if the gate would let so many in; never, if there is no work. */
+  public long dueAt(int admissible) {
+    long due = admissible == 0 ? Long.MAX_VALUE : admissible < OPENS ? nextRound : Long.MIN_VALUE;
+    for (Source<J> source : sources) {
+      if (source.size >= source.share && !source.equals(suspects)) {
+        return Long.MIN_VALUE;
+      } else if (source.size > 0) {
+        due = Math.min(due, source.equals(ahead) ? nextAhead : nextRound);
+      }
+    }
+    return due;
+  }
+
+  /** The next round's jobs. The caller then lets up to {@link #OPENS} members in. */
+  public List<J> take(long now) {
+    List<J> jobs = new ArrayList<>();
+    nextRound = now + GATHER;
+    for (Source<J> source : sources) {
+      if (source.equals(ahead)) {
+        if (source.size == 0 || (now < nextAhead && source.size < source.share)) {
+          continue;
+        }
+        nextAhead = now + GATHER_AHEAD;
+      }
+      for (int taken = 0; taken < source.share && !source.queue.isEmpty(); ) {
+        Queued<J> next = source.queue.remove();
+        source.size -= next.size;
+        taken += next.size;
+        jobs.add(next.job);
+      }
+    }
+    return jobs;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private Source<J> source(Lane lane) {
+    return sources.get(lane.ordinal());
+  }
+
+  private static <J> boolean add(Source<J> source, J job, int size) {
+    if (source.size >= ROUNDS_HELD * source.share) {
+      return false;
+    }
+    source.queue.add(new Queued<>(job, size));
+    source.size += size;
+    return true;
+  }
+}

@@ -1,0 +1,316 @@
+package org.quorate.client.casting;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.client.casting.ClientTotals.Event;
+import org.quorate.client.casting.SessionSteps.Exchange;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Ask;
+import org.quorate.client.member.Errand;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Peer;
+import org.quorate.client.member.Verdict;
+import org.quorate.client.member.World;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Hold;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.CastingLimits;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.Ticket;
+
+/** The real world for one errand: a clock, sockets and cryptography. */
+final class ErrandRunner<E extends Errand<?>> implements World {
+  /** The errand gives up first. This only frees a request whose errand is asleep. */
+  private static final Duration TIMEOUT = Duration.ofMillis(2L * CastingLimits.GIVE_UP);
+
+  private static final long EPOCH = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+
+  /** A draw for each call, since an errand's calls come on any thread. */
+  private static final RandomGenerator RANDOM = () -> ThreadLocalRandom.current().nextLong();
+
+  /** Empty if she has not voted. Completing or cancelling it ends the errand. */
+  final CompletableFuture<Optional<Prepared>> result = new CompletableFuture<>();
+
+  /** The time on the first ticket that she is given. */
+  final CompletableFuture<Instant> greeted = new CompletableFuture<>();
+
+  /** Completes when she has first committed. */
+  final CompletableFuture<Boolean> committed = new CompletableFuture<>();
+
+  private final ClientParts parts;
+  private final ReplyJudge judge;
+  private final Observer observer;
+  private final @Nullable Credential credential;
+  private final Mailbox mailbox = new Mailbox(result::completeExceptionally);
+  private final Map<Ask, Hold> holds = new HashMap<>(2);
+  private final Map<Integer, SessionSteps> sessions = new HashMap<>(2);
+  private final E errand;
+  private @Nullable CompletableFuture<MemberKey> key;
+  private Cancel alarm = () -> {};
+
+  /** The credential is for an errand that makes a ballot. */
+  ErrandRunner(
+      ReplyJudge judge,
+      @Nullable Credential credential,
+      Observer observer,
+      Function<World, E> errand) {
+    this.parts = judge.parts();
+    this.judge = judge;
+    this.credential = credential;
+    this.observer = observer;
+    this.errand = errand.apply(this);
+  }
+
+  ErrandRunner<E> start() {
+    ClientParts.Common common = parts.common();
+    common.running().add(result);
+    Futures.then(
+        result,
+        (_, _) -> {
+          common.running().remove(result);
+          mailbox.put(
+              () -> {
+                errand.end();
+                alarm.cancel();
+              });
+        });
+    if (common.closed().get()) {
+      result.cancel(false);
+    }
+    tell(Errand::wake);
+    return this;
+  }
+
+  void tell(Consumer<E> news) {
+    mailbox.put(() -> news.accept(errand));
+  }
+
+  void hurry() {
+    mailbox.put(() -> sessions.values().forEach(SessionSteps::hurry));
+  }
+
+  @Override
+  public void send(Ask ask) {
+    Hold hold = new Hold(bytes -> beat(ask, bytes));
+    holds.put(ask, hold);
+    Futures.then(
+        exchange(ask).thenCompose(exchange -> perform(ask, hold, exchange)),
+        (answer, failure) -> mailbox.put(() -> answered(ask, answer, failure)));
+  }
+
+  private CompletableFuture<Exchange> exchange(Ask ask) {
+    String member = Integer.toString(judge.member());
+    return switch (ask.question) {
+      case Ask.Hello(boolean lookUp) ->
+          plain(ask, Event.HELLOS, Request.get("/hello/" + member + (lookUp ? "/look-up" : "")));
+      case Ask.Open open ->
+          sessions
+              .computeIfAbsent(open.session(), _ -> new SessionSteps(parts))
+              .open(key(open.ahead()), ask.to.number(), open);
+      case Ask.Fetch fetch -> session(fetch.session()).fetch(ask.to.number(), fetch);
+      case Ask.Commit commit -> session(commit.session()).commit(commit);
+      case Ask.Respond(int session) -> session(session).respond();
+      case Ask.Post _ ->
+          plain(
+              ask,
+              ask.to.isAuthority() ? null : Event.DIRECT_POSTS,
+              Request.post("/ballots", Objects.requireNonNull(judge.ballot())));
+      case Ask.LookUp _ -> plain(ask, Event.DIRECT_LOOK_UPS, Request.get("/members/" + member));
+    };
+  }
+
+  private CompletableFuture<Exchange> plain(Ask ask, @Nullable Event event, Request request) {
+    if (event != null) {
+      parts.totals().count(event);
+    }
+    return completedFuture(new Exchange(request, body -> judged(ask, Response.ok(body))));
+  }
+
+  private CompletableFuture<Answer> perform(Ask ask, Hold hold, Exchange exchange) {
+    if (hold.hasLeft()) {
+      return completedFuture(new Answer.Failed());
+    }
+    Request request = exchange.request().withHold(hold);
+    tell(hers -> hers.sent(ask));
+    return parts
+        .network()
+        .send(
+            endpoint(ask.to),
+            parts.home() == null ? request.withHeader("shared", "1") : request,
+            TIMEOUT)
+        .handle(
+            (reply, _) -> {
+              tell(hers -> hers.landed(ask));
+              if (reply == null || hold.hasLeft()) {
+                return CompletableFuture.<Answer>completedFuture(new Answer.Failed());
+              }
+              return reply.status() == 200
+                  ? exchange.read().apply(reply.body())
+                  : judged(ask, reply);
+            })
+        .thenCompose(answer -> answer);
+  }
+
+  private CompletableFuture<Answer> judged(Ask ask, Response reply) {
+    return parts.common().curve().judge.run(() -> judge.judge(ask.question, reply), false);
+  }
+
+  private void beat(Ask ask, byte[] bytes) {
+    Beat beat;
+    try {
+      beat = Beat.decode(bytes);
+    } catch (IllegalArgumentException noSignOfLife) {
+      return;
+    }
+    tell(hers -> hers.beat(ask, beat));
+  }
+
+  private void answered(Ask ask, @Nullable Answer answer, @Nullable Throwable failure) {
+    if (holds.remove(ask) == null) {
+      return;
+    }
+    Answer known = failure instanceof SessionSteps.Spoiled spoiled ? spoiled.answer : answer;
+    if (known == null) {
+      result.completeExceptionally(Objects.requireNonNull(failure));
+      return;
+    }
+    errand.answered(ask, known);
+    switch (known) {
+      case Answer.Greeted(Ticket ticket, var _) ->
+          greeted.complete(Instant.ofEpochMilli(ticket.time()));
+      case Answer.Committed _ -> committed.complete(true);
+      case Answer.ComeBack _ -> parts.totals().count(Event.COME_BACKS);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void cancel(Ask ask) {
+    Hold hold = holds.remove(ask);
+    if (hold != null) {
+      parts.totals().count(Event.CANCELLED);
+      hold.leave();
+    }
+  }
+
+  @Override
+  public void forget(int session) {
+    SessionSteps steps = sessions.remove(session);
+    if (steps != null) {
+      steps.end();
+    }
+  }
+
+  @Override
+  public void made(byte[] ballot, Peer sealer) {
+    result.complete(Optional.of(new Prepared.Ballot(ballot, sealer)));
+  }
+
+  @Override
+  public void settled(Verdict verdict) {
+    result.complete(Optional.of(new Prepared.Refused(verdict)));
+  }
+
+  @Override
+  public void notVoted() {
+    result.complete(Optional.empty());
+  }
+
+  @Override
+  public void delayed(Delay delay, int quote) {
+    observer.delayed(delay, quote);
+  }
+
+  @Override
+  public Sizes sizes() {
+    Definition definition = parts.manifest().definition();
+    Parameters parameters = parts.manifest().parameters();
+    return new Sizes(
+        parameters.authorities(),
+        parameters.threshold(),
+        parameters.maxStandby(),
+        definition.replicas().size(),
+        definition.faults());
+  }
+
+  @Override
+  public long now() {
+    return EPOCH + System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public void wakeAt(long time) {
+    alarm.cancel();
+    alarm = parts.network().after(Duration.ofMillis(time - now()), () -> tell(Errand::wake));
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return RANDOM;
+  }
+
+  @Override
+  public int roundTrip() {
+    return parts.roundTrip();
+  }
+
+  @Override
+  public long votingEnds() {
+    Instant deadline = Objects.requireNonNull(parts.deadline().get());
+    return deadline.plus(parts.manifest().definition().grace()).toEpochMilli();
+  }
+
+  @Override
+  public int servers(int authority) {
+    return parts.network().book().servers(authority).size();
+  }
+
+  @Override
+  public int workers(int replica) {
+    return parts.network().book().publicPorts(replica).size();
+  }
+
+  @Override
+  public boolean isHers(Ticket ticket) {
+    return ticket.isFor(parts.manifest(), judge.member());
+  }
+
+  private SessionSteps session(int number) {
+    return Objects.requireNonNull(sessions.get(number));
+  }
+
+  private CompletableFuture<MemberKey> key(boolean ahead) {
+    if (key == null) {
+      key = parts.common().curve().derive.run(Objects.requireNonNull(credential), ahead);
+    }
+    return key;
+  }
+
+  /** A notice may have removed a server since she chose it. */
+  private Endpoint endpoint(Peer peer) {
+    var book = parts.network().book();
+    List<Endpoint> all =
+        peer.isAuthority() ? book.servers(peer.number()) : book.publicPorts(peer.number());
+    return all.get(peer.index() % all.size());
+  }
+}

@@ -1,0 +1,258 @@
+package org.quorate.client.casting;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.casting.ClientTotals.Event;
+import org.quorate.client.casting.VoterArithmetic.Operation;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Ask;
+import org.quorate.net.Request;
+import org.quorate.protocol.Blame;
+import org.quorate.protocol.CastingRequest;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
+import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.Parameters;
+import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.Step;
+import org.quorate.protocol.UnwrapKey;
+import org.quorate.protocol.Voter;
+import org.quorate.protocol.VoterSession;
+
+/** The cryptography of one session: for each step, the request and the check of its reply. */
+final class SessionSteps {
+  /** A request that is ready to send, and how to read a 200 to it. */
+  record Exchange(Request request, Function<byte[], CompletableFuture<Answer>> read) {}
+
+  /** Ends a step early, with this answer. */
+  static final class Spoiled extends RuntimeException {
+    final transient Answer answer;
+
+    Spoiled(Answer answer) {
+      super(null, null, false, false);
+      this.answer = answer;
+    }
+  }
+
+  private static final AtomicLong STAMPS = new AtomicLong();
+
+  private final Parameters parameters;
+  private final VoterArithmetic curve;
+  private final ClientTotals totals;
+  private volatile @Nullable VoterSession session;
+  private volatile @Nullable Exchange opening;
+  private volatile boolean ended;
+  private volatile boolean ahead;
+  private volatile Set<Integer> standby = Set.of();
+  private volatile int clear;
+  private volatile byte[] response = {};
+
+  SessionSteps(ClientParts parts) {
+    parameters = parts.manifest().parameters();
+    curve = parts.common().curve();
+    totals = parts.totals();
+  }
+
+  /** A member who was told to come back sends the same open again. */
+  CompletableFuture<Exchange> open(CompletableFuture<MemberKey> key, int sealer, Ask.Open open) {
+    Exchange again = opening;
+    if (again != null) {
+      return completedFuture(again);
+    }
+    totals.count(Event.OPENS);
+    ahead = open.ahead();
+    List<Integer> wanted =
+        IntStream.rangeClosed(1, parameters.authorities())
+            .filter(j -> !open.without().contains(j))
+            .boxed()
+            .toList();
+    long stamp = STAMPS.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
+    return key.thenCombine(
+            curve.drawKey.run(true, ahead),
+            (hers, unwrap) -> {
+              session = curve.begin(hers, sealer);
+              return unwrap;
+            })
+        .thenCompose(
+            unwrap ->
+                step(
+                        curve.open,
+                        new OpenRequest(
+                            stamp, new MaskOrder(wanted, unwrap.wrapKey()), open.ticket()))
+                    .thenApply(
+                        bytes -> {
+                          Exchange first =
+                              new Exchange(request("/open", bytes), reply -> opened(unwrap, reply));
+                          opening = first;
+                          return first;
+                        }));
+  }
+
+  CompletableFuture<Exchange> fetch(int helper, Ask.Fetch fetch) {
+    totals.count(Event.FETCHES);
+    List<Integer> wanted = fetch.wanted().stream().sorted().toList();
+    return curve
+        .drawKey
+        .run(true, ahead)
+        .thenCompose(
+            unwrap ->
+                step(curve.requestMasks, Map.of(helper, new MaskOrder(wanted, unwrap.wrapKey())))
+                    .thenApply(
+                        signed ->
+                            new Exchange(
+                                Request.post("/mask", Objects.requireNonNull(signed.get(helper))),
+                                reply ->
+                                    masks(unwrap, delivery(CastingRequest.Step.MASK, reply)))));
+  }
+
+  /**
+   * She reads the reply at once, to find any lie while she has time. The response waits for Cast.
+   */
+  CompletableFuture<Exchange> commit(Ask.Commit commit) {
+    ahead = commit.ahead();
+    return step(curve.commit, commit.answers())
+        .thenApply(
+            bytes ->
+                new Exchange(
+                    request("/commit", bytes),
+                    reply ->
+                        step(curve.respond, reply)
+                            .thenApply(
+                                signed -> {
+                                  response = signed;
+                                  return new Answer.Committed();
+                                })));
+  }
+
+  CompletableFuture<Exchange> respond() {
+    ahead = false;
+    return completedFuture(
+        new Exchange(
+            request("/respond", response),
+            reply -> step(curve.finish, reply).thenApply(this::sealed)));
+  }
+
+  /** She has pressed Cast, so what is left of this step is urgent. */
+  void hurry() {
+    ahead = false;
+  }
+
+  void end() {
+    ended = true;
+    VoterSession live = session;
+    if (live != null) {
+      live.end();
+    }
+  }
+
+  private Answer sealed(byte[] ballot) {
+    totals.count(Event.BALLOTS_MADE);
+    totals.add(Event.STANDBY_SLOTS, standby.size() - clear);
+    totals.add(Event.CLEAR_SLOTS, clear);
+    return new Answer.Sealed(ballot);
+  }
+
+  private CompletableFuture<Answer> opened(UnwrapKey unwrap, byte[] reply) {
+    opening = null;
+    Delivery delivery = delivery(CastingRequest.Step.OPEN, reply);
+    return step(curve.takeOpen, delivery.openReply())
+        .thenCompose(_ -> takeStandby(delivery.standby()))
+        .thenCompose(_ -> masks(unwrap, delivery));
+  }
+
+  /** Whether she may use these slots is for the errand to say, before it commits. */
+  private CompletableFuture<?> takeStandby(byte[] proofs) {
+    if (proofs.length == 0) {
+      return completedFuture(true);
+    }
+    try {
+      standby =
+          StandbyProofs.decode(proofs).items().stream()
+              .map(StandbyProofs.Item::authority)
+              .collect(Collectors.toSet());
+      Objects.requireNonNull(session).wantStandby(standby);
+    } catch (IllegalArgumentException malformed) {
+      throw new Spoiled(new Answer.SealerLied());
+    }
+    return step(curve.takeStandby, proofs).thenAccept(wrongTables -> clear = wrongTables.size());
+  }
+
+  private CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery) {
+    return step(curve.unwrap, new Voter.Wrapped(unwrap, delivery.notes()))
+        .thenCompose(
+            notes -> {
+              Map<Integer, List<Integer>> reports = new HashMap<>();
+              Map<Integer, byte[]> masks = new HashMap<>();
+              Set<Integer> liars = new HashSet<>();
+              notes.forEach(
+                  (j, bytes) -> {
+                    try {
+                      MaskNote note = MaskNote.decode(parameters, bytes);
+                      reports.put(j, note.silent());
+                      masks.put(j, note.mask());
+                    } catch (IllegalArgumentException malformed) {
+                      liars.add(j);
+                    }
+                  });
+              return step(curve.takeMasks, masks)
+                  .thenApply(
+                      blame -> {
+                        blame.forEach(one -> liars.add(one.authority()));
+                        totals.add(Event.LIES_CAUGHT, liars.size());
+                        reports.keySet().removeAll(liars);
+                        return new Answer.Masks(reports, liars, standby);
+                      });
+            });
+  }
+
+  private Delivery delivery(CastingRequest.Step step, byte[] reply) {
+    try {
+      return Delivery.decode(parameters, step, reply);
+    } catch (IllegalArgumentException malformed) {
+      throw new Spoiled(new Answer.Failed());
+    }
+  }
+
+  private Request request(String path, byte[] body) {
+    return Request.post(ahead ? "/ahead" + path : path, body);
+  }
+
+  private <I, O> CompletableFuture<O> step(Operation<Voter.In<I>, Step<O>> operation, I input) {
+    VoterSession live = Objects.requireNonNull(session);
+    if (ended) {
+      live.end();
+      return CompletableFuture.failedFuture(new Spoiled(new Answer.Failed()));
+    }
+    return operation.run(new Voter.In<>(live, input), ahead).thenApply(this::value);
+  }
+
+  private <O> O value(Step<O> step) {
+    if (step.ok()) {
+      return step.value();
+    }
+    totals.add(Event.LIES_CAUGHT, step.blame().size());
+    Set<Integer> wrongMasks =
+        step.blame().stream()
+            .filter(blame -> blame.role() == Blame.Role.MASK)
+            .map(Blame::authority)
+            .collect(Collectors.toSet());
+    throw new Spoiled(
+        step.blame().isEmpty()
+            ? new Answer.Failed()
+            : wrongMasks.isEmpty() ? new Answer.SealerLied() : new Answer.WrongMasks(wrongMasks));
+  }
+}

@@ -1,0 +1,115 @@
+package org.quorate.client.member;
+
+import static org.quorate.protocol.CastingLimits.GIVE_UP;
+import static org.quorate.protocol.CastingLimits.QUOTE_SLACK;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.CastingLimits;
+import org.quorate.protocol.Ticket;
+
+/** One request of a member, and what she has heard of it so far. */
+public final class Ask {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** What she asks. Sessions are numbered by her, from 1. */
+  public sealed interface Question {}
+
+  /** With {@code lookUp}, the server asks the board whether she has voted. */
+  public record Hello(boolean lookUp) implements Question {}
+
+  /** {@code ahead} says that she is not waiting yet. */
+  public record Open(int session, Set<Integer> without, @Nullable Ticket ticket, boolean ahead)
+      implements Question {}
+
+  /** Asks another authority than her sealer to get her these authorities' masks. */
+  public record Fetch(int session, Set<Integer> wanted) implements Question {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Commit(int session, boolean[] answers, boolean ahead) implements Question {}
+
+  public record Respond(int session) implements Question {}
+
+  public record Post() implements Question {}
+
+  public record LookUp() implements Question {}
+
+  public final Peer to;
+  public final Question question;
+
+  private long sentAt = NEVER;
+  private long heardAt = NEVER;
+  private long brokenAt = NEVER;
+  private long servedAt = NEVER;
+  private int beats;
+  private boolean moving = true;
+
+  Ask(Peer to, Question question) {
+    this.to = to;
+    this.question = question;
+  }
+
+  /** Only these wait in a line. The others must be answered soon, whatever their beats say. */
+  boolean isHeld() {
+    return question instanceof Open || question instanceof Post;
+  }
+
+  void sent(long now) {
+    sentAt = now;
+    heardAt = now;
+  }
+
+  void beat(Beat beat, long now) {
+    heardAt = now;
+    beats++;
+    Beat believed = isHeld() ? beat : Beat.WORKING;
+    moving = believed.isMoving();
+    servedAt = moving ? now + believed.quote() : NEVER;
+    if (moving) {
+      brokenAt = Math.min(brokenAt, now + 2L * believed.quote() + QUOTE_SLACK);
+    }
+  }
+
+  /** The server owes her nothing more just now. */
+  void landed() {
+    heardAt = NEVER;
+  }
+
+  /** She goes on with the wait that began with an earlier request, which was told to come back. */
+  void follow(Ask earlier) {
+    brokenAt = earlier.brokenAt;
+    servedAt = earlier.servedAt;
+    moving = earlier.moving;
+  }
+
+  /** Her device was asleep until now, which is not the server's silence. */
+  void excuse(long now) {
+    if (heardAt != NEVER) {
+      sent(now);
+    }
+  }
+
+  boolean isMoving() {
+    return moving;
+  }
+
+  /** When its latest quote says that she will be served. */
+  long servedAt() {
+    return servedAt;
+  }
+
+  /** When its silence or its broken quote sends her to another node as well. */
+  long doubtAt(int patience) {
+    int allowed = patience + (beats == 0 ? 0 : 2 * CastingLimits.beatGap(beats));
+    return heardAt == NEVER ? NEVER : Math.min(brokenAt, heardAt + allowed);
+  }
+
+  long brokenAt() {
+    return brokenAt;
+  }
+
+  long failsAt() {
+    return heardAt == NEVER ? NEVER : (isHeld() ? heardAt : sentAt) + GIVE_UP;
+  }
+}

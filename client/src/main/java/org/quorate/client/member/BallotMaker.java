@@ -1,0 +1,320 @@
+package org.quorate.client.member;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.member.Observer.Delay;
+import org.quorate.client.member.Sitting.Stage;
+import org.quorate.protocol.Beat;
+
+/**
+ * A member's way to a ballot. She says hello as she arrives, opens and commits when she reviews her
+ * answers, and responds once she has pressed Cast. It ends with her first ballot, so she never
+ * holds two.
+ */
+public final class BallotMaker extends Errand<Sitting> {
+  private final Turns sealers;
+  private final Turns helpers;
+  private final Turns replicas;
+  private final Set<Integer> maskLiars = new HashSet<>();
+  private final Set<Integer> lyingSealers = new HashSet<>();
+  private final Set<Integer> sayUnrecognised = new HashSet<>();
+  private boolean @Nullable [] answers;
+  private boolean cast;
+  private int sessions;
+
+  /** The sealers that she has tried since one last greeted her. */
+  private int unanswered;
+
+  /** She tries the authorities in {@code silent} last. */
+  public BallotMaker(World world, Standing standing, int member, Collection<Integer> silent) {
+    super(world, standing, member);
+    sealers = new Turns(sizes.authorities(), world.random());
+    helpers = new Turns(sizes.authorities(), world.random());
+    replicas = new Turns(sizes.replicas(), world.random());
+    avoid(silent);
+  }
+
+  /** She is shown these answers. She may still change them. */
+  public void review(boolean[] shown) {
+    choose(shown, false);
+  }
+
+  /** She presses Cast. Nothing changes her answers afterwards. */
+  public void cast(boolean[] chosen) {
+    choose(chosen, true);
+  }
+
+  private void choose(boolean[] chosen, boolean pressed) {
+    if (cast) {
+      return;
+    }
+    answers = chosen;
+    cast = pressed;
+    for (Sitting place : List.copyOf(places)) {
+      if (place.committed != null && !Arrays.equals(place.committed, chosen)) {
+        // She never responds for other answers than she committed to.
+        place.absences = new Absences(sizes.threshold(), maskLiars);
+        open(place, maskLiars);
+      } else if (place.ask == null) {
+        goOn(place);
+      }
+    }
+    proceed();
+  }
+
+  @Override
+  int enoughNodes() {
+    return Math.max(sizes.threshold(), sizes.maxStandby() + 1);
+  }
+
+  @Override
+  boolean needsConnection() {
+    Sitting place = fetching();
+    return place != null && (place.ask == null || doubtAt(place) <= world.now());
+  }
+
+  @Override
+  void connect() {
+    Sitting place = fetching();
+    if (place != null && needsConnection()) {
+      fetch(place);
+    } else if (unanswered >= enoughNodes()) {
+      // The authorities may have been switched off. Any one replica can prove the close.
+      unanswered = 0;
+      world.delayed(Delay.TOO_FEW_AUTHORITIES, Beat.NOT_MOVING);
+      int replica = replicas.next(_ -> true);
+      Peer worker = Peer.worker(replica, replicas.index(member, world.workers(replica)));
+      enter(sitting(worker, 0), new Ask.LookUp());
+    } else {
+      unanswered++;
+      sayHello(sealers.next(j -> !isLiar(j) && !isAt(j)));
+    }
+  }
+
+  /** Of two places at the same stage she keeps one: the older, if it is the better. */
+  @Override
+  void held(Sitting place) {
+    Sitting other = otherThan(place);
+    if (other == null) {
+      return;
+    }
+    if (place.equals(places.getFirst())) {
+      if (probeAt(place) > world.now() && other.stage.compareTo(place.stage) <= 0) {
+        leave(other);
+      }
+    } else if (place.stage == Stage.GREETING && other.stage == Stage.GREETING) {
+      long promised = Objects.requireNonNull(other.ask).servedAt();
+      boolean stays =
+          doubtAt(other) > world.now()
+              && promised != Ask.NEVER
+              && promised <= Objects.requireNonNull(place.ask).servedAt();
+      if (other.heldSince != Ask.NEVER) {
+        probed(other);
+      }
+      leave(stays ? place : other);
+    }
+  }
+
+  @Override
+  void take(Sitting place, Ask ask, Answer answer) {
+    switch (answer) {
+      case Answer.Refused(Verdict.Closed closed) -> settle(closed);
+      case Answer.Greeted greeting -> greeted(place, greeting);
+      case Answer.Masks masks -> takeMasks(place, ask, masks);
+      case Answer.Committed _ -> reach(place, Stage.COMMIT);
+      case Answer.Sealed(byte[] ballot) -> {
+        end();
+        standing.renew(world.now());
+        world.made(ballot, place.peer);
+      }
+      case Answer.WrongMasks(Set<Integer> liars) -> {
+        maskLiars.addAll(liars);
+        open(place, place.standby);
+      }
+      case Answer.SealerLied _ -> {
+        lyingSealers.add(place.peer.number());
+        leave(place);
+      }
+      default -> failed(place, ask, answer);
+    }
+  }
+
+  @Override
+  void leave(Sitting place) {
+    super.leave(place);
+    forgetSession(place);
+  }
+
+  /** A helper's failure costs her only that helper. She keeps her session. */
+  private void failed(Sitting place, Ask ask, Answer answer) {
+    if (!(ask.question instanceof Ask.Fetch)) {
+      leave(place);
+    }
+    if (answer instanceof Answer.Unrecognised
+        && sayUnrecognised.add(ask.to.number())
+        && sayUnrecognised.size() >= sizes.threshold()) {
+      world.delayed(Delay.CODE_NOT_RECOGNISED, Beat.NOT_MOVING);
+    }
+  }
+
+  private void sayHello(int sealer) {
+    int among = world.servers(sealer);
+    Peer server = Peer.server(sealer, sealers.index(member, among));
+    enter(sitting(server, among), new Ask.Hello(!cast));
+  }
+
+  private void greeted(Sitting place, Answer.Greeted greeting) {
+    unanswered = 0;
+    standing.offer(greeting.ticket(), world);
+    avoid(greeting.silent());
+    int sealer = place.peer.number();
+    int among = world.servers(sealer);
+    if (among > place.among && sealers.index(member, among) != place.peer.index()) {
+      // She has just learnt of more servers, and hers is among the others.
+      leave(place);
+      sealers.putFirst(sealer);
+    } else {
+      reach(place, Stage.GREETING);
+    }
+  }
+
+  /** She leaves a place that has come less far, and goes on here. */
+  private void reach(Sitting place, Stage stage) {
+    place.stage = stage;
+    Sitting other = otherThan(place);
+    if (other != null && other.stage.compareTo(stage) < (place.equals(places.getFirst()) ? 1 : 0)) {
+      leave(other);
+    }
+    goOn(place);
+  }
+
+  private void goOn(Sitting place) {
+    if (answers == null) {
+      return;
+    }
+    switch (place.stage) {
+      case NOTHING, SOME_MASKS -> {}
+      case GREETING -> open(place, maskLiars);
+      case ALL_MASKS -> {
+        place.committed = answers;
+        ask(place, place.peer, new Ask.Commit(place.session, answers, !cast));
+      }
+      case COMMIT -> {
+        if (cast) {
+          ask(place, place.peer, new Ask.Respond(place.session));
+        }
+      }
+    }
+  }
+
+  private void open(Sitting place, Set<Integer> absent) {
+    Set<Integer> without = new HashSet<>(absent);
+    without.addAll(maskLiars);
+    if (without.size() > sizes.maxStandby() || without.contains(place.peer.number())) {
+      leave(place);
+      return;
+    }
+    forgetSession(place);
+    place.session = ++sessions;
+    place.stage = Stage.GREETING;
+    place.committed = null;
+    ask(place, place.peer, new Ask.Open(place.session, without, standing.ticket(), !cast));
+  }
+
+  private void takeMasks(Sitting place, Ask ask, Answer.Masks masks) {
+    maskLiars.addAll(masks.liars());
+    Set<Integer> named = Set.of();
+    if (ask.question instanceof Ask.Open open) {
+      named = open.without();
+      place.standby = masks.standby();
+      place.lacking.clear();
+      for (int j = 1; j <= sizes.authorities(); j++) {
+        place.lacking.add(j);
+      }
+    } else {
+      standing.refund(world.now());
+    }
+    place.lacking.removeAll(masks.reports().keySet());
+    masks.reports().forEach((author, all) -> all.forEach(j -> place.absences.says(author, j)));
+    Set<Integer> asked = ask.question instanceof Ask.Fetch fetch ? fetch.wanted() : place.lacking;
+    asked.stream()
+        .filter(place.lacking::contains)
+        .forEach(j -> place.absences.says(ask.to.number(), j));
+
+    if (!place.standby.containsAll(named)
+        || !place.lacking.containsAll(place.standby)
+        || place.lacking.contains(place.peer.number())) {
+      // The sealer has left out a mask that she could have had, or its own.
+      leave(place);
+    } else if (!unexcused(place).isEmpty()) {
+      reach(place, Stage.SOME_MASKS);
+    } else if (place.lacking.equals(place.standby)) {
+      reach(place, Stage.ALL_MASKS);
+    } else {
+      open(place, place.lacking);
+    }
+  }
+
+  /** Asks one more authority for the masks that she lacks, or leaves if all have been asked. */
+  private void fetch(Sitting place) {
+    Set<Integer> wanted = unexcused(place);
+    helpers.putLast(place.lacking);
+    int helper = helpers.next(j -> canHelp(place, j, wanted));
+    if (canHelp(place, helper, wanted)) {
+      Peer server = Peer.server(helper, helpers.index(member, world.servers(helper)));
+      ask(place, server, new Ask.Fetch(place.session, wanted));
+    } else {
+      leave(place);
+    }
+  }
+
+  private static boolean canHelp(Sitting place, int helper, Set<Integer> wanted) {
+    return wanted.stream().anyMatch(j -> !place.absences.hasSaid(helper, j));
+  }
+
+  private static Set<Integer> unexcused(Sitting place) {
+    return place.lacking.stream()
+        .filter(j -> !place.absences.excuses(j))
+        .collect(Collectors.toSet());
+  }
+
+  private @Nullable Sitting fetching() {
+    for (Sitting place : places) {
+      if (place.stage == Stage.SOME_MASKS) {
+        return place;
+      }
+    }
+    return null;
+  }
+
+  private void forgetSession(Sitting place) {
+    if (place.session != 0) {
+      world.forget(place.session);
+    }
+  }
+
+  private Sitting sitting(Peer peer, int among) {
+    return new Sitting(peer, among, new Absences(sizes.threshold(), maskLiars));
+  }
+
+  /** A hint that names more than could be silent is a lie, or of no use. */
+  private void avoid(Collection<Integer> silent) {
+    if (silent.size() <= sizes.maxStandby()) {
+      sealers.putLast(silent);
+    }
+  }
+
+  private boolean isLiar(int authority) {
+    return maskLiars.contains(authority) || lyingSealers.contains(authority);
+  }
+
+  private boolean isAt(int authority) {
+    return places.stream().anyMatch(at -> at.peer.isAuthority() && at.peer.number() == authority);
+  }
+}

@@ -1,0 +1,250 @@
+package org.quorate.client.member;
+
+import static org.quorate.client.member.Ask.NEVER;
+import static org.quorate.protocol.CastingLimits.LEAST_PATIENCE;
+import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.CastingLimits.LONGEST_ROUND_TRIP;
+import static org.quorate.protocol.CastingLimits.PATIENT_ROUND_TRIPS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.member.Observer.Delay;
+import org.quorate.protocol.Beat;
+
+/**
+ * Something that a member needs from any one of several nodes. She holds one place, and a second
+ * only while she doubts the first. Each new place comes out of her budget. She never gives up.
+ *
+ * <p>The caller makes one call at a time.
+ */
+public abstract sealed class Errand<P extends Place> permits BallotMaker, Posting {
+  final World world;
+  final World.Sizes sizes;
+  final Standing standing;
+  final int member;
+
+  /** The older first. */
+  final List<P> places = new ArrayList<>(2);
+
+  private final int patience;
+  private long wakeAt = NEVER;
+  private boolean ended;
+
+  Errand(World world, Standing standing, int member) {
+    this.world = world;
+    this.sizes = world.sizes();
+    this.standing = standing;
+    this.member = member;
+    int roundTrip = Math.min(world.roundTrip(), LONGEST_ROUND_TRIP);
+    patience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+  }
+
+  /** How many of the nodes that she tries are sure to include an honest one. */
+  abstract int enoughNodes();
+
+  /** Takes a new place, or has an old one ask a new node. It costs one connection. */
+  abstract void connect();
+
+  /** Whether a place can go no further without a new connection. */
+  abstract boolean needsConnection();
+
+  /** The server shows that it holds her at this place. */
+  abstract void held(P place);
+
+  abstract void take(P place, Ask ask, Answer answer);
+
+  /** Call it to begin, and then as {@link World#wakeAt} asks. */
+  public final void wake() {
+    long now = world.now();
+    boolean overslept = wakeAt != NEVER && now - wakeAt > patience;
+    wakeAt = NEVER;
+    for (P place : List.copyOf(places)) {
+      Ask ask = place.ask;
+      if (ask == null) {
+        continue;
+      }
+      if (overslept) {
+        ask.excuse(now);
+      }
+      if (now >= place.returnAt) {
+        place.returnAt = NEVER;
+        place.ask = new Ask(ask.to, ask.question);
+        place.ask.follow(ask);
+        world.send(place.ask);
+      } else if (now >= ask.failsAt()) {
+        world.cancel(ask);
+        finish(place, ask, new Answer.Failed());
+      }
+    }
+    proceed();
+  }
+
+  /** The request is on the wire. */
+  public final void sent(Ask ask) {
+    ask.sent(world.now());
+    proceed();
+  }
+
+  public final void beat(Ask ask, Beat beat) {
+    P place = placeOf(ask);
+    if (place != null) {
+      hold(place, ask, beat);
+      proceed();
+    }
+  }
+
+  /** The answer has come, and her device is checking it. */
+  public final void landed(Ask ask) {
+    ask.landed();
+  }
+
+  public final void answered(Ask ask, Answer answer) {
+    P place = placeOf(ask);
+    if (place == null) {
+      return;
+    }
+    if (answer instanceof Answer.ComeBack(Beat beat) && ask.isHeld()) {
+      hold(place, ask, beat);
+      ask.landed();
+      place.returnAt = world.now() + Math.clamp(beat.returnIn(), patience, LONGEST_ABSENCE);
+    } else {
+      finish(place, ask, answer);
+    }
+    proceed();
+  }
+
+  /** She walks away, or has what she came for. */
+  public final void end() {
+    ended = true;
+    List.copyOf(places).forEach(this::leave);
+  }
+
+  final void ask(P place, Peer to, Ask.Question question) {
+    stopAsking(place);
+    place.ask = new Ask(to, question);
+    world.send(place.ask);
+  }
+
+  /** Adds a place. If she has two, it takes the place of the newer. */
+  final void enter(P place, Ask.Question question) {
+    if (places.size() == 2) {
+      leave(places.getLast());
+    }
+    places.add(place);
+    ask(place, place.peer, question);
+  }
+
+  void leave(P place) {
+    stopAsking(place);
+    places.remove(place);
+  }
+
+  final @Nullable P otherThan(P place) {
+    return places.size() < 2 ? null : places.get(1 - places.indexOf(place));
+  }
+
+  /** When she stops believing a place, for its silence or its broken quote. */
+  final long doubtAt(P place) {
+    Ask ask = place.ask;
+    return ask == null ? NEVER : place.returnAt != NEVER ? ask.brokenAt() : ask.doubtAt(patience);
+  }
+
+  /** When she wants to try another node as well, if only because the line is long. */
+  final long probeAt(P place) {
+    Ask ask = place.ask;
+    return ask == null || place.heldSince == NEVER
+        ? doubtAt(place)
+        : Math.min(doubtAt(place), place.heldSince + standing.probeGap(ask.isMoving()));
+  }
+
+  /** A probe has shown her a second line, so the next probe comes twice as late. */
+  final void probed(P older) {
+    standing.probed(Objects.requireNonNull(older.ask).isMoving());
+    if (older.heldSince != NEVER) {
+      older.heldSince = world.now();
+    }
+  }
+
+  /** Makes the connections that are due, and sets her alarm. */
+  final void proceed() {
+    long now = world.now();
+    if (!ended && now >= connectAt(now)) {
+      standing.spend(world, enoughNodes(), patience);
+      connect();
+    }
+    long next = ended ? NEVER : connectAt(now);
+    for (P place : places) {
+      next = Math.min(next, place.returnAt);
+      next = Math.min(next, place.ask == null ? NEVER : place.ask.failsAt());
+    }
+    next = Math.max(next, now);
+    if (next < wakeAt) {
+      wakeAt = next;
+      world.wakeAt(next);
+    }
+  }
+
+  private long connectAt(long now) {
+    long at = standing.notBefore(now);
+    if (!needsConnection()) {
+      for (P place : places) {
+        at = Math.max(at, probeAt(place));
+      }
+    }
+    return at;
+  }
+
+  private void hold(P place, Ask ask, Beat beat) {
+    ask.beat(beat, world.now());
+    if (ask.isHeld()) {
+      place.heldSince = Math.min(place.heldSince, world.now());
+    }
+    held(place);
+    if (!places.contains(place) || !ask.isHeld()) {
+      return;
+    }
+    switch (beat.cause()) {
+      case WORK -> {}
+      case CROWD -> world.delayed(Delay.IN_LINE, beat.quote());
+      case AUTHORITIES -> world.delayed(Delay.TOO_FEW_AUTHORITIES, beat.quote());
+      case BOARD -> world.delayed(Delay.BOARD_IS_SLOW, beat.quote());
+      case EARLY -> world.delayed(Delay.AUTHORITIES_SAY_EARLY, beat.quote());
+      case LATE -> world.delayed(Delay.AUTHORITIES_SAY_CLOSED, beat.quote());
+    }
+  }
+
+  private void finish(P place, Ask ask, Answer answer) {
+    place.ask = null;
+    stopAsking(place);
+    if (answer instanceof Answer.Settled(Verdict verdict)) {
+      settle(verdict);
+    } else {
+      take(place, ask, answer);
+    }
+  }
+
+  final void settle(Verdict verdict) {
+    end();
+    world.settled(verdict);
+  }
+
+  private void stopAsking(P place) {
+    if (place.ask != null) {
+      world.cancel(place.ask);
+    }
+    place.ask = null;
+    place.heldSince = NEVER;
+    place.returnAt = NEVER;
+  }
+
+  private @Nullable P placeOf(Ask ask) {
+    for (P place : places) {
+      if (ask.equals(place.ask)) {
+        return place;
+      }
+    }
+    return null;
+  }
+}

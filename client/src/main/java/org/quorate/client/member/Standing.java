@@ -1,0 +1,80 @@
+package org.quorate.client.member;
+
+import static org.quorate.protocol.CastingLimits.FIRST_CONNECTION_GAP;
+import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.CastingLimits.LONGEST_PROBE_GAP;
+import static org.quorate.protocol.CastingLimits.PROBE_MOVING;
+import static org.quorate.protocol.CastingLimits.PROBE_STALLED;
+
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Ticket;
+
+/** What a member keeps through a reload: her ticket, and her budget of connections. */
+public final class Standing {
+  private @Nullable Ticket ticket;
+  private int connections;
+  private long notBefore;
+  private int probeGap = PROBE_STALLED;
+
+  synchronized @Nullable Ticket ticket() {
+    return ticket;
+  }
+
+  /** Keeps the earliest ticket that is hers. Her first is checked only if a second comes. */
+  synchronized void offer(Ticket offered, World world) {
+    if (ticket == null
+        || (offered.time() < ticket.time() ? world.isHers(offered) : !world.isHers(ticket))) {
+      ticket = offered;
+    }
+  }
+
+  /** The earliest time for her next connection. */
+  synchronized long notBefore(long now) {
+    // Her clock may have been set back since.
+    notBefore = Math.min(notBefore, now + LONGEST_ABSENCE);
+    return notBefore;
+  }
+
+  /**
+   * She makes a connection. The first {@code quick} need only be her patience apart, since one of
+   * them is with an honest node.
+   */
+  synchronized void spend(World world, int quick, int patience) {
+    long now = world.now();
+    // Each long calm pays one back.
+    connections = (int) Math.max(0, connections - (now - notBefore) / LONGEST_ABSENCE) + 1;
+    long gap = patience;
+    if (connections >= quick) {
+      long doubled = (long) FIRST_CONNECTION_GAP << Math.min(connections - quick, 5);
+      gap = Math.min(doubled, LONGEST_ABSENCE);
+      long left = world.votingEnds() - now;
+      if (left > 0) {
+        gap = Math.min(gap, Math.max(FIRST_CONNECTION_GAP, left));
+      }
+      gap -= world.random().nextLong(gap / 4);
+    }
+    notBefore = now + gap;
+  }
+
+  /** Her last connection brought one of the few answers that she must collect, so it was free. */
+  synchronized void refund(long now) {
+    connections = Math.max(0, connections - 1);
+    notBefore = now;
+  }
+
+  /** She has her ballot, and posting it has a budget of its own. */
+  synchronized void renew(long now) {
+    connections = 0;
+    notBefore = now;
+    probeGap = PROBE_STALLED;
+  }
+
+  /** How long she stays in a line before she tries another too. */
+  synchronized int probeGap(boolean moving) {
+    return moving ? Math.max(probeGap, PROBE_MOVING) : probeGap;
+  }
+
+  synchronized void probed(boolean moving) {
+    probeGap = Math.min(LONGEST_PROBE_GAP, 2 * probeGap(moving));
+  }
+}

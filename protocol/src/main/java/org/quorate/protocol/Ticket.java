@@ -1,0 +1,38 @@
+package org.quorate.protocol;
+
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+
+/**
+ * One authority's word on when a member arrived. It orders her in any sealer's line. It covers
+ * nothing that she chose, so it is no receipt and dates nothing of hers.
+ *
+ * @param time milliseconds since 1970, by that authority's clock
+ */
+public record Ticket(int authority, long time, byte[] signature) {
+  static final int BYTES = 1 + Long.BYTES + Sizes.SIGNATURE;
+
+  public static Ticket issue(
+      Manifest manifest, int authority, AuthoritySecrets secrets, int member, long time) {
+    byte[] statement = statement(manifest, member, time);
+    return new Ticket(authority, time, secrets.signing().sign(Label.TICKET.text(), statement));
+  }
+
+  public boolean isFor(Manifest manifest, int member) {
+    return manifest
+        .signingKey(authority)
+        .verifies(Label.TICKET.text(), statement(manifest, member, time), signature);
+  }
+
+  static Ticket read(Parameters parameters, ByteReader in) {
+    return new Ticket(parameters.checkAuthority(in.u8()), in.u64(), FieldCodec.signature(in));
+  }
+
+  ByteWriter write(ByteWriter out) {
+    return out.u8(authority).u64(time).raw(signature);
+  }
+
+  private static byte[] statement(Manifest manifest, int member, long time) {
+    return new ByteWriter().raw(manifest.idBytes()).u32(member).u64(time).bytes();
+  }
+}
