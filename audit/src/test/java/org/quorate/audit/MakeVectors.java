@@ -1,5 +1,8 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.Ticket;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.Greeting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -182,11 +185,15 @@ public final class MakeVectors {
 
   private void cast(VectorSession session, String answers) {
     RehearsalChannel channel = new RehearsalChannel(election, VectorSession.AWAY);
+    Ticket ticket = Ticket.issue(manifest, 3, election.secrets(3), 2, 1_800_000_000_000L);
+    put("greeting", new Greeting(ticket, List.of(4, 5), new byte[0]).encode());
+    put("beat", new Beat(Beat.Cause.CROWD, 70_000, 45_000).encode());
     byte[] ballot =
         session.cast(
             answers,
+            ticket,
             (request, reply, step, j, bytes) ->
-                put(reply, channel.ask(step, j, put(request, bytes))));
+                put(reply, withoutSecondNote(step, channel.ask(step, j, put(request, bytes)))));
     add(put("ballot", ballot));
     Parameters parameters = manifest.parameters();
     Delivery opened =
@@ -198,10 +205,20 @@ public final class MakeVectors {
     MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
     put("relay_frame", new RelayFrame(1, List.of(job)).encode());
     byte[] note = opened.notes().get(3);
-    put("relay_reply", RelayFrame.encodeReply(List.of(note)));
+    put("relay_reply", new RelayFrame.Reply(List.of(), List.of(note)).encode());
     byte[] unwrapped = session.key.wrapping(manifest, job, 3, note).unwrap(note);
     put("mask_reply", MaskNote.decode(parameters, unwrapped).mask());
     put("commit_mismatch", new CommitReply.Mismatch(channel.sealerSecret()).encode());
+  }
+
+  /** The sealer fails to bring authority 2's note, so that she must fetch it. */
+  private byte[] withoutSecondNote(CastingRequest.Step step, byte[] reply) {
+    if (step != CastingRequest.Step.OPEN) {
+      return reply;
+    }
+    Delivery delivery = Delivery.decode(manifest.parameters(), step, reply);
+    delivery.notes().remove(2);
+    return delivery.encode();
   }
 
   private void vote(int member, String answers) {

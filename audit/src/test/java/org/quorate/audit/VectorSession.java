@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.Ticket;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,10 +51,10 @@ final class VectorSession {
   }
 
   /** Returns her ballot. */
-  byte[] cast(String answers, Authorities authorities) {
+  byte[] cast(String answers, Ticket ticket, Authorities authorities) {
     Parameters parameters = manifest.parameters();
     OpenRequest open =
-        new OpenRequest(1, MaskNote.NO_PASS, new MaskOrder(List.of(1, 3), key.wrapKey()));
+        new OpenRequest(1, new MaskOrder(List.of(1, 2, 3), key.wrapKey()), ticket);
     byte[] reply =
         authorities.ask(
             "open_request", "open_delivery", CastingRequest.Step.OPEN, 1, step(voter::open, open));

@@ -1,5 +1,8 @@
 package org.quorate.audit;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.Greeting;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -117,6 +120,7 @@ class VectorsTest {
         new VectorSession(manifest, vectors.code(), vectors.keyRandom(), vectors.commitRandom())
             .cast(
                 vectors.answers(),
+ Greeting.decode(manifest.parameters(), vectors.bytes("greeting")).ticket(),
                 (request, reply, _, j, bytes) -> {
                   sameButSignature(request, bytes);
                   CastingRequest frozen =
@@ -149,7 +153,13 @@ class VectorsTest {
     sameButSignature("notice", Notice.sign(manifest, 2, notice.changes(), secrets(2)).encode());
     RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
     same("relay_frame", frame.encode());
-    same("relay_reply", RelayFrame.encodeReply(frame.decodeReply(p, vectors.bytes("relay_reply"))));
+    same("relay_reply", frame.decodeReply(p, vectors.bytes("relay_reply")).encode());
+ Greeting greeting = Greeting.decode(p, vectors.bytes("greeting"));
+ same("greeting", greeting.encode());
+ assertTrue(greeting.ticket().isFor(manifest, 2));
+ assertFalse(greeting.ticket().isFor(manifest, 3));
+ assertEquals(new Beat(Beat.Cause.CROWD, 70_000, 45_000), Beat.decode(vectors.bytes("beat")));
+ same("beat", Beat.decode(vectors.bytes("beat")).encode());
     for (String close : List.of("ordered_close", "scheduled_close")) {
       same(close, Close.decode(manifest, vectors.bytes(close)).encode(manifest));
     }

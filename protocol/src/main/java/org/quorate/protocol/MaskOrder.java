@@ -28,13 +28,13 @@ public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
     return 2 + parameters.authorities() + WrapKey.BYTES;
   }
 
-  static MaskOrder read(Parameters parameters, ByteReader in) {
+  static MaskOrder read(Parameters parameters, ByteReader in, int recipient) {
     MaskOrder order =
         new MaskOrder(AuthoritySet.read(parameters, in), in.flag() ? WrapKey.read(in) : null);
     if (order.wanted.isEmpty()) {
       throw in.malformed("it wants no mask");
     }
-    if (order.key == null && order.wanted.size() > 1) {
+    if (order.key == null && !order.wanted.equals(List.of(recipient))) {
       throw in.malformed("only wrapped masks are relayed");
     }
     return order;

@@ -12,7 +12,7 @@ public record MaskRequest(int sealer, MaskOrder order) {
         request.body(),
         in -> {
           int sealer = parameters.checkAuthority(in.u8());
-          return new MaskRequest(sealer, MaskOrder.read(parameters, in));
+          return new MaskRequest(sealer, MaskOrder.read(parameters, in, request.recipient()));
         });
   }
 

@@ -28,7 +28,7 @@ public record OpenRequest(long stamp, MaskOrder order, @Nullable Ticket ticket) 
         in ->
             new OpenRequest(
                 stamp,
-                MaskOrder.read(parameters, in),
+                MaskOrder.read(parameters, in, request.recipient()),
                 in.flag() ? Ticket.read(parameters, in) : null));
   }
 

@@ -75,6 +75,7 @@ final class Attempt {
 
   /** Returns the authorities whose slots came out clear. */
   List<Integer> standby(Set<Integer> authorities) {
+    opened.session().goWithout(authorities);
     session.wantStandby(authorities);
     byte[] proofs = election.standbyProofs(key.member(), authorities).encode();
     return step(voter::takeStandby, proofs).value();

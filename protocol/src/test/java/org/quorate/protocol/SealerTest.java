@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -203,5 +204,18 @@ class SealerTest {
   private static RespondRequest with(RespondRequest request, List<Scalar> f, Scalar z1) {
     return new RespondRequest(
         new Responses(f, z1, request.responses().z2()), request.c(), request.salt());
+  }
+
+  @Test
+  void itTakesOnlyTheStandbySlotsThatWereFixedBeforeSheReadAMask() {
+    for (Set<Integer> fixed : List.of(Set.<Integer>of(), Set.of(4), Set.of(3, 4))) {
+      Attempt hers = new Attempt(1);
+      var _ = hers.standby(Set.of(3));
+      byte[] commit = hers.commit(hers.manifest.parameters().layout().unmarked());
+      hers.opened.session().goWithout(fixed);
+      assertEquals(Refusal.INVALID, hers.sendCommit(commit).refusal(), fixed.toString());
+      hers.opened.session().goWithout(Set.of(3));
+      assertTrue(hers.sendCommit(commit).ok());
+    }
   }
 }

@@ -102,10 +102,11 @@ class WrappingTest {
   }
 
   @Test
-  void noOrderMakesARelayCarryAnUnwrappedMaskOrAnyButTheSealerRelay() {
+  void noOrderMakesARelayCarryAnUnwrappedMask() {
     assertTrue(reads(Attempt.SEALER, new MaskOrder(List.of(1, 3), key.wrapKey())));
     assertFalse(reads(Attempt.SEALER, new MaskOrder(List.of(1, 3), null)));
-    assertFalse(reads(3, new MaskOrder(List.of(1, 3), key.wrapKey())));
+    assertTrue(reads(3, new MaskOrder(List.of(1, 3), key.wrapKey())));
+    assertFalse(reads(3, new MaskOrder(List.of(1), null)));
   }
 
   private boolean reads(int recipient, MaskOrder order) {

@@ -1,5 +1,8 @@
 package org.quorate.lab.fuzz;
 
+import org.quorate.protocol.Greeting;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.Ticket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -272,7 +275,7 @@ final class Decoders {
     LocalAuthority sealer = authorities.getFirst();
     WrapKey key = UnwrapKey.draw(1, random).getFirst().wrapKey();
     MaskOrder all = new MaskOrder(List.of(1, 2, 3), key);
-    byte[] open = step(voter::open, session, new OpenRequest(7, MaskNote.NO_PASS, all));
+    byte[] open = step(voter::open, session, new OpenRequest(7, all, new Ticket(1, 9, new byte[64])));
     Sealer.Opened opened = sealer.open(List.of(open)).getFirst();
     byte[] id = step(voter::takeOpen, session, opened.reply().encode());
     List<byte[]> asks =
@@ -312,12 +315,18 @@ final class Decoders {
         "relay-frame", frame, RelayFrame::encode, input -> RelayFrame.decode(parameters, input));
     canonical(
         "relay-reply",
-        wrapped,
-        RelayFrame::encodeReply,
+        new RelayFrame.Reply(List.of(1, 3), wrapped),
+        RelayFrame.Reply::encode,
         input -> frame.decodeReply(parameters, input));
     canonical(
+        "greeting",
+        new Greeting(new Ticket(1, 9, new byte[64]), List.of(2), new byte[5]),
+        Greeting::encode,
+        input -> Greeting.decode(parameters, input));
+    canonical("beat", new Beat(Beat.Cause.CROWD, 900, 5000), Beat::encode, Beat::decode);
+    canonical(
         "mask-note",
-        new MaskNote(MaskNote.NO_PASS, List.of(1, 3), mask),
+        new MaskNote(List.of(1, 3), mask),
         MaskNote::encode,
         input -> MaskNote.decode(parameters, input));
     canonical(
