@@ -1,8 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.Ticket;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Greeting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,6 +22,7 @@ import org.quorate.protocol.Amendment;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Beat;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseHold;
@@ -34,6 +32,7 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Extension;
 import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Greeting;
 import org.quorate.protocol.Languages;
 import org.quorate.protocol.Majority;
 import org.quorate.protocol.Manifest;
@@ -49,6 +48,7 @@ import org.quorate.protocol.QuestionRule;
 import org.quorate.protocol.RelayFrame;
 import org.quorate.protocol.Result;
 import org.quorate.protocol.Term;
+import org.quorate.protocol.Ticket;
 import org.quorate.protocol.VerifiedBallot;
 import org.quorate.protocol.Wording;
 import org.quorate.tlog.ForkEvidence;

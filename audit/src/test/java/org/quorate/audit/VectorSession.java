@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.Ticket;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.Parameters;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.Ticket;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
@@ -53,8 +53,7 @@ final class VectorSession {
   /** Returns her ballot. */
   byte[] cast(String answers, Ticket ticket, Authorities authorities) {
     Parameters parameters = manifest.parameters();
-    OpenRequest open =
-        new OpenRequest(1, new MaskOrder(List.of(1, 2, 3), key.wrapKey()), ticket);
+    OpenRequest open = new OpenRequest(1, new MaskOrder(List.of(1, 2, 3), key.wrapKey()), ticket);
     byte[] reply =
         authorities.ask(
             "open_request", "open_delivery", CastingRequest.Step.OPEN, 1, step(voter::open, open));

@@ -1,10 +1,8 @@
 package org.quorate.audit;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Greeting;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -26,6 +24,7 @@ import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Beat;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseHold;
@@ -36,6 +35,7 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Extension;
 import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Greeting;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskReply;
 import org.quorate.protocol.Notice;
@@ -120,7 +120,7 @@ class VectorsTest {
         new VectorSession(manifest, vectors.code(), vectors.keyRandom(), vectors.commitRandom())
             .cast(
                 vectors.answers(),
- Greeting.decode(manifest.parameters(), vectors.bytes("greeting")).ticket(),
+                Greeting.decode(manifest.parameters(), vectors.bytes("greeting")).ticket(),
                 (request, reply, _, j, bytes) -> {
                   sameButSignature(request, bytes);
                   CastingRequest frozen =
@@ -154,12 +154,12 @@ class VectorsTest {
     RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
     same("relay_frame", frame.encode());
     same("relay_reply", frame.decodeReply(p, vectors.bytes("relay_reply")).encode());
- Greeting greeting = Greeting.decode(p, vectors.bytes("greeting"));
- same("greeting", greeting.encode());
- assertTrue(greeting.ticket().isFor(manifest, 2));
- assertFalse(greeting.ticket().isFor(manifest, 3));
- assertEquals(new Beat(Beat.Cause.CROWD, 70_000, 45_000), Beat.decode(vectors.bytes("beat")));
- same("beat", Beat.decode(vectors.bytes("beat")).encode());
+    Greeting greeting = Greeting.decode(p, vectors.bytes("greeting"));
+    same("greeting", greeting.encode());
+    assertTrue(greeting.ticket().isFor(manifest, 2));
+    assertFalse(greeting.ticket().isFor(manifest, 3));
+    assertEquals(new Beat(Beat.Cause.CROWD, 70_000, 45_000), Beat.decode(vectors.bytes("beat")));
+    same("beat", Beat.decode(vectors.bytes("beat")).encode());
     for (String close : List.of("ordered_close", "scheduled_close")) {
       same(close, Close.decode(manifest, vectors.bytes(close)).encode(manifest));
     }

@@ -23,11 +23,16 @@ class TrialOrderTest {
             note(
                 m ->
                     new MaskReply(
-                        m.serial(), m.mask(), m.rho().add(Scalar.ONE), m.commitment(), m.signature()))),
+                        m.serial(),
+                        m.mask(),
+                        m.rho().add(Scalar.ONE),
+                        m.commitment(),
+                        m.signature()))),
         "not the committed one");
     assertFalse(
         trial.isGood(
-            3, note(m -> new MaskReply(m.serial(), m.mask(), m.rho(), m.commitment(), new byte[64]))),
+            3,
+            note(m -> new MaskReply(m.serial(), m.mask(), m.rho(), m.commitment(), new byte[64]))),
         "not signed");
   }
 

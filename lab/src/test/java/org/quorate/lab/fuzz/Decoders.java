@@ -1,8 +1,5 @@
 package org.quorate.lab.fuzz;
 
-import org.quorate.protocol.Greeting;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Ticket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -52,6 +49,7 @@ import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotLayout;
 import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Beat;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Close;
 import org.quorate.protocol.CloseHold;
@@ -62,6 +60,7 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Extension;
 import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.Greeting;
 import org.quorate.protocol.Languages;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskJob;
@@ -84,6 +83,7 @@ import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.Step;
 import org.quorate.protocol.SumsCipher;
 import org.quorate.protocol.Term;
+import org.quorate.protocol.Ticket;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
@@ -275,7 +275,8 @@ final class Decoders {
     LocalAuthority sealer = authorities.getFirst();
     WrapKey key = UnwrapKey.draw(1, random).getFirst().wrapKey();
     MaskOrder all = new MaskOrder(List.of(1, 2, 3), key);
-    byte[] open = step(voter::open, session, new OpenRequest(7, all, new Ticket(1, 9, new byte[64])));
+    byte[] open =
+        step(voter::open, session, new OpenRequest(7, all, new Ticket(1, 9, new byte[64])));
     Sealer.Opened opened = sealer.open(List.of(open)).getFirst();
     byte[] id = step(voter::takeOpen, session, opened.reply().encode());
     List<byte[]> asks =

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.base.Futures;
+import org.quorate.client.member.Held;
 import org.quorate.client.reading.BoardClocks;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.LookUps;
@@ -16,10 +17,13 @@ import org.quorate.client.reading.ReplicaStatus;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.net.Hold;
 import org.quorate.net.Metrics;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.CastingLimits;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.sequencer.Sequencer;
@@ -46,6 +50,7 @@ final class Worker implements Closeable {
   private final BatchReceiver receiver;
   private final BatchSender sender;
 
+  private final Held held = new Held();
   private final Waiters waiters;
   private final Intake intake;
   private final Follower follower;
@@ -96,6 +101,7 @@ final class Worker implements Closeable {
           sender.dropDecided();
         });
     background("tick", TICK, this::tick);
+    background("beats", Duration.ofMillis(CastingLimits.TICK), () -> held.tick(millis()));
     store.start(follower::ready);
   }
 
@@ -153,7 +159,7 @@ final class Worker implements Closeable {
     RecordRoutes record = new RecordRoutes(replica, log, store);
     Routes routes =
         new Routes()
-            .post("/ballots", whenReady(request -> intake.post(Item.Kind.BALLOT, request)))
+            .post("/ballots", beating(whenReady(request -> intake.post(Item.Kind.BALLOT, request))))
             .post("/close", whenReady(request -> intake.post(Item.Kind.CLOSE, request)))
             .post("/amendments", whenReady(request -> intake.post(Item.Kind.AMENDMENT, request)))
             .post("/extension/signatures", whenReady(deadlineEntries::postExtension))
@@ -190,6 +196,33 @@ final class Worker implements Closeable {
 
   private int member(String prefix, Request request) {
     return replica.member(PathNumbers.after(prefix, request, 1)[0]);
+  }
+
+  /**
+   * A member who posts by herself gets beats, so that she can tell a slow board from a dead node.
+   */
+  private Handler beating(Handler handler) {
+    byte[] beat = new Beat(Beat.Cause.WORK, Beat.NOT_MOVING).encode();
+    return request -> {
+      CompletableFuture<Response> reply = handler.handle(request);
+      Hold hold = request.hold();
+      if (request.caller().pin() == null) {
+        held.add(
+            () -> {
+              boolean waits = !reply.isDone() && !hold.hasLeft();
+              if (waits) {
+                hold.beat(beat);
+              }
+              return waits;
+            },
+            millis());
+      }
+      return reply;
+    };
+  }
+
+  private static long millis() {
+    return System.nanoTime() / 1_000_000;
   }
 
   private Handler whenReady(Handler handler) {
