@@ -27,7 +27,7 @@ final class Pace {
       return Beat.NOT_MOVING;
     }
     advance(now);
-    long span = (SLICES - 1) * SLICE + Math.floorMod(now, SLICE);
+    long span = (SLICES - 1L) * SLICE + Math.floorMod(now, SLICE);
     return (int) Math.min(Integer.MAX_VALUE, ahead * span / Arrays.stream(counts).sum());
   }
 

@@ -43,6 +43,8 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   /** The errand gives up first. This only frees a request whose errand is asleep. */
   private static final Duration TIMEOUT = Duration.ofMillis(2L * CastingLimits.GIVE_UP);
 
+  private static final Response NO_REPLY = Response.text(0, "");
+
   private static final long EPOCH = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
 
   /** A draw for each call, since an errand's calls come on any thread. */
@@ -81,6 +83,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     this.errand = errand.apply(this);
   }
 
+  @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
   ErrandRunner<E> start() {
     ClientParts.Common common = parts.common();
     common.running().add(result);
@@ -158,17 +161,17 @@ final class ErrandRunner<E extends Errand<?>> implements World {
             endpoint(ask.to),
             parts.home() == null ? request.withHeader("shared", "1") : request,
             TIMEOUT)
-        .handle(
-            (reply, _) -> {
+        .exceptionally(_ -> NO_REPLY)
+        .thenCompose(
+            reply -> {
               tell(hers -> hers.landed(ask));
-              if (reply == null || hold.hasLeft()) {
-                return CompletableFuture.<Answer>completedFuture(new Answer.Failed());
+              if (reply.equals(NO_REPLY) || hold.hasLeft()) {
+                return completedFuture(new Answer.Failed());
               }
               return reply.status() == 200
                   ? exchange.read().apply(reply.body())
                   : judged(ask, reply);
-            })
-        .thenCompose(answer -> answer);
+            });
   }
 
   private CompletableFuture<Answer> judged(Ask ask, Response reply) {

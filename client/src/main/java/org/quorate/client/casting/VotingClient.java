@@ -182,10 +182,16 @@ public final class VotingClient implements AutoCloseable {
   /** One errand after another. Cancelling the result stops whichever is running. */
   static <T, U> CompletableFuture<U> thenCompose(
       CompletableFuture<T> first, Function<T, CompletableFuture<U>> next) {
-    CompletableFuture<CompletableFuture<U>> second = first.thenApply(next);
-    CompletableFuture<U> both = linked(first, second.thenCompose(running -> running));
-    var _ = second.thenAccept(running -> linked(running, both));
-    return both;
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    CompletableFuture<U> both =
+        first.thenCompose(
+            value -> {
+              CompletableFuture<U> second = next.apply(value);
+              Futures.then(over, (_, _) -> second.cancel(false));
+              return second;
+            });
+    Futures.then(both, (_, _) -> over.complete(true));
+    return linked(first, both);
   }
 
   private Visit visit(Credential credential, Observer observer, boolean @Nullable [] cast) {

@@ -38,7 +38,7 @@ final class Turns {
   void putLast(Collection<Integer> numbers) {
     numbers.forEach(
         number -> {
-          if (left.remove(number)) {
+          if (left.remove(/* element */ number)) {
             left.add(number);
           }
         });
@@ -46,7 +46,7 @@ final class Turns {
 
   /** Moves this one to the front of this round. */
   void putFirst(int number) {
-    left.remove(Integer.valueOf(number));
+    left.removeIf(other -> other == number);
     left.addFirst(number);
   }
 

@@ -126,7 +126,12 @@ public final class TerminalVote {
             visit.seal(
                 answers != null
                     ? answers
-                    : dialogue.askAnswers(manifest.parameters().layout(), wording, visit::review));
+                    : dialogue.askAnswers(
+                        manifest.parameters().layout(),
+                        wording,
+                        shown -> {
+                          var _ = visit.review(shown);
+                        }));
       }
       Prepared made = Futures.await(prepared);
       if (made instanceof Prepared.Refused(Verdict verdict)) {
