@@ -281,7 +281,7 @@ final class Visitors {
       }
       var visit = client.arrive(credential, Observer.NONE);
       long review = arrival.castMicros() - Math.min(REVIEW_MICROS, reading / 4);
-      var _ = clock.at(review).thenRun(() -> visit.review(bits(answers)));
+      var _ = clock.at(review).thenCompose(_ -> visit.review(bits(answers)));
       return clock
           .at(arrival.castMicros())
           .thenCompose(_ -> atCast.apply(visit.seal(bits(answers))));
