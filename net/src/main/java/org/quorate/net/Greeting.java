@@ -2,8 +2,8 @@ package org.quorate.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -91,10 +91,14 @@ final class Greeting extends AbstractSniHandler<Boolean> {
     }
   }
 
-  /** Charges the rest of the handshake, which is most of it if the client needs a second hello. */
-  private static final class Meter extends ChannelInboundHandlerAdapter {
+  /**
+   * Charges the rest of the handshake, which is most of it if the client needs a second hello. It
+   * also puts what the server says to that read in one packet: its settings and its first answer.
+   */
+  private static final class Meter extends ChannelDuplexHandler {
     private final HandshakeQueue queue;
     private final SslHandler tls;
+    private boolean reading;
 
     Meter(HandshakeQueue queue, SslHandler tls) {
       this.queue = queue;
@@ -103,10 +107,30 @@ final class Greeting extends AbstractSniHandler<Boolean> {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      long before = HandshakeQueue.threadCpu();
-      context.fireChannelRead(bytes);
-      queue.spentSince(before);
-      if (tls.handshakeFuture().isSuccess()) {
+      reading = true;
+      if (tls.handshakeFuture().isDone()) {
+        context.fireChannelRead(bytes);
+      } else {
+        long before = HandshakeQueue.threadCpu();
+        context.fireChannelRead(bytes);
+        queue.spentSince(before);
+      }
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      // A failed handshake's alert must go out before the close.
+      if (!reading || !tls.handshakeFuture().isSuccess()) {
+        context.flush();
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      context.fireChannelReadComplete();
+      reading = false;
+      context.flush();
+      if (tls.handshakeFuture().isSuccess() && !context.isRemoved()) {
         context.pipeline().remove(this);
       }
     }

@@ -1,11 +1,13 @@
 package org.quorate.net;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.net.InetAddress;
@@ -27,6 +29,11 @@ final class HttpListener implements Listener {
   private static final int BACKLOG = 8192;
   private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(5);
+
+  /** The least takes any of a member's requests in one read. */
+  private static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 64 << 10).maxMessagesPerRead(16);
+
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
   private final ServerChannel socket = EventLoops.newServerSocket();
@@ -115,6 +122,7 @@ final class HttpListener implements Listener {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       Channel channel = (Channel) accepted;
+      channel.config().setRecvByteBufAllocator(READS);
       limit.countNew(1);
       next++;
       PortLoop taker = loops.get(Math.floorMod(next, loops.size()));

@@ -5,8 +5,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +24,8 @@ final class TransportBench {
   private static final Duration WARM = Duration.ofSeconds(8);
   private static final Duration TIMED = Duration.ofSeconds(4);
   private static final Request ECHO = Request.post("/echo", new byte[600]);
-  private static final int IDLE_CONNECTIONS = 6000;
+  private static final int CONNECTIONS = 12_000;
+  private static final byte[] BEAT = new byte[4];
 
   private final HttpNetwork client = HttpNetwork.client(1);
   private final HttpNetwork peer = HttpNetwork.node(TlsIdentity.generate(), 1);
@@ -43,8 +48,22 @@ final class TransportBench {
   }
 
   private static void serve() {
+    List<Hold> holds = new ArrayList<>();
     Routes routes =
         new Routes()
+            .get(
+                "/hold",
+                request -> {
+                  holds.add(request.hold());
+                  request.hold().beat(BEAT);
+                  return new CompletableFuture<>();
+                })
+            .get(
+                "/beat",
+                _ -> {
+                  holds.forEach(hold -> hold.beat(BEAT));
+                  return Response.text(200, "").now();
+                })
             .post("/echo", request -> Response.ok(request.body()).now())
             .get(
                 "/heap",
@@ -77,19 +96,43 @@ final class TransportBench {
           return echo(peer);
         },
         64);
-    long heap = heap();
-    long resident = resident();
-    for (int i = 0; i < IDLE_CONNECTIONS; i += 20) {
-      Stream.generate(() -> echo(client.withOwnConnections()))
-          .limit(20)
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
-    System.out.printf(
-        "an idle connection: %d bytes of heap, %d more resident%n",
-        (heap() - heap) / IDLE_CONNECTIONS, (resident() - resident) / IDLE_CONNECTIONS);
+    List<ClientScope> members =
+        Stream.generate(client::withOwnConnections).limit(CONNECTIONS).toList();
+    weigh("an idle connection", members, this::echo);
+    Semaphore beats = new Semaphore(0);
+    weigh(
+        "a held request on it",
+        members,
+        member -> {
+          Hold hold = new Hold(_ -> beats.release());
+          var _ = member.send(to, Request.get("/hold").withHold(hold), Duration.ofMinutes(5));
+          beats.acquireUninterruptibly();
+          return CompletableFuture.completedFuture(null);
+        });
+    time(
+        "a beat",
+        1,
+        () -> {
+          var asked = client.send(to, Request.get("/beat"), PATIENT);
+          beats.acquireUninterruptibly(CONNECTIONS);
+          return asked;
+        },
+        CONNECTIONS);
     client.close();
     peer.close();
+  }
+
+  private void weigh(
+      String what, List<ClientScope> members, Function<Network, CompletableFuture<?>> step)
+      throws IOException {
+    long heap = heap();
+    long resident = resident();
+    for (int i = 0; i < CONNECTIONS; i += 20) {
+      members.subList(i, i + 20).stream().map(step).toList().forEach(CompletableFuture::join);
+    }
+    System.out.printf(
+        "%s: %d bytes of heap, %d more resident%n",
+        what, (heap() - heap) / CONNECTIONS, (resident() - resident) / CONNECTIONS);
   }
 
   private CompletableFuture<Response> echo(Network network) {
