@@ -39,8 +39,8 @@ The profile also showed 3% in zlib. Netty compresses the certificate chain anew 
 | Accepting | A socket for each loop, by `SO_REUSEPORT` | Not built. A second node on the same port would bind without complaint and take half the members. |
 | | One socket, dealt out in turn | Chosen. |
 | Tickets | For members who come back after reading | None. Resuming still needs the key exchange, saves only the signature, and links her visits. |
-| Idle connections | A fixed short time | At 24 members a second it would cost her a handshake at Cast for nothing. |
-| | 20 s, falling as the limit nears | Chosen. `GOAWAY` comes a second before the close, so a request that crosses it is sent again. |
+| Idle connections | 20 s, falling to 0.5 s as the limit nears | Used in 0.3.0. A member reads for longer than that, so she paid for two handshakes. |
+| | 3 min, and the oldest go when room is short | Chosen. One costs 7 KB of heap and 6 KB more, so 13,000 take 170 MB. |
 | Files | Hold each one open while it is sent | 12,000 stalled downloads would take the descriptors that members need. Each 64 KiB piece opens the file anew. |
 
 ## Overload
@@ -48,16 +48,18 @@ The profile also showed 3% in zlib. Netty compresses the certificate chain anew 
 Two things kept 0.2.0 down once it was behind: handshakes for members who had already given up, and refused members all coming back after the
 same half second, so that retries grew with the backlog.
 
-`HandshakeQueue` reads a hello and then waits for the loop to have served its open connections. It needs no estimate of capacity, so it also
-fits a node that has just restarted and is several times slower. `WaitingLine` gives each refused member the next free turn.
+This is what 0.3.0 did about them. [Handshakes and sockets](handshakes-and-sockets.md) has what replaced it.
+
+A loop did eight handshakes and then served its open connections. That needs no estimate of capacity, so it also
+fitted a node that had just restarted. Each refused member was given the next free turn.
 
 The queue alone was not enough. With seven authorities on three cores (`scripts/measure-overload 3 3000`), receipts fell below 30 a second and stayed there,
 in two runs; a third never finished warming up. The load generator ran out of its 20,000 files with under 5,000 members waiting: each had hedged to four sealers or more, and by the
 figures above four handshakes cost nearly as much as a ballot. We had guessed that holding handshakes back would relieve a busy server. But a member cannot tell a held
-handshake from a silent server, so she makes more. A server now holds them on purpose only when its work is half a second late. Otherwise it answers at once: "try another" if
-it alone is busy, and a turn if half of the others are too. She then waits on that connection. The price is that a lying sealer can hold her for four turns, about 21 s.
+handshake from a silent server, so she makes more. So a server held them on purpose only when its work was half a second late. Otherwise it answered at once: "try another" if
+it alone was busy, and a turn if half of the others were too. She then waited on that connection. The price was that a lying sealer could hold her for four turns, about 21 s.
 
-That change has not been shown to help. On four cores (`scripts/measure-overload 4 2000`, three runs each, in turn) receipts ran at 66 to 300 a second before it and 146 to 374
+That change was never shown to help. On four cores (`scripts/measure-overload 4 2000`, three runs each, in turn) receipts ran at 66 to 300 a second before it and 146 to 374
 after, in 5 s steps from the burst's start, and no run had drained when it was stopped. The test is too harsh to tell them apart: both were behind at 400 a second, before the burst, and
 the one load generator ran out of files in every run, which itself makes members fail and start again. It needs separate machines.
 

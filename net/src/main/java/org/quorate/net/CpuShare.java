@@ -14,7 +14,13 @@ final class CpuShare {
   /** A timer that is late by one part in this many shows that no CPU was to be had. */
   private static final int LATE_PARTS = 4;
 
+  /** Lateness is made good by later periods, but no more of it than this. */
+  private static final long REMEMBERED = Duration.ofMillis(200).toNanos();
+
   private long credit = SAVED;
+
+  /** How much of the last period the process could have had. Below zero after lateness. */
+  private long free;
 
   boolean isLeft() {
     return credit > 0;
@@ -36,8 +42,10 @@ final class CpuShare {
    * @param used the process's CPU time in it, for each loop
    */
   void earn(double share, long elapsed, long late, long used) {
-    long free = elapsed - LATE_PARTS * late;
-    long earned = (long) (share * Math.clamp(Math.max(used, free), 0, elapsed));
+    free = Math.clamp(free, -REMEMBERED, 0) + elapsed - LATE_PARTS * late;
+    // Without this, a process that has no other work would earn less and less on a busy machine.
+    long least = (elapsed - late) / LATE_PARTS;
+    long earned = (long) (share * Math.clamp(Math.max(used, free), least, elapsed));
     credit = Math.min(credit + earned, Math.max(SAVED, earned));
   }
 }

@@ -10,6 +10,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -29,6 +31,10 @@ final class HttpListener implements Listener {
   private static final int BACKLOG = 8192;
   private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(5);
+
+  /** Netty names this option only for a connected socket. Accepted ones inherit it. */
+  private static final ChannelOption<Integer> QUICK_ACK =
+      new IntegerUnixChannelOption("TCP_QUICKACK", 6, 12);
 
   /** The least takes any of a member's requests in one read. */
   private static final RecvByteBufAllocator READS =
@@ -91,11 +97,22 @@ final class HttpListener implements Listener {
                   failure.getMessage()),
           failure);
     }
+    savePackets(socket);
     listener.port = ((InetSocketAddress) socket.localAddress()).getPort();
     if (options.publicCertificate() != null) {
       listener.watchCertificate();
     }
     return listener;
+  }
+
+  /** Linux forgets the second when it starts to listen, so call this after. */
+  private static void savePackets(ServerChannel socket) {
+    if (EventLoops.EPOLL) {
+      // No thread wakes before the hello has come, or a second has passed.
+      socket.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
+      // An acknowledgement rides on the answer. A new connection would send each on its own.
+      socket.config().setOption(QUICK_ACK, 0);
+    }
   }
 
   private static InetSocketAddress local(ListenOptions options) {

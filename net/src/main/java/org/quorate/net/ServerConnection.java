@@ -30,7 +30,7 @@ final class ServerConnection {
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
   /** After it is told to leave, a client has this long to read that and close. */
-  private static final Duration LEAVING = Duration.ofSeconds(1);
+  private static final Duration LEAVING = Duration.ofSeconds(2);
 
   private static final AtomicLong IDS = new AtomicLong();
 

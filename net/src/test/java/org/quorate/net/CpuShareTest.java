@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ class CpuShareTest {
     "the same with costly handshakes, 5, 15, 4000, 0.25",
     "a loop far behind, 190, 200, 200, 0.25",
     "a process that gets a fifth of its cores, 40, 10, 200, 0.05",
+    "an idle process on a busy machine, 10, 0, 200, 0.03125",
     "an idle process, 0, 1, 200, 0.25",
     "more threads than loops, 0, 80, 200, 0.25"
   })
@@ -33,6 +35,20 @@ class CpuShareTest {
       cpu.earn(0.25, elapsed, lateMs * MS, usedMs * MS);
     }
     assertEquals(ofTheTime, spent / (5000.0 * elapsed), 0.001, name);
+  }
+
+  @Test
+  void aTimerThatIsOnTimeNowAndThenDoesNotPassForAnIdleMachine() {
+    CpuShare cpu = new CpuShare();
+    long spent = 0;
+    for (int period = 0; period < 1000; period++) {
+      for (; cpu.isLeft(); spent += MS) {
+        cpu.spend(MS);
+      }
+      long late = period % 2 == 0 ? 10 * MS : 0;
+      cpu.earn(0.25, 10 * MS + late, late, 3 * MS);
+    }
+    assertEquals(0.25, spent / (1000.0 * 3 * MS), 0.01);
   }
 
   @ParameterizedTest

@@ -63,6 +63,7 @@ class HoldTest {
         new Routes()
             .get("/now", request -> who(request).now())
             .get("/close", request -> who(request).thenClose().now())
+            .get("/flood", HoldTest::flood)
             .get("/", this::hold)
             .post("/", this::hold);
     var options =
@@ -72,6 +73,14 @@ class HoldTest {
 
   private static Response who(Request request) {
     return Response.text(200, "" + request.caller().connection());
+  }
+
+  /** On the loop, so the client can take none of them meanwhile. */
+  private static CompletableFuture<Response> flood(Request request) {
+    for (int i = 0; i < 1000; i++) {
+      request.hold().beat(new byte[255]);
+    }
+    return Response.text(200, "done").now();
   }
 
   private CompletableFuture<Response> hold(Request request) {
@@ -115,6 +124,12 @@ class HoldTest {
       assertTrue(beats.isEmpty());
     }
     assertEquals(1, member.connectionsMade());
+  }
+
+  @Test
+  void beatsThatTheClientHasNotTakenDoNotPileUp() {
+    assertEquals("done", ask(member, Request.get("/flood").withHold(hold)));
+    assertEquals(16, beats.size());
   }
 
   @Test
