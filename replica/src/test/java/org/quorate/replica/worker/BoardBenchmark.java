@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -35,7 +34,7 @@ import org.quorate.protocol.MemberKey;
 /**
  * Measures a board of ten replicas alone, in one process, on real sockets and files: {@code
  * EMPTY_FOLDER WORKERS BALLOTS_PER_S SECONDS PHASE...}. Seven servers post ready-made ballots at
- * random times and check every receipt. The CPU includes theirs.
+ * random times and check every receipt. The CPU includes theirs. Replicas 1 to 7 are the authorities' own.
  *
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
  * ms), {@code worker} (the second of each replica is silent) and {@code far} (all, by 30 ms).
@@ -52,6 +51,7 @@ public final class BoardBenchmark {
   private final List<PortBlock> ports = new ArrayList<>();
   private final int workers;
   private final LocalElection election;
+  private final Traffic traffic;
 
   /** Each replica's workers' networks. The first worker is the sequencer too. */
   private final List<List<WatchedNetwork>> networks = new ArrayList<>();
@@ -69,7 +69,9 @@ public final class BoardBenchmark {
             .members(members)
             .questions(QUESTIONS)
             .threshold(4)
+            .ownReplicas()
             .create(folder.resolve("set-up"));
+    traffic = new Traffic(election.folder().manifest().definition());
   }
 
   private ReplicaAddresses addresses(PortBlock block) {
@@ -95,13 +97,14 @@ public final class BoardBenchmark {
     Thread.sleep(SETTLING);
     List<BallotPoster> posters =
         Stream.generate(
-                () -> new BallotPoster(board.election.folder().manifest(), HttpNetwork.client(1)))
+                () -> new BallotPoster(board.election.folder().manifest(), board.traffic.through(HttpNetwork.client(1))))
             .limit(POSTERS)
             .toList();
     for (int i = 0; i < phases.size(); i++) {
       board.setFaults(phases.get(i));
       System.out.print(phases.get(i) + ": ");
       play(posters, ballots.subList(i * each, (i + 1) * each), rate);
+      System.out.println(board.traffic.take(each));
     }
     Runtime.getRuntime().exit(0);
   }
@@ -134,7 +137,7 @@ public final class BoardBenchmark {
       networks.add(new ArrayList<>());
       for (int worker = 1; worker <= workers; worker++) {
         var network =
-            new WatchedNetwork(HttpNetwork.node(keys.tls(), CORES), _ -> false, new AtomicLong());
+            new WatchedNetwork(traffic.through(HttpNetwork.node(keys.tls(), CORES)), _ -> false, new AtomicLong());
         networks.getLast().add(network);
         Path data = folder.resolve(replica + "-" + worker);
         var config =
@@ -180,7 +183,7 @@ public final class BoardBenchmark {
       LockSupport.parkNanos(due - System.nanoTime());
       long arrived = due;
       receipts.add(
-          cast(posters.get(random.nextInt(POSTERS)), ballot)
+          posters.get(random.nextInt(POSTERS)).post(Entry.member(ballot), ballot)
               .thenApply(_ -> System.nanoTime() - arrived));
     }
     long[] waits = receipts.stream().mapToLong(CompletableFuture::join).toArray();
@@ -189,18 +192,6 @@ public final class BoardBenchmark {
         (system.getProcessCpuTime() - cpu) / 1000 / waits.length,
         percentiles(waits.clone()),
         percentiles(Arrays.copyOfRange(waits, 2 * rate, waits.length)));
-  }
-
-  private static CompletableFuture<Boolean> cast(BallotPoster poster, byte[] ballot) {
-    return poster
-        .post(Entry.member(ballot), ballot)
-        .thenCompose(
-            reply ->
-                reply.status() == 200
-                    ? CompletableFuture.completedFuture(true)
-                    : new CompletableFuture<Boolean>()
-                        .completeOnTimeout(true, 100, TimeUnit.MILLISECONDS)
-                        .thenCompose(_ -> cast(poster, ballot)));
   }
 
   /** p50, p90, p99 and the longest, in milliseconds. */

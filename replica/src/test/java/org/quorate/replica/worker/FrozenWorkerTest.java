@@ -1,0 +1,63 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.DataFolder;
+import org.quorate.client.reading.LookUps;
+import org.quorate.client.reading.Proven;
+import org.quorate.replica.Frozen;
+import org.quorate.tlog.EntryBundle;
+
+/** A worker writes the frozen bytes of each message and file, and reads them back. */
+class FrozenWorkerTest {
+  private static final Batch BATCH = Batch.of(3, 300, List.of(ballot(7), ballot(4_199_999)));
+
+  @TempDir Path folder;
+
+  /** It only looks like one. */
+  private static byte[] ballot(int member) {
+    return ByteBuffer.allocate(100).putShort((short) 0x0101).putInt(member).array();
+  }
+
+  @Test
+  void messages() {
+    Batch read = Batch.decode(Frozen.same("batch", BATCH.encode()));
+    Frozen.same("digest-of-batch", read.digest().bytes());
+    Frozen.same("fetch", PeerProtocol.join(List.of(read.digest().bytes())));
+    assertEquals(258, PeerProtocol.decodeSize(Frozen.same("size", PeerProtocol.encodeSize(258))));
+    byte[] proven = Frozen.same("proven", new Proven(ballot(7), new byte[] {1, 2}).encode());
+    assertArrayEquals(ballot(7), Proven.decode(proven).entry());
+    List<Integer> members = List.of(7, 4_199_999);
+    assertEquals(members, LookUps.decode(Frozen.same("hints", LookUps.encode(members))));
+  }
+
+  @Test
+  void aSegment() throws IOException {
+    try (BatchStore store = new BatchStore(folder)) {
+      store.put(List.of(BATCH));
+    }
+    Frozen.same("file-segment", Files.readAllBytes(folder.resolve("segment-000001")));
+    try (BatchStore store = new BatchStore(folder)) {
+      store.indexEarlierRuns();
+      assertArrayEquals(BATCH.encode(), store.get(BATCH.digest()));
+    }
+  }
+
+  @Test
+  void aBundleAndTheOwnersMark() throws IOException {
+    new BundleFiles(folder).write(1234, EntryBundle.encode(BATCH.entries()));
+    Frozen.same("file-bundle", Files.readAllBytes(folder.resolve("record/tile/entries/x001/234")));
+    try (DataFolder data = DataFolder.open(folder)) {
+      data.claim("replica", "ab".repeat(32), 3);
+    }
+    Frozen.same("file-owner", Files.readAllBytes(folder.resolve("owner")));
+  }
+}
