@@ -157,7 +157,9 @@ final class BoardLinks {
 
   private Endpoint worker(Link link, int skip) {
     List<Endpoint> all = workers.apply(link.replica);
-    return all.get((cell() + link.moves + skip) % all.size());
+    // A batch goes to the workers of its origin's place, so a cell's places must differ.
+    int place = cell() * (links.size() + 1) + link.replica - 1;
+    return all.get((place + link.moves + skip) % all.size());
   }
 
   /**

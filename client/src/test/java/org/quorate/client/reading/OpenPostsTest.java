@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import org.quorate.net.Endpoint;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -29,6 +30,10 @@ class OpenPostsTest {
     board.requests = 0;
     assertEquals(board.play(430, 10).size(), board.requests);
     assertEquals(10, board.workersUsed.size());
+    assertEquals(
+        10,
+        board.workersUsed.stream().map(at -> at.address().replaceAll(".*:", "")).distinct().count(),
+        "each has another place in its replica, so the batches spread over the peers' workers");
   }
 
   @ParameterizedTest
@@ -56,7 +61,9 @@ class OpenPostsTest {
   void aSealerWhoseWorkersAreAllSilentFindsTheirSiblings() {
     SimulatedBoard board = new SimulatedBoard(2, 1);
     long healthy = p99(board.play(430, 10));
-    board.conduct = (_, worker) -> worker == 0 ? Conduct.SILENT : Conduct.HONEST;
+    List<String> used = board.workersUsed.stream().map(Endpoint::address).toList();
+    assertEquals(10, used.size());
+    board.conduct = (r, w) -> used.contains("r" + r + ":" + w) ? Conduct.SILENT : Conduct.HONEST;
     board.play(430, 5);
     long faulty = p99(board.play(430, 40));
     assertTrue(faulty < 2 * healthy, faulty + " ms against " + healthy);

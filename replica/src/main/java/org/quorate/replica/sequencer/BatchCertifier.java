@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.SequencedSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -114,8 +115,10 @@ public final class BatchCertifier<B> {
   private final int self;
   private final Membership members;
   private final AckChecker checker;
-  private final List<Integer> firstChoices = new ArrayList<>();
-  private final List<Integer> secondChoices = new ArrayList<>();
+
+  /** The other replicas. Whichever was asked to verify longest ago comes first. */
+  private final SequencedSet<Integer> inTurn = new LinkedHashSet<>();
+
   private final List<List<WorkerRecord>> records = new ArrayList<>();
   private final Set<Flight<B>> flights = new LinkedHashSet<>();
   private List<Ask<B>> asks = new ArrayList<>();
@@ -125,19 +128,13 @@ public final class BatchCertifier<B> {
   /** A running median of the wait for a certificate. */
   private double usualMs = 50;
 
-  /**
-   * Takes how many workers each replica has, replica 1 first.
-   *
-   * @param preferred the replicas to choose as verifiers while they are quick: those whose work
-   *     saves an authority's counter from doing the same
-   */
-  public BatchCertifier(
-      int self, List<Integer> workerCounts, Set<Integer> preferred, AckChecker checker) {
+  /** Takes how many workers each replica has, replica 1 first. */
+  public BatchCertifier(int self, List<Integer> workerCounts, AckChecker checker) {
     this.self = self;
     this.checker = checker;
     members = new Membership(workerCounts.size());
     for (int replica : members.others(self)) {
-      (preferred.contains(replica) ? firstChoices : secondChoices).add(replica);
+      inTurn.add(replica);
     }
     workerCounts.forEach(_ -> records.add(new ArrayList<>()));
     resize(workerCounts);
@@ -159,11 +156,8 @@ public final class BatchCertifier<B> {
 
   /** Starts on a batch whose entries this worker has verified. */
   public Actions<B> start(B batch, BatchHeader header, long now) {
-    Collections.rotate(firstChoices, 1);
-    Collections.rotate(secondChoices, 1);
     List<Integer> replicas = new ArrayList<>(List.of(self));
-    replicas.addAll(firstChoices);
-    replicas.addAll(secondChoices);
+    replicas.addAll(inTurn);
     Flight<B> flight = new Flight<>(batch, header, replicas, now);
     flights.add(flight);
     ask(flight, now);
@@ -335,6 +329,9 @@ public final class BatchCertifier<B> {
     Ask<B> ask = new Ask<>(flight, replica, worker, verify, now);
     flight.asks.add(ask);
     asks.add(ask);
+    if (verify && replica != self) {
+      inTurn.addLast(replica);
+    }
   }
 
   private void blame(Ask<B> ask, long now) {

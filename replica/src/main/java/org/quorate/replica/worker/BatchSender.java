@@ -85,14 +85,9 @@ final class BatchSender implements AutoCloseable {
     this.writer = writer;
     this.ordering = ordering;
     perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
-    Definition definition = replica.election().definition();
-    Set<Integer> ofAuthorities =
-        IntStream.rangeClosed(1, definition.authorities().size())
-            .mapToObj(definition::ownReplica)
-            .collect(Collectors.toSet());
     certifier =
         new BatchCertifier<>(
-            peers.self(), workerCounts(), ofAuthorities, replica.committee()::checkAcks);
+            peers.self(), workerCounts(), replica.committee()::checkAcks);
     usualCertifyMs = certifier.usualMs();
     certified =
         replica

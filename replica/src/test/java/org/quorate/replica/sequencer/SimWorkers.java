@@ -48,7 +48,6 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
         new BatchCertifier<>(
             node.replica,
             Collections.nCopies(world.members.size(), COUNT),
-            Set.of(1, 2, 3, 4, 5, 6, 7),
             FakeKeys::checkAcks);
   }
 

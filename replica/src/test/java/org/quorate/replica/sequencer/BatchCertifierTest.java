@@ -1,0 +1,36 @@
+package org.quorate.replica.sequencer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.replica.sequencer.BatchCertifier.Ask;
+
+class BatchCertifierTest {
+  private static final int BATCHES = 900;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void theReplicasThatAreUpShareTheVerifyingEvenly(int down) {
+    var certifier =
+        new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);
+    int[] verified = new int[11];
+    for (int batch = 0; batch < BATCHES; batch++) {
+      long now = 16L * batch;
+      BatchHeader header = new BatchHeader(10, 0, LocalBoard.ballots(batch, batch + 1));
+      Queue<Ask<BatchHeader>> asks = new ArrayDeque<>(certifier.start(header, header, now).asks());
+      for (Ask<BatchHeader> ask; (ask = asks.poll()) != null; ) {
+        byte[] signature = FakeKeys.ack(ask.replica(), header.digest(), ask.verify()).signature();
+        verified[ask.replica()] += ask.verify() ? 1 : 0;
+        asks.addAll(certifier.answered(ask, ask.replica() <= down ? null : signature, now).asks());
+      }
+      certifier.drop(_ -> true);
+    }
+    for (int replica = down + 1; replica <= 9; replica++) {
+      assertEquals(3.0 * BATCHES / (9 - down), verified[replica], 3, "replica " + replica);
+    }
+  }
+}
