@@ -1,6 +1,5 @@
 package org.quorate.client.reading;
 
-import org.quorate.net.Endpoint;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.client.reading.SimulatedBoard.Conduct;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Response;
 
 /** One sealer and ten replicas, on simulated time. */

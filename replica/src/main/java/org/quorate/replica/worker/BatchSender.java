@@ -5,18 +5,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Request;
-import org.quorate.protocol.Definition;
 import org.quorate.replica.sequencer.BatchCertifier;
 import org.quorate.replica.sequencer.BatchCertifier.Actions;
 import org.quorate.replica.sequencer.BatchCertifier.Ask;
@@ -85,9 +82,7 @@ final class BatchSender implements AutoCloseable {
     this.writer = writer;
     this.ordering = ordering;
     perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
-    certifier =
-        new BatchCertifier<>(
-            peers.self(), workerCounts(), replica.committee()::checkAcks);
+    certifier = new BatchCertifier<>(peers.self(), workerCounts(), replica.committee()::checkAcks);
     usualCertifyMs = certifier.usualMs();
     certified =
         replica

@@ -18,6 +18,9 @@ final class Follower {
   /** A feed is answered within a second; this only guards against a sequencer that has stopped. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  /** How far a busy board's worker falls behind while no request waits on it. */
+  private static final Duration IDLE_LAG = Duration.ofMillis(100);
+
   private final Policy policy;
   private final Ordering ordering;
   private final LogIndex log;
@@ -26,6 +29,7 @@ final class Follower {
   private final Consumer<Feed.Batch> onCommit;
   private @Nullable SignedHead newest;
   private volatile boolean ready;
+  private boolean level;
 
   Follower(
       Policy policy,
@@ -62,6 +66,16 @@ final class Follower {
     waiters.wake();
   }
 
+  /**
+   * A busy board has a commit and a head in every round, and each costs every worker a poll, a
+   * check of signatures and a sync. A worker with no voters just now takes several rounds at once.
+   */
+  void restIfUnneeded() throws InterruptedException {
+    if (ready && level) {
+      waiters.awaitAny(IDLE_LAG);
+    }
+  }
+
   private void apply(Feed feed) throws IOException {
     feed.batches().forEach(log::append);
     feed.batches().forEach(onCommit);
@@ -73,6 +87,7 @@ final class Follower {
     if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
       store.certify(newest);
     }
+    level = log.tree().size() >= feed.size();
     ready = feed.ready() && (ready || caughtUp);
   }
 }

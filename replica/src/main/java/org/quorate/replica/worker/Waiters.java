@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -25,6 +26,7 @@ final class Waiters {
   private final Queue<Waiter> waiting = new ConcurrentLinkedQueue<>();
   private final Timer waited;
   private final AtomicInteger count = new AtomicInteger();
+  private final Semaphore firstCame = new Semaphore(0);
 
   Waiters(LogIndex log, Metrics metrics) {
     waited =
@@ -39,7 +41,9 @@ final class Waiters {
       if (count.get() >= MAX_WAITING) {
         return CompletableFuture.failedFuture(new Overloaded("the queue for receipts"));
       }
-      count.incrementAndGet();
+      if (count.getAndIncrement() == 0) {
+        firstCame.release();
+      }
       waiting.add(waiter);
       settle(waiter); // a head may have come between the first look and now
     }
@@ -63,6 +67,14 @@ final class Waiters {
         each.remove();
         count.decrementAndGet();
       }
+    }
+  }
+
+  /** Returns as soon as any request waits, or after this time. For one thread. */
+  void awaitAny(Duration atMost) throws InterruptedException {
+    firstCame.drainPermits();
+    if (count.get() == 0) {
+      var _ = firstCame.tryAcquire(atMost.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 

@@ -94,6 +94,9 @@ final class Worker implements Closeable {
         () -> {
           follower.step();
           sender.dropDecided();
+          if (beat.periodMs() > 0) {
+            follower.restIfUnneeded();
+          }
         });
     background("tick", TICK, this::tick);
     store.start(follower::ready);

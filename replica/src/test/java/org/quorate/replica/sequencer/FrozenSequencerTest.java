@@ -116,7 +116,9 @@ class FrozenSequencerTest {
     }
   }
 
-  /** Signatures are random, so the frozen ones must still verify. That pins labels and statements. */
+  /**
+   * Signatures are random, so the frozen ones must still verify. That pins labels and statements.
+   */
   @Test
   void acksAndVotesStillVerify() {
     Committee committee =
@@ -176,7 +178,8 @@ class FrozenSequencerTest {
       chain.append(new History(List.of(BLOCK), FINALIZATION));
       while (chain.stretches().digest(0) == null) {
         BlockId parent = chain.committed();
-        chain.append(new History(List.of(new Block(parent.round() + 1, parent, new byte[0])), null));
+        chain.append(
+            new History(List.of(new Block(parent.round() + 1, parent, new byte[0])), null));
       }
       assertFrozen("stretches");
       for (int member = 2; chain.stretches().digest(1) == null; member++) {

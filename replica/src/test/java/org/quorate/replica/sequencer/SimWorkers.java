@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,9 +45,7 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
     wakeAt = Timing.NEVER;
     certifier =
         new BatchCertifier<>(
-            node.replica,
-            Collections.nCopies(world.members.size(), COUNT),
-            FakeKeys::checkAcks);
+            node.replica, Collections.nCopies(world.members.size(), COUNT), FakeKeys::checkAcks);
   }
 
   /** Sends off entries that voters have posted here. */

@@ -34,7 +34,8 @@ import org.quorate.protocol.MemberKey;
 /**
  * Measures a board of ten replicas alone, in one process, on real sockets and files: {@code
  * EMPTY_FOLDER WORKERS BALLOTS_PER_S SECONDS PHASE...}. Seven servers post ready-made ballots at
- * random times and check every receipt. The CPU includes theirs. Replicas 1 to 7 are the authorities' own.
+ * random times and check every receipt. The CPU includes theirs. Replicas 1 to 7 are the
+ * authorities' own.
  *
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
  * ms), {@code worker} (the second of each replica is silent) and {@code far} (all, by 30 ms).
@@ -97,7 +98,10 @@ public final class BoardBenchmark {
     Thread.sleep(SETTLING);
     List<BallotPoster> posters =
         Stream.generate(
-                () -> new BallotPoster(board.election.folder().manifest(), board.traffic.through(HttpNetwork.client(1))))
+                () ->
+                    new BallotPoster(
+                        board.election.folder().manifest(),
+                        board.traffic.through(HttpNetwork.client(1))))
             .limit(POSTERS)
             .toList();
     for (int i = 0; i < phases.size(); i++) {
@@ -137,7 +141,8 @@ public final class BoardBenchmark {
       networks.add(new ArrayList<>());
       for (int worker = 1; worker <= workers; worker++) {
         var network =
-            new WatchedNetwork(traffic.through(HttpNetwork.node(keys.tls(), CORES)), _ -> false, new AtomicLong());
+            new WatchedNetwork(
+                traffic.through(HttpNetwork.node(keys.tls(), CORES)), _ -> false, new AtomicLong());
         networks.getLast().add(network);
         Path data = folder.resolve(replica + "-" + worker);
         var config =
@@ -183,7 +188,9 @@ public final class BoardBenchmark {
       LockSupport.parkNanos(due - System.nanoTime());
       long arrived = due;
       receipts.add(
-          posters.get(random.nextInt(POSTERS)).post(Entry.member(ballot), ballot)
+          posters
+              .get(random.nextInt(POSTERS))
+              .post(Entry.member(ballot), ballot)
               .thenApply(_ -> System.nanoTime() - arrived));
     }
     long[] waits = receipts.stream().mapToLong(CompletableFuture::join).toArray();

@@ -8,13 +8,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
+import org.quorate.client.reading.HeadFile;
 import org.quorate.client.reading.LookUps;
 import org.quorate.client.reading.Proven;
 import org.quorate.replica.Frozen;
 import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.SignedHead;
 
 /** A worker writes the frozen bytes of each message and file, and reads them back. */
 class FrozenWorkerTest {
@@ -49,6 +54,17 @@ class FrozenWorkerTest {
       store.indexEarlierRuns();
       assertArrayEquals(BATCH.encode(), store.get(BATCH.digest()));
     }
+  }
+
+  @Test
+  void theSavedHead() throws IOException {
+    Path record = Path.of("../testdata/vectors/version-2/record");
+    Policy policy = Policy.parse(Files.readAllBytes(record.resolve("policy")));
+    SignedHead head = policy.verify(Files.readAllBytes(record.resolve("checkpoint")));
+    new HeadFile(folder, "head", policy).raise(head);
+    byte[] slot = Frozen.same("file-head", Files.readAllBytes(folder.resolve("head")));
+    Files.write(folder.resolve("head"), new ByteWriter().raw(new byte[69_632]).raw(slot).bytes());
+    assertEquals(Optional.of(head), new HeadFile(folder, "head", policy).highest());
   }
 
   @Test

@@ -52,7 +52,8 @@ final class Traffic {
 
   /** Describes all since the last call, for each hundred ballots. */
   String take(int ballots) {
-    String text = "  requests " + each(requests, ballots) + "\n  verified " + each(verified, ballots);
+    String text =
+        "  requests " + each(requests, ballots) + "\n  verified " + each(verified, ballots);
     requests.clear();
     verified.clear();
     return text;
