@@ -45,8 +45,10 @@ final class BoardLinks {
     private boolean benched;
     private int faults;
 
-    /** Both are counts of the sealer's receipts. */
+    /** These three are counts of the sealer's receipts. */
     private long trialAt;
+
+    private long lastServed;
 
     private long forgivenAt;
 
@@ -179,7 +181,7 @@ final class BoardLinks {
   /** A post that was sent at that time has its receipt, for this position. */
   void served(Link link, long sentAt, long position) {
     rota.receipt(position);
-    receipts++;
+    link.lastServed = ++receipts;
     if (sentAt > link.movedAt) {
       link.benched = false;
       link.window = Math.min(MAX_WINDOW, link.window + 1);
@@ -206,7 +208,9 @@ final class BoardLinks {
       link.trialAt = receipts + (FIRST_BENCH << Math.min(MAX_DOUBLINGS, link.faults++));
       List<Link> benched = links.stream().filter(one -> one.benched).toList();
       if (benched.size() > faults()) {
-        Link best = benched.stream().min(Comparator.comparingInt(one -> one.faults)).orElseThrow();
+        // One of them is honest, and likeliest the one that served last.
+        Link best =
+            benched.stream().max(Comparator.comparingLong(one -> one.lastServed)).orElseThrow();
         best.benched = false;
         best.window = MAX_WINDOW;
       }

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,25 @@ class OpenPostsTest {
     board.play(rate, 5);
     long faulty = p99(board.play(rate, 60));
     assertTrue(faulty < 2 * healthy, faulty + " ms against " + healthy);
+  }
+
+  @Test
+  void hiccupsOfHonestReplicasDoNotBringSilentOnesBack() {
+    SimulatedBoard board = new SimulatedBoard(1, 1);
+    board.play(430, 2);
+    Random random = new Random(1);
+    AtomicInteger lost = new AtomicInteger();
+    board.conduct =
+        (replica, _) -> {
+          lost.addAndGet(replica <= 3 ? 1 : 0);
+          return replica <= 3
+              ? Conduct.SILENT
+              : random.nextInt(50) == 0 ? Conduct.SLOW : Conduct.HONEST;
+        };
+    board.play(430, 1);
+    lost.set(0);
+    int posts = board.play(430, 10).size();
+    assertTrue(lost.get() < posts / 100, lost + " of " + posts + " went to silent replicas");
   }
 
   @Test
