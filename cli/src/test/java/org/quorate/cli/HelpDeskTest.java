@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.cli.support.Cli;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.Amender;
@@ -201,5 +202,10 @@ class HelpDeskTest {
     roll(0, "revoke", "01");
     roll(0, "revoke", "02");
     assertHolds("at most 2 members", roll(1, "revoke", "03"));
+
+    // An old copy cannot count them, so here it is the board that refuses.
+    Files.copy(old, secret, StandardCopyOption.REPLACE_EXISTING);
+    assertHolds("at most 2 members", Cli.notesOf(() -> roll(1, "revoke", "03")));
+    assertEquals(1, codesIn(roll(0, "replace", "03", SITE)).size());
   }
 }
