@@ -31,7 +31,7 @@ abstract class Exchange {
 
   final ServerConnection connection;
   private final Exchanges port;
-  private final Connections.Account account;
+  private final MemoryBound.Account account;
   private final String method;
   private final String path;
   private final @Nullable String range;

@@ -41,7 +41,7 @@ final class Exchanges {
           .withHeader("access-control-max-age", "7200");
 
   final ListenOptions options;
-  final Connections connections = new Connections();
+  final MemoryBound memory = new MemoryBound();
   final AtomicLong arriving = new AtomicLong();
   final AtomicLong leaving = new AtomicLong();
   private final Handler handler;
@@ -51,9 +51,9 @@ final class Exchanges {
     this.handler = handler;
   }
 
-  static boolean tooMuch(Connections.Account account, long buffered) {
+  static boolean tooMuch(MemoryBound.Account account, long buffered) {
     return buffered
-        > (account.held() < SHARE_BYTES ? Connections.MAX_HELD_BYTES : MAX_BUFFERED_BYTES);
+        > (account.held() < SHARE_BYTES ? MemoryBound.MAX_HELD_BYTES : MAX_BUFFERED_BYTES);
   }
 
   /** Gives the handler's answer, or a refusal in place of its failure, on any thread. */

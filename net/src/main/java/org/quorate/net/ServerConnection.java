@@ -48,7 +48,7 @@ final class ServerConnection {
   }
 
   final Channel channel;
-  final Connections.Account account;
+  final MemoryBound.Account account;
   private final PortLoop forPeers;
   private PortLoop port;
 
@@ -78,7 +78,7 @@ final class ServerConnection {
     this.forPeers = forPeers;
     this.port = port;
     this.channel = channel;
-    account = port.exchanges.connections.open(channel);
+    account = port.exchanges.memory.open(channel);
     channel.pipeline().addLast(new Greeting(port, this), new Established());
     channel.closeFuture().addListener(_ -> closed());
   }

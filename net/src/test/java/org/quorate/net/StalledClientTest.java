@@ -93,7 +93,7 @@ class StalledClientTest {
   void smallAnswersThatAreNotTakenAreBounded() throws InterruptedException {
     int length = 16 << 10;
     long left = answersLeft(8, 3000, Response.ok(new byte[length]));
-    assertTrue(left > 0 && left * length <= Connections.MAX_HELD_BYTES, left + " answers");
+    assertTrue(left > 0 && left * length <= MemoryBound.MAX_HELD_BYTES, left + " answers");
   }
 
   @Test
@@ -101,7 +101,7 @@ class StalledClientTest {
     Path file = Files.write(folder.resolve("roll"), new byte[Exchanges.DOWNLOAD_BYTES]);
     long left = answersLeft(8, 200, Response.ofFile(file));
     assertTrue(
-        left > 0 && left * Exchanges.DOWNLOAD_BYTES <= Connections.MAX_HELD_BYTES, left + " files");
+        left > 0 && left * Exchanges.DOWNLOAD_BYTES <= MemoryBound.MAX_HELD_BYTES, left + " files");
   }
 
   @Test
@@ -195,7 +195,7 @@ class StalledClientTest {
     Path file = Files.write(folder.resolve("roll"), new byte[Exchanges.DOWNLOAD_BYTES]);
     Endpoint to = serve(_ -> Response.ofFile(file).now());
     String before = honestConnection(to);
-    for (int i = 0; i < 2 * Connections.MAX_HELD_BYTES / Exchanges.DOWNLOAD_BYTES; i++) {
+    for (int i = 0; i < 2 * MemoryBound.MAX_HELD_BYTES / Exchanges.DOWNLOAD_BYTES; i++) {
       assertTrue(ask(honest, to).join());
     }
     assertEquals(before, honestConnection(to));
@@ -208,7 +208,7 @@ class StalledClientTest {
     CompletableFuture<Boolean> cut = new CompletableFuture<>();
     int each = 4096;
     for (long held = 0;
-        held <= Connections.MAX_HELD_BYTES;
+        held <= MemoryBound.MAX_HELD_BYTES;
         held += (long) each * Exchanges.STREAM_BYTES) {
       RawHttp2 connection = new RawHttp2(to);
       Thread.startVirtualThread(() -> cut.complete(connection.leaveUnfinished(each)));

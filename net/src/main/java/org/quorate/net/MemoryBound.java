@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory that a port's connections hold between them. */
-final class Connections {
+final class MemoryBound {
   /**
    * For all that waits on clients: unfinished requests and answers not yet taken. Past this, a
    * tenth is freed by cutting the connections that have kept the server waiting longest. A client
