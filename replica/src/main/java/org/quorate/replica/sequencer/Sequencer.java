@@ -55,6 +55,19 @@ public final class Sequencer implements AutoCloseable {
     public Config {
       Require.that(committee.key(self).equals(key.verifyingKey()), "the key is not this replica's");
     }
+
+    /** For one run, which gets an incarnation of its own. */
+    SequencerCore.Setup setup() {
+      long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+      return new SequencerCore.Setup(
+          new Simplex.Config(self, committee.members(), committee.votes(key), timing, incarnation),
+          Hash.of(manifestLeafHash),
+          limits,
+          permit,
+          committee::verifiesAll,
+          heads,
+          JOURNAL_BYTES);
+    }
   }
 
   /**
@@ -134,26 +147,8 @@ public final class Sequencer implements AutoCloseable {
   static Sequencer start(
       Config config, Disk disk, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
       throws IOException {
-    Committee committee = config.committee();
-    Simplex.Config consensus =
-        new Simplex.Config(
-            config.self(),
-            committee.members(),
-            committee.votes(config.key()),
-            config.timing(),
-            new SecureRandom().nextLong(1, Long.MAX_VALUE));
-    Hash manifest = Hash.of(config.manifestLeafHash());
-    SequencerCore.Setup setup =
-        new SequencerCore.Setup(
-            consensus,
-            manifest,
-            config.limits(),
-            config.permit(),
-            committee::verifiesAll,
-            config.heads(),
-            JOURNAL_BYTES);
     try {
-      SequencerCore core = new SequencerCore(setup, disk);
+      SequencerCore core = new SequencerCore(config.setup(), disk);
       Sequencer sequencer = new Sequencer(config, core, outbox, stretchOutbox, onFatal);
       sequencer.threads.forEach(Thread::start);
       return sequencer;
@@ -194,11 +189,6 @@ public final class Sequencer implements AutoCloseable {
     SequencerCore.View view = feeds.view();
     return new Status(
         view.round(), members.leader(view.round()), view.size(), view.ready(), view.joining());
-  }
-
-  /** Whether this replica holds the board's first block. */
-  public boolean hasStarted() {
-    return feeds.view().started();
   }
 
   /** As {@link #receive}, for what another replica sent through its {@code stretchOutbox}. */

@@ -1,122 +1,160 @@
 package org.quorate.replica.sequencer;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One log for each election: who may begin it, and who must wait to be shown it. */
+/** One log for each election: who may begin it, and who must wait. Time here is simulated. */
 class StartTest {
   private static final Instant OPENS = Instant.parse("2030-05-12T08:00:00Z");
+  private static final long STEP_MS = 20;
+
+  /** Far longer than any time-out, and than the grace after which a replica counts itself. */
+  private static final long A_LONG_WHILE_MS = 120_000;
+
+  private record Letter(int from, int to, byte[] message) {}
 
   @TempDir Path folder;
   private LocalBoard board;
-  private final AtomicReference<Instant> now = new AtomicReference<>(OPENS.minusSeconds(60));
+  private final Map<Integer, SimDisk> disks = new HashMap<>();
+  private final Map<Integer, SequencerCore> running = new TreeMap<>();
+  private final Queue<Letter> mail = new ArrayDeque<>();
   private final List<StartPermit> permits = new ArrayList<>();
-  private int wipes;
+  private Instant wallClock = OPENS.minusSeconds(60);
+  private long now;
 
   @BeforeEach
   void makeBoard() {
     board = new LocalBoard(4, folder);
     board.permits =
         () -> {
-          permits.add(new StartPermit(OPENS, now::get));
+          permits.add(new StartPermit(OPENS, () -> wallClock));
           return permits.getLast();
         };
   }
 
-  @AfterEach
-  void stopBoard() {
-    board.close();
-    assertEquals(List.of(), board.fatal);
-  }
-
-  private static void await(BooleanSupplier condition) throws InterruptedException {
-    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    while (!condition.getAsBoolean()) {
-      assertTrue(System.nanoTime() < deadline, "it never happened");
-      Thread.sleep(20);
+  private void start(int... replicas) {
+    for (int r : replicas) {
+      running.put(
+          r,
+          new SequencerCore(board.config(r).setup(), disks.computeIfAbsent(r, _ -> new SimDisk())));
     }
   }
 
-  private void awaitStarted() throws InterruptedException {
-    await(
-        () ->
-            IntStream.rangeClosed(1, 4)
-                .allMatch(r -> board.get(r).hasStarted() && board.get(r).status().ready()));
+  private void stop(int... replicas) {
+    IntStream.of(replicas).forEach(r -> running.remove(r).close());
+    mail.clear();
   }
 
-  private void wipe(int... replicas) throws IOException {
-    for (int replica : replicas) {
-      Files.move(board.data(replica), folder.resolve("lost-" + wipes++));
-    }
+  private void wipe(int... replicas) {
+    IntStream.of(replicas).forEach(disks::remove);
   }
 
-  /** Waits out the grace after which a replica would count itself. */
-  private void assertStayUnready(int... replicas) throws InterruptedException {
-    board.get(replicas[0]).submit(board.certify(replicas[0], LocalBoard.ballots(900, 901)));
-    Thread.sleep(board.timing.graceMs() + 1000);
-    for (int replica : replicas) {
-      assertFalse(board.get(replica).status().ready(), "replica " + replica);
+  private void submit(int replica, int from, int to) {
+    running.get(replica).submit(board.certify(replica, LocalBoard.ballots(from, to)), now);
+  }
+
+  /** Runs the board for a long while, and tells whether all these replicas came to be so. */
+  private boolean comeTo(Predicate<SequencerCore.View> wanted, int... replicas) {
+    return runUntil(() -> IntStream.of(replicas).allMatch(r -> wanted.test(running.get(r).view())));
+  }
+
+  private boolean runUntil(BooleanSupplier condition) {
+    for (long end = now + A_LONG_WHILE_MS; now < end && !condition.getAsBoolean(); now += STEP_MS) {
+      for (Letter letter; (letter = mail.poll()) != null; ) {
+        SequencerCore peer = running.get(letter.to());
+        if (peer != null) {
+          peer.receive(letter.from(), Envelope.decode(letter.message()), now);
+        }
+      }
+      running.forEach((r, core) -> core.turn(now, (to, sent) -> mail.add(new Letter(r, to, sent))));
     }
+    return condition.getAsBoolean();
+  }
+
+  private void assertAllStart() {
+    assertTrue(comeTo(view -> view.started() && view.ready(), 1, 2, 3, 4));
+  }
+
+  private void assertAllStayUnready() {
+    submit(1, 900, 901);
+    assertFalse(runUntil(() -> running.values().stream().anyMatch(core -> core.view().ready())));
   }
 
   @Test
-  void anIdleBoardStartsWhenVotingOpensAndThenSurvivesAFullRestart() throws Exception {
-    board.start(1, 2, 3, 4);
-    await(() -> board.get(1).status().ready());
-    assertFalse(board.get(1).hasStarted());
-    now.set(OPENS);
-    awaitStarted();
+  void anIdleBoardStartsWhenVotingOpensAndThenSurvivesAFullRestart() {
+    start(1, 2, 3, 4);
+    assertTrue(comeTo(SequencerCore.View::ready, 1));
+    assertFalse(comeTo(SequencerCore.View::started, 1));
+    wallClock = OPENS;
+    assertAllStart();
 
-    board.stop(1, 2, 3, 4);
+    stop(1, 2, 3, 4);
     wipe(4);
-    board.start(1, 2, 3, 4);
-    board.get(1).submit(board.certify(1, LocalBoard.ballots(0, 3)));
-    assertEquals(3, board.awaitCertified(4, 4).size());
+    start(1, 2, 3, 4);
+    submit(1, 0, 3);
+    assertTrue(comeTo(view -> view.headSize() == 4, 4));
   }
 
   @Test
-  void lateProcessesBeginNoLogUntilTheirOperatorsSaySo() throws Exception {
-    now.set(OPENS.plusSeconds(1));
-    board.start(1, 2, 3, 4);
-    assertStayUnready(1, 2, 3, 4);
-    assertFalse(board.get(1).hasStarted());
+  void lateProcessesBeginNoLogUntilTheirOperatorsSaySo() {
+    wallClock = OPENS.plusSeconds(1);
+    start(1, 2, 3, 4);
+    assertAllStayUnready();
+    assertFalse(running.get(1).view().started());
     permits.subList(0, 3).forEach(StartPermit::grant);
-    awaitStarted();
+    assertAllStart();
   }
 
   @Test
-  void emptyReplicasShownAnOldPrefixStayUnreadyAcrossRestarts() throws Exception {
-    board.start(1, 2, 3, 4);
-    now.set(OPENS);
-    board.get(1).submit(board.certify(1, LocalBoard.ballots(0, 3)));
-    board.awaitCertified(1, 4);
-    board.stop(1);
-    board.get(2).submit(board.certify(2, LocalBoard.ballots(3, 6)));
-    board.awaitCertified(2, 7);
-    board.stop(2, 3, 4);
+  void emptyReplicasShownAnOldPrefixStayUnreadyAcrossRestarts() {
+    start(1, 2, 3, 4);
+    wallClock = OPENS;
+    submit(1, 0, 3);
+    assertTrue(comeTo(view -> view.headSize() == 4, 1));
+    stop(1);
+    submit(2, 3, 6);
+    assertTrue(comeTo(view -> view.headSize() == 7, 2));
+    stop(2, 3, 4);
     wipe(2, 3, 4);
 
-    board.start(1, 2, 3, 4);
-    await(() -> IntStream.rangeClosed(2, 4).allMatch(r -> board.get(r).status().size() == 4));
-    board.stop(2, 3, 4);
-    board.start(2, 3, 4);
+    start(1, 2, 3, 4);
+    assertTrue(comeTo(view -> view.size() == 4, 2, 3, 4));
+    stop(2, 3, 4);
+    start(2, 3, 4);
     permits.forEach(StartPermit::grant);
-    assertStayUnready(1, 2, 3, 4);
+    assertAllStayUnready();
+  }
+
+  @Test
+  void oneCopiedFolderCatchesUpAndAQuorumOfThemStaysUnready() {
+    start(1, 2, 3, 4);
+    wallClock = OPENS;
+    submit(1, 0, 3);
+    assertTrue(comeTo(view -> view.headSize() == 4, 1, 2, 3, 4));
+    stop(1, 2, 3, 4);
+    Joining.begin(disks.get(1));
+    start(1, 2, 3);
+    assertTrue(comeTo(SequencerCore.View::ready, 1, 2, 3), "even with one more replica down");
+
+    stop(1, 2, 3);
+    IntStream.of(1, 2, 3).forEach(r -> Joining.begin(disks.get(r)));
+    start(1, 2, 3, 4);
+    assertAllStayUnready();
   }
 }

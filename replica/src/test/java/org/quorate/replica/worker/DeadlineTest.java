@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,12 +80,21 @@ class DeadlineTest {
         signClose(board, closes, 202, 1, 2, 3, 4, 5, 6, 7);
       }
       BoardClocks watcher = new BoardClocks(board.manifest.definition(), board.client::send);
+      AtomicInteger asked = new AtomicInteger();
+      board.lost =
+          request -> {
+            asked.addAndGet(request.path().startsWith(BoardClocks.PATH) ? 1 : 0);
+            return false;
+          };
       for (SetClock clock : clocks) {
         clock.ahead = LATE;
-        for (int i = 0; i < 20; i++) {
-          watcher.poll(closes);
-          Thread.sleep(50);
-        }
+        asked.set(0);
+        TestBoard.eventually(
+            "the fast replica has polled all four, six times",
+            () -> {
+              watcher.poll(closes);
+              return asked.get() >= 6 * 4;
+            });
         clock.ahead = Duration.ZERO;
       }
       assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 1));

@@ -76,9 +76,10 @@ class OneLogTest {
       TestBoard.eventually(
           "it names the command",
           () -> board.send(1, 1, again).join().text().contains("quorate replica start-late"));
-      for (int i = 0; i < 30; i++) {
-        assertEquals(503, board.send(1 + i % 4, 1, again).join().status());
-        Thread.sleep(100);
+      // StartTest shows that joining replicas stay so, however long they run.
+      for (int replica = 1; replica <= 4; replica++) {
+        assertTrue(board.isJoining(replica));
+        assertEquals(503, board.send(replica, 1, again).join().status());
       }
       assertTrue(board.send(1, 1, Request.get("/health")).join().text().startsWith("joining"));
     }
