@@ -6,13 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.client.reading.SimulatedBoard.Conduct;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Response;
 
 /** One sealer and ten replicas, on simulated time. */
@@ -29,6 +32,10 @@ class OpenPostsTest {
     board.requests = 0;
     assertEquals(board.play(430, 10).size(), board.requests);
     assertEquals(10, board.workersUsed.size());
+    assertEquals(
+        10,
+        board.workersUsed.stream().map(at -> at.address().replaceAll(".*:", "")).distinct().count(),
+        "each has another place in its replica, so the batches spread over the peers' workers");
   }
 
   @ParameterizedTest
@@ -53,10 +60,31 @@ class OpenPostsTest {
   }
 
   @Test
+  void hiccupsOfHonestReplicasDoNotBringSilentOnesBack() {
+    SimulatedBoard board = new SimulatedBoard(1, 1);
+    board.play(430, 2);
+    Random random = new Random(1);
+    AtomicInteger lost = new AtomicInteger();
+    board.conduct =
+        (replica, _) -> {
+          lost.addAndGet(replica <= 3 ? 1 : 0);
+          return replica <= 3
+              ? Conduct.SILENT
+              : random.nextInt(50) == 0 ? Conduct.SLOW : Conduct.HONEST;
+        };
+    board.play(430, 1);
+    lost.set(0);
+    int posts = board.play(430, 10).size();
+    assertTrue(lost.get() < posts / 100, lost + " of " + posts + " went to silent replicas");
+  }
+
+  @Test
   void aSealerWhoseWorkersAreAllSilentFindsTheirSiblings() {
     SimulatedBoard board = new SimulatedBoard(2, 1);
     long healthy = p99(board.play(430, 10));
-    board.conduct = (_, worker) -> worker == 0 ? Conduct.SILENT : Conduct.HONEST;
+    List<String> used = board.workersUsed.stream().map(Endpoint::address).toList();
+    assertEquals(10, used.size());
+    board.conduct = (r, w) -> used.contains("r" + r + ":" + w) ? Conduct.SILENT : Conduct.HONEST;
     board.play(430, 5);
     long faulty = p99(board.play(430, 40));
     assertTrue(faulty < 2 * healthy, faulty + " ms against " + healthy);

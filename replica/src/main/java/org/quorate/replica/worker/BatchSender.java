@@ -5,18 +5,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Request;
-import org.quorate.protocol.Definition;
 import org.quorate.replica.sequencer.BatchCertifier;
 import org.quorate.replica.sequencer.BatchCertifier.Actions;
 import org.quorate.replica.sequencer.BatchCertifier.Ask;
@@ -85,14 +82,7 @@ final class BatchSender implements AutoCloseable {
     this.writer = writer;
     this.ordering = ordering;
     perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
-    Definition definition = replica.election().definition();
-    Set<Integer> ofAuthorities =
-        IntStream.rangeClosed(1, definition.authorities().size())
-            .mapToObj(definition::ownReplica)
-            .collect(Collectors.toSet());
-    certifier =
-        new BatchCertifier<>(
-            peers.self(), workerCounts(), ofAuthorities, replica.committee()::checkAcks);
+    certifier = new BatchCertifier<>(peers.self(), workerCounts(), replica.committee()::checkAcks);
     usualCertifyMs = certifier.usualMs();
     certified =
         replica

@@ -99,6 +99,9 @@ final class Worker implements Closeable {
         () -> {
           follower.step();
           sender.dropDecided();
+          if (beat.periodMs() > 0) {
+            follower.restIfUnneeded();
+          }
         });
     background("tick", TICK, this::tick);
     background("beats", Duration.ofMillis(CastingLimits.TICK), () -> held.tick(millis()));
