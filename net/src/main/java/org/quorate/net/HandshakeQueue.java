@@ -41,7 +41,7 @@ final class HandshakeQueue {
   private final EpollTcpInfo info = new EpollTcpInfo();
 
   /** When each hello came, oldest first. */
-  private final LinkedHashMap<Greeting, Long> waiting = new LinkedHashMap<>();
+  private final LinkedHashMap<ClientHello, Long> waiting = new LinkedHashMap<>();
 
   private boolean starting;
   private boolean earning;
@@ -58,7 +58,7 @@ final class HandshakeQueue {
     return THREADS.getCurrentThreadCpuTime();
   }
 
-  void enter(Greeting greeting) {
+  void enter(ClientHello greeting) {
     long waited = waitedInKernel(greeting.channel);
     if (waited > longest) {
       greeting.shed();
@@ -71,7 +71,7 @@ final class HandshakeQueue {
   }
 
   /** Its connection has closed. */
-  void forget(Greeting greeting) {
+  void forget(ClientHello greeting) {
     waiting.remove(greeting);
   }
 
@@ -116,7 +116,7 @@ final class HandshakeQueue {
         now - began,
         now - began - PERIOD.toNanos(),
         (used - usedBefore) / loops);
-    for (Map.Entry<Greeting, Long> oldest;
+    for (Map.Entry<ClientHello, Long> oldest;
         (oldest = waiting.firstEntry()) != null && now - oldest.getValue() > longest; ) {
       waiting.pollFirstEntry().getKey().shed();
     }

@@ -28,7 +28,6 @@ public record Response(
 
   static final String ALLOW_ORIGIN = "access-control-allow-origin";
 
-  private static final String QUEUE = "queue";
   private static final String CONNECTION = "connection";
 
   /** The transport sets these itself. A response that was received has some among its headers. */
@@ -69,15 +68,6 @@ public record Response(
     return text(503, why)
         .withHeader("retry-after", Long.toString(Math.ceilDiv(millis, 1000)))
         .withHeader(RETRY_AFTER_MS, Long.toString(millis));
-  }
-
-  /** 503 for a member who must wait her turn. The server is well, and expects her back then. */
-  public static Response queued(Duration wait) {
-    return busy(wait, "you are in a queue; try again shortly").withHeader(QUEUE, "1");
-  }
-
-  public boolean isQueued() {
-    return status == 503 && headers.containsKey(QUEUE);
   }
 
   /** Has a stranger's connection closed after this answer, unless it carries other requests. */

@@ -79,7 +79,7 @@ final class ServerConnection {
     this.port = port;
     this.channel = channel;
     account = port.exchanges.memory.open(channel);
-    channel.pipeline().addLast(new Greeting(port, this), new Established());
+    channel.pipeline().addLast(new ClientHello(port, this), new Established());
     channel.closeFuture().addListener(_ -> closed());
   }
 

@@ -84,7 +84,8 @@ public final class BallotMaker extends Errand<Sitting> {
     Sitting place = fetching();
     if (place != null && needsConnection()) {
       fetch(place);
-    } else if (unanswered >= (world.now() < world.votingEnds() ? sizes.authorities() : enoughNodes())) {
+    } else if (unanswered
+        >= (world.now() < world.votingEnds() ? sizes.authorities() : enoughNodes())) {
       // The authorities may have been switched off. Any one replica can prove the close.
       unanswered = 0;
       world.delayed(Delay.TOO_FEW_AUTHORITIES, Beat.NOT_MOVING);

@@ -11,7 +11,7 @@ import io.netty.util.concurrent.Promise;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a client's TLS hello, and waits for its turn before any cryptography is done. */
-final class Greeting extends AbstractSniHandler<Boolean> {
+final class ClientHello extends AbstractSniHandler<Boolean> {
   /** Chromium's hello is under 2 KiB, with its ML-KEM key. */
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
@@ -23,7 +23,7 @@ final class Greeting extends AbstractSniHandler<Boolean> {
   private boolean node;
   private int received;
 
-  Greeting(PortLoop port, ServerConnection connection) {
+  ClientHello(PortLoop port, ServerConnection connection) {
     super(MAX_HELLO_BYTES, 0);
     this.port = port;
     this.connection = connection;
