@@ -17,6 +17,9 @@ A lone `Address` may hold everything, so it passes. An unknown town beside it is
 
 Mail cannot go to an address with letters outside ASCII before its `@`. Letters took that for a usable address, so such a member got neither. Both now ask one function.
 
+A short description and the paragraph on two registrars pushed a letter onto a second sheet of US Letter, which puts every later envelope at risk. The QR code now follows the typed code directly, with the rest of the text beside it.
+A long description still overflows, but the second sheet then holds no code. The preview's letters show that in print.
+
 ## Languages
 
 A member's own cell decides, then the election's first language. Her cell wins even if the ballot is not in her language, since the mail explains how to vote and not what on.

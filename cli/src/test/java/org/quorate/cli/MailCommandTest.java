@@ -29,13 +29,21 @@ class MailCommandTest {
     try {
       String secret = "--secret=" + dir.resolve("roll.secret");
       Path file = dir.resolve("codes.csv");
+      String list = Files.readString(small.members);
+      Files.writeString(
+          small.members,
+          list.replace("email\n", "email,Street,Town/City,Zip\n")
+              .replace(".org\n", ".org,Mill Lane,Ely,CB7\n"));
       small.command(0, "roll", "publish", small.members, secret);
       small.signAndStart();
       small.startLate();
       small.command(0, "roll", "issue", small.members, secret, SITE, "--out", file);
       List<String> codes = codesIn(Files.readString(file));
       small.vote(0, codes.get(0));
-      small.command(0, "roll", "replace", "02", secret, SITE);
+      small.command(0, "roll", "replace", "02", secret, SITE, "--out", dir.resolve("new.csv"));
+      small.command(
+          0, "mail", "letters", dir.resolve("new.csv"), "--all", "--out", dir.resolve("n"));
+      assertHolds("Bo\nMill Lane\nEly\nCB7<", Files.readString(dir.resolve("n/letters-0001.html")));
 
       String about = "--election-file=" + dir.resolve("election.toml");
       String report =

@@ -70,8 +70,7 @@ class PreviewCommandTest {
       assertHolds("Your voting code: Merger", read(name));
       assertHolds("Eich cod pleidleisio: Uno", read(name));
       assertHolds("Read &lt;b&gt;all&lt;/b&gt; of it.", read(name));
-      assertHolds(
-          "Darllenwch y cyfan.\n\nRhagor o wybodaeth: https://example.org/papers", read(name));
+      assertHolds("Rhagor o wybodaeth: https://example.org/papers", read(name));
       assertHolds("Contact: The officer, 01632 960000", read(name));
       assertHolds("14 May 2099, 24:00", read(name));
       assertFalse(read(name).contains("Votre"));

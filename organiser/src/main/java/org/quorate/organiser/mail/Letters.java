@@ -128,18 +128,24 @@ public final class Letters {
         <section lang="%s">
         <address dir="auto">%s</address>
         <h1 dir="auto">%s</h1>
-        <p dir="auto">%s</p>
+        %s%s
         %s
-        <p dir="auto">%s</p>
         </section>
         """
         .formatted(
             words.language().toLanguageTag(),
             SafeText.html(Words.printable(address)),
             SafeText.html(words.subject()),
-            SafeText.html(body.substring(0, cut)),
+            paragraphs(body.substring(0, cut)),
             qrCode(link),
-            SafeText.html(body.substring(cut).strip()));
+            paragraphs(body.substring(cut)));
+  }
+
+  private static String paragraphs(String text) {
+    return Stream.of(text.split("\n\n"))
+        .filter(paragraph -> !paragraph.isBlank())
+        .map(paragraph -> "<p dir=\"auto\">" + SafeText.html(paragraph.stripTrailing()) + "</p>\n")
+        .collect(joining());
   }
 
   /** Each run of dark squares in a row is one stroke. */

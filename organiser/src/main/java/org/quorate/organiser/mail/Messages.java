@@ -169,10 +169,10 @@ public final class Messages {
 
   /** Unless its writer has seen to that, it says that a member needs a code from each registrar. */
   private Template sayingBoth(Template template) {
-    if (template.has("registrar")) {
+    BuiltIn words = builtInOrEnglish(template);
+    if (template.has("registrar") || template.body().contains(words.text("both_reminder"))) {
       return template;
     }
-    BuiltIn words = builtInOrEnglish(template);
     boolean reminder = kind == Kind.REMINDER;
     List<String> paragraphs = new ArrayList<>(List.of(template.body().split("\n\n", 2)));
     paragraphs.add(1, words.text(reminder ? "both_reminder" : "both"));
