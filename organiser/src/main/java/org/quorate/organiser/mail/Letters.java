@@ -118,7 +118,7 @@ public final class Letters {
         merge.cell(member, "link"));
   }
 
-  static String page(Words words, String name, List<String> lines, String link) {
+  static String page(MessageText words, String name, List<String> lines, String link) {
     String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
     // The square follows her code, so that a long description cannot push it onto another sheet.
     String body = words.body();
@@ -134,7 +134,7 @@ public final class Letters {
         """
         .formatted(
             words.language().toLanguageTag(),
-            SafeText.html(Words.printable(address)),
+            SafeText.html(MessageText.printable(address)),
             SafeText.html(words.subject()),
             paragraphs(body.substring(0, cut)),
             qrCode(link),

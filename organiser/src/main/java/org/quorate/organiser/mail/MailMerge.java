@@ -199,13 +199,13 @@ public final class MailMerge {
     return messages.find(member.language()).orElse(messages.usual());
   }
 
-  Words words(Member member) {
+  MessageText words(Member member) {
     return words(version(member), member, cell(member, "code"));
   }
 
   /** The first member's words in every language in use, with a code that cannot vote. */
-  List<Words> samples() {
-    List<Words> samples = new ArrayList<>();
+  List<MessageText> samples() {
+    List<MessageText> samples = new ArrayList<>();
     for (Version version : used) {
       if (first != null) {
         samples.add(words(version, first, Messages.SAMPLE_CODE));
@@ -214,7 +214,7 @@ public final class MailMerge {
     return samples;
   }
 
-  private Words words(Version version, Member member, String code) {
+  private MessageText words(Version version, Member member, String code) {
     String site = site(member, member.language());
     return messages.words(
         version,

@@ -79,7 +79,7 @@ public final class MailPreview {
       for (Version version : versions) {
         String tag = version.language().toLanguageTag();
         String link = links.to(Messages.SAMPLE_CODE, tag);
-        Words words = messages.words(version, definition.closes(), key -> value(key, link));
+        MessageText words = messages.words(version, definition.closes(), key -> value(key, link));
         String template = "templates/%s.%s.txt".formatted(kind, tag);
         files.put(template, version.template().text());
         if (messages.kind == Kind.LETTER) {
@@ -104,7 +104,7 @@ public final class MailPreview {
     };
   }
 
-  private static String mail(Kind kind, Words words, String template) {
+  private static String mail(Kind kind, MessageText words, String template) {
     return """
         <h2>%s, in %s (<a href="%s">template</a>)</h2>
         <article lang="%s">

@@ -126,7 +126,7 @@ public final class MailServer {
   }
 
   /** Each has a new Message-ID, since a mailbox drops a message whose id it has seen. */
-  MimeMessage message(InternetAddress to, Words words) throws MessagingException {
+  MimeMessage message(InternetAddress to, MessageText words) throws MessagingException {
     MimeMessage message =
         new MimeMessage(session) {
           @Override

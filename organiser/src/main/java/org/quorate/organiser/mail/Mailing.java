@@ -74,9 +74,9 @@ public final class Mailing {
 
   /** Sends the first member's message in every language to this address. Returns how many. */
   public int trial(String address) throws IOException {
-    List<Words> samples = merge.samples();
+    List<MessageText> samples = merge.samples();
     try (SmtpConnection connection = new SmtpConnection(server)) {
-      for (Words words : samples) {
+      for (MessageText words : samples) {
         Attempt attempt =
             connection.send(server.message(MailServer.mailbox("", address), words), () -> {});
         if (attempt.ending() != Ending.SENT) {

@@ -263,7 +263,7 @@ public final class Messages {
         .toList();
   }
 
-  Words words(Version version, Instant deadline, UnaryOperator<String> memberValues) {
+  MessageText words(Version version, Instant deadline, UnaryOperator<String> memberValues) {
     UnaryOperator<String> values =
         key -> {
           if (key.equals("closes")) {
@@ -273,7 +273,7 @@ public final class Messages {
           String election = version.values.get(key);
           return election == null ? memberValues.apply(key) : election;
         };
-    return new Words(
+    return new MessageText(
         version.language(),
         Template.fill(version.template.subject(), values),
         Template.fill(version.body, values));

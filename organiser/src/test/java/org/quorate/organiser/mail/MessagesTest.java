@@ -30,7 +30,7 @@ class MessagesTest extends MailFixture {
     return new Messages(definition, about, kind, templates, language);
   }
 
-  private static Words words(Messages messages, String cell, String registrar) {
+  private static MessageText words(Messages messages, String cell, String registrar) {
     return messages.words(
         messages.find(cell).orElse(messages.usual()),
         MIDNIGHT,
@@ -55,7 +55,7 @@ class MessagesTest extends MailFixture {
   void aMemberGetsHerLanguageAndAMidnightCloseEndsItsOwnDay(
       String cell, String tag, String closes, String mark) throws IOException {
     for (Kind kind : List.of(Kind.CODE, Kind.LETTER)) {
-      Words words = words(messages(manifest.definition(), kind, ""), cell, "");
+      MessageText words = words(messages(manifest.definition(), kind, ""), cell, "");
       assertEquals(tag, words.language().toLanguageTag());
       assertHolds(closes, words.body());
       assertHolds(mark, words.body());
@@ -70,7 +70,7 @@ class MessagesTest extends MailFixture {
     assertEquals(Locale.GERMAN, words(messages(in("fr"), Kind.CODE, "de"), "", "").language());
     assertThrows(IllegalArgumentException.class, () -> messages(in("fr"), Kind.CODE, "pl"));
     template("brief.txt", "Subject: Ours\n\n{{closes}} {{link}}");
-    Words own = words(messages(in("de"), Kind.CODE, ""), "fr", "");
+    MessageText own = words(messages(in("de"), Kind.CODE, ""), "fr", "");
     assertEquals("Ours", own.subject());
     assertHolds("Dienstag", own.body());
   }
@@ -116,7 +116,7 @@ class MessagesTest extends MailFixture {
 
     template("fr.txt", "Subject: Votre code\n\nBonjour,\n\n{{link}}");
     template("en.txt", "Subject: Part {{registrar}}\n\n{{link}}");
-    Words french = words(messages(two, kind, ""), "fr", "2");
+    MessageText french = words(messages(two, kind, ""), "fr", "2");
     assertEquals("[2 sur 2] Votre code", french.subject());
     assertHolds("Bonjour,\n\nIl vous faut deux codes", french.body());
     assertEquals("<link>\n", words(messages(two, kind, ""), "en", "2").body());

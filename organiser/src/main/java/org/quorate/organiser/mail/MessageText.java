@@ -4,11 +4,11 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** One member's mail or letter. */
-record Words(Locale language, String subject, String body) {
+record MessageText(Locale language, String subject, String body) {
   /** Such as the NUL that a fixed-width export leaves, for which some servers refuse a message. */
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
 
-  Words {
+  MessageText {
     body = printable(body);
   }
 
