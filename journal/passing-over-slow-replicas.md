@@ -5,7 +5,7 @@ it 15.6 s. Each voter and each batch found out by itself, by a time-out. There w
 
 | who waits | for whom | now |
 |---|---|---|
-| a client | the worker that it posted to | A post is *overtaken* when a much later one has its receipt. It is repeated, and the worker avoided until a health check is prompt. The worker then gains one place for each receipt. |
+| a sealer | the worker that it posted to | A post is *overtaken* when a much later one has its receipt. It is repeated, and [the link is benched](a-sealers-posts.md). |
 | an origin | a peer's worker, for an ack | After three usual waits another is asked. The late one gets trials on which no certificate depends. |
 | everyone | a leader | It has 50 ms to send a block that can be voted for, not 400. One whose votes lag is passed over before its turn. |
 
@@ -37,4 +37,4 @@ voters a second it was 107, 93 and 87 ms under `echo`, `bad-parent` and `slow-le
 - **"A late proposal that is notarized clears its leader."** That was 0.2.0's rule, and a slow leader was never passed over.
 - **"Only rounds wait for a time-out."** In seed 27856 a wiped replica asked a peer that had just died for blocks, and waited
   2 s, half of a time-out that earlier faults had grown. It now moves on when its source falls silent.
-- **"A server need try only f + 1 replicas."** With three silent and the fourth busy, it waits out their 12 s. One run showed such a wait.
+- **"A server need try only f + 1 replicas."** With three silent and the fourth busy, it waits out their 12 s. One run showed such a wait. A sealer now never gives up.

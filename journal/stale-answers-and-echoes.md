@@ -11,7 +11,7 @@ who had a receipt. A test showed the cut-off replica doing it.
 | A replica refuses when it has not heard a quorum lately | Wrong for as long as "lately" is, and receipts take 30 ms. |
 | **The replica asks a quorum for their sizes, and waits until it has as much** | Chosen. A receipt's signers and that quorum share an honest replica. It needs no clock. |
 
-Look-ups share polls, 50 a second at most for a sequencer. A sealer that wants only a hint asks `/hints`, which does not poll.
+Look-ups share polls, 50 a second at most for a sequencer. A sealer that wants only a hint asks `/hints`, which does not poll, for many members at once.
 
 ## Echoes
 

@@ -17,7 +17,7 @@ false ballot still takes f + 1 liars, and a quorum still holds the bytes. Acks o
 
 A lying origin can have replicas store bytes that nobody has verified. Its quota bounds that, as it bounds repeats.
 
-Among quick peers the origin prefers authorities' own replicas, whose counters can then skip those proofs.
+The origin asks quick peers in turn. Release 0.3.0 preferred authorities' own replicas, which [overloaded them](work-that-workers-need-not-do.md#uneven-verifying-changed).
 
 ## Figures
 
