@@ -27,6 +27,14 @@ manifest's, or reordering two candidates would swap their statements.
 
 `quorate site` fills each file's gaps, so the script now holds only the three texts that report a failed load.
 
+| | 0.3.0 | now |
+|---|---|---|
+| The page's script and English texts, gzipped bytes | 28,744 | 28,753 |
+| Link to questions, ms: median and range of 9 | 1,470 (1,320 to 1,832) | 1,426 (1,336 to 1,599) |
+
+The times are from `npm run bench 9 DevTools`, in English, with both run at once on a machine at a load above 100. They show no difference. The style sheet
+and the small scripts grew by about 1.2 KB together, and French or German costs 0.9 KB more than English. Each is under 10 ms at 1.6 Mbit/s.
+
 We expected the browser to supply dates, lists and the language's own name. Chromium has no Welsh, and falls back to the device's
 language in the middle of a Welsh sentence. Where a browser lacks the language, the page now writes dates in figures and lists with commas.
 
