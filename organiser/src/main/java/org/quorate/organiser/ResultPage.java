@@ -78,7 +78,9 @@ final class ResultPage {
     if (result.endedBy() == Proceedings.EndedBy.DEADLINE) {
       sentences.add(words.text(extended ? "ended.extended" : "ended.scheduled", times));
     } else {
-      sentences.add(words.text(endedAt == null ? "ended.officer.untimed" : "ended.officer", times));
+      String timed =
+          endedAt != null && endedAt.isBefore(result.deadline()) ? "report.early" : "ended.officer";
+      sentences.add(words.text(endedAt == null ? "ended.officer.untimed" : timed, times));
       sentences.add(words.text(extended ? "ended.moved" : "ended.due", times));
     }
     Amendment.Counts roll = result.amendments();
