@@ -118,7 +118,7 @@ public final class Letters {
         merge.cell(member, "link"));
   }
 
-  static String page(Words words, String name, List<String> lines, String link) {
+  static String page(MessageText words, String name, List<String> lines, String link) {
     String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
     // The square follows her code, so that a long description cannot push it onto another sheet.
     String body = words.body();
@@ -128,18 +128,24 @@ public final class Letters {
         <section lang="%s">
         <address dir="auto">%s</address>
         <h1 dir="auto">%s</h1>
-        <p dir="auto">%s</p>
+        %s%s
         %s
-        <p dir="auto">%s</p>
         </section>
         """
         .formatted(
             words.language().toLanguageTag(),
-            SafeText.html(Words.printable(address)),
+            SafeText.html(MessageText.printable(address)),
             SafeText.html(words.subject()),
-            SafeText.html(body.substring(0, cut)),
+            paragraphs(body.substring(0, cut)),
             qrCode(link),
-            SafeText.html(body.substring(cut).strip()));
+            paragraphs(body.substring(cut)));
+  }
+
+  private static String paragraphs(String text) {
+    return Stream.of(text.split("\n\n"))
+        .filter(paragraph -> !paragraph.isBlank())
+        .map(paragraph -> "<p dir=\"auto\">" + SafeText.html(paragraph.stripTrailing()) + "</p>\n")
+        .collect(joining());
   }
 
   /** Each run of dark squares in a row is one stroke. */

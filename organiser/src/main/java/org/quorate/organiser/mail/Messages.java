@@ -169,10 +169,10 @@ public final class Messages {
 
   /** Unless its writer has seen to that, it says that a member needs a code from each registrar. */
   private Template sayingBoth(Template template) {
-    if (template.has("registrar")) {
+    BuiltIn words = builtInOrEnglish(template);
+    if (template.has("registrar") || template.body().contains(words.text("both_reminder"))) {
       return template;
     }
-    BuiltIn words = builtInOrEnglish(template);
     boolean reminder = kind == Kind.REMINDER;
     List<String> paragraphs = new ArrayList<>(List.of(template.body().split("\n\n", 2)));
     paragraphs.add(1, words.text(reminder ? "both_reminder" : "both"));
@@ -263,7 +263,7 @@ public final class Messages {
         .toList();
   }
 
-  Words words(Version version, Instant deadline, UnaryOperator<String> memberValues) {
+  MessageText words(Version version, Instant deadline, UnaryOperator<String> memberValues) {
     UnaryOperator<String> values =
         key -> {
           if (key.equals("closes")) {
@@ -273,7 +273,7 @@ public final class Messages {
           String election = version.values.get(key);
           return election == null ? memberValues.apply(key) : election;
         };
-    return new Words(
+    return new MessageText(
         version.language(),
         Template.fill(version.template.subject(), values),
         Template.fill(version.body, values));
