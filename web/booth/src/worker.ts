@@ -8,20 +8,26 @@ import { readManifest } from "./protocol/manifest.ts";
 
 /** The page's network, in a form that can cross between threads. */
 export interface Requests {
-  send(id: number, call: Omit<Call, "signal">): Promise<Reply>;
+  send(id: number, call: Omit<Call, "signal" | "onBeat">): Promise<Reply>;
+  /** Has every request's beats go to this listener. */
+  listen(onBeat: (id: number, beat: Bytes) => void): void;
   abort(id: number): void;
 }
 
 function networkOf(page: Remote<Requests>): Network {
   let lastId = 0;
-  return async ({ signal, ...call }) => {
+  const listeners = new Map<number, Call["onBeat"]>();
+  page.listen(proxy((id: number, beat: Bytes) => listeners.get(id)?.(beat)));
+  return async ({ signal, onBeat, ...call }) => {
     if (signal?.aborted) return NO_REPLY;
     const id = ++lastId;
     const abort = () => page.abort(id);
     signal?.addEventListener("abort", abort);
+    listeners.set(id, onBeat);
     try {
       return await page.send(id, call);
     } finally {
+      listeners.delete(id);
       signal?.removeEventListener("abort", abort);
     }
   };

@@ -219,7 +219,10 @@ test("servers that swallow every request leave no live ballot", async () => {
   await page.getByText("no ballot can be cast just now").waitFor();
   const first = sent.slice(0, 3);
   await heading(page, "The election's servers do not answer");
-  assert.deepEqual(new Set(first), new Set(["/ready"]));
+  assert.ok(
+    first.every((path) => /^\/(hello|members)\//.test(path)),
+    String(first),
+  );
   assert.equal(await page.getByRole("radio").count(), 0);
 });
 

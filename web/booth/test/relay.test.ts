@@ -1,21 +1,27 @@
 // Casting through the sealer: what the page sends, and what no sealer or minority can make it do.
 import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import { NO_REPLY, type Reply } from "../src/client/network.ts";
-import { at, type Bytes, concat, header, Tag, u8, u16 } from "../src/protocol/bytes.ts";
-import { type Note, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
+import { at, type Bytes, concat, header, Tag, u8, u16, u32 } from "../src/protocol/bytes.ts";
+import { readNote, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
 import { onStandby } from "./support/ballots.ts";
-import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import { answer, cast, launch, newDevice, press } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { arrive, type Meddler, manifestOf } from "./support/member.ts";
 import { eventually, java, ROOT } from "./support/programs.ts";
 
 const ANSWERS = [true, false];
+const ALL = [1, 2, 3, 4, 5, 6, 7];
 
 /** In milliseconds. On so slow a link no reply is overdue just because this machine is busy. */
 const ROUND_TRIP = 700;
+const SLOW_LINK = {
+  offline: false,
+  downloadThroughput: -1,
+  uploadThroughput: -1,
+  latency: ROUND_TRIP,
+};
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -31,6 +37,8 @@ async function standbyOf(member: ReturnType<typeof arrive>): Promise<number[]> {
   return onStandby(new Set([ballot]), 7);
 }
 
+type Note = ReturnType<typeof readNote>;
+
 /** Has authorities say something else inside their wrapping. */
 function changeNotes(t: TestContext, change: (j: number, note: Note) => Note): void {
   const honest = UnwrapKey.prototype.unwrap;
@@ -39,19 +47,21 @@ function changeNotes(t: TestContext, change: (j: number, note: Note) => Note): v
     "unwrap",
     function (this: UnwrapKey, name: Bytes, j: number, wrapped: Bytes) {
       const note = honest.call(this, name, j, wrapped);
-      return note && change(j, note);
+      if (note === undefined) return undefined;
+      const { silent, maskReply } = change(j, readNote(manifestOf(cluster), note));
+      return concat(u8(silent.length), Uint8Array.from(silent), maskReply);
     },
   );
 }
 
 /** Has every sealer tamper with the notes in its reply to an open. */
-function changeDelivery(change: (notes: Map<number, Bytes>) => void): Meddler {
+function changeDelivery(change: (notes: Map<number, Bytes>, sealer: number) => void): Meddler {
   const blob = (bytes: Bytes) => concat(u16(bytes.length), bytes);
   return async (call, send) => {
     const reply = await send(call);
     if (!call.path.endsWith("/open") || reply.status !== 200) return reply;
-    const { openReply, delivery } = readOpened(manifestOf(cluster), reply.body);
-    change(delivery.notes);
+    const { openReply, delivery } = readOpened(manifestOf(cluster), reply.body) ?? assert.fail();
+    change(delivery.notes, ALL.findIndex((j) => addressOf(j) === call.address) + 1);
     const notes = [...delivery.notes].map(([j, note]) => concat(u8(j), blob(note)));
     const parts = [blob(openReply), u8(notes.length), ...notes, blob(delivery.standbyProofs)];
     return { ...reply, body: concat(header(Tag.opened), ...parts) };
@@ -85,8 +95,7 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   const page = await newDevice(browser);
   const devtools = await page.context().newCDPSession(page);
   await devtools.send("Network.enable");
-  const link = { offline: false, downloadThroughput: -1, uploadThroughput: -1 };
-  await devtools.send("Network.emulateNetworkConditions", { ...link, latency: ROUND_TRIP });
+  await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
   const log: string[] = [];
   const connections = new Map<number, string>();
   // The browser's own log, which would show a preflight too.
@@ -100,9 +109,9 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
       connections.set(connectionId, url);
   });
   // She acts only when the page has done all that it can, as the twin does.
-  const lookedUp = page.waitForResponse("**/members/*");
+  const greeted = page.waitForResponse("**/hello/*/look-up");
   await page.goto(`${cluster.site}#${at(cluster.codes, lastMember++)}`);
-  await lookedUp;
+  await greeted;
   for (const yes of [true, false]) {
     if (!yes) await press(page, "Change my answers");
     log.push("review");
@@ -116,14 +125,14 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   const plain = (lines: string[]) => {
     const sealer = at(at(lines, 0).split(" "), 1);
     const own = lines.filter((line) => !line.includes("/checkpoint"));
-    return own.map((line) => line.replace(sealer, "sealer").replace(/members\/\d+/, "members/I"));
+    return own.map((line) => line.replace(sealer, "sealer").replace(/hello\/\d+/, "hello/I"));
   };
   assert.deepEqual(plain(log), plain((await twin).trim().split("\n")));
   assert.deepEqual(
     plain(log).map((line) => line.replace(/ \d+$/, "")),
     [
-      ...["GET sealer /ready", "POST sealer /ahead/open", "GET sealer /members/I"],
-      ...["review", "POST sealer /ahead/commit"],
+      "GET sealer /hello/I/look-up",
+      ...["review", "POST sealer /ahead/open", "POST sealer /ahead/commit"],
       ...["review", "POST sealer /ahead/open", "POST sealer /ahead/commit"],
       ...["cast", "POST sealer /respond", "POST sealer /ballots", "Receipt"],
     ],
@@ -131,20 +140,24 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   assert.equal(connections.size, 1, JSON.stringify([...connections]));
 });
 
-test("under overload she is told that she is in a queue, and gets her turn", async () => {
-  const page = await newDevice(browser, PHONE);
-  const cors = { "access-control-allow-origin": "*", "access-control-expose-headers": "*" };
-  const headers = { ...cors, queue: "1", "retry-after-ms": "300" };
-  await page.route("**/ready", (route) => route.fulfill({ status: 503, headers }));
-  await page.goto(`${cluster.site}#${at(cluster.codes, lastMember++)}`);
-  await page.getByText("you are in a line").waitFor();
-  await scan(page, "queue-phone");
+test("a member who types her code uses the connection that told her the hours", async () => {
+  const page = await newDevice(browser);
+  const devtools = await page.context().newCDPSession(page);
+  await devtools.send("Network.enable");
+  await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
+  const connections = new Set<number>();
+  devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
+    if (url.startsWith("https:") && !url.endsWith("/checkpoint")) connections.add(connectionId);
+  });
+  await Promise.all([
+    page.waitForEvent("requestfinished", (r) => r.url().endsWith("/hello/0")),
+    page.goto(cluster.site),
+  ]);
+  await page.getByLabel("Voting code").fill(at(cluster.codes, lastMember++));
+  await press(page, "Continue");
   await answer(page, () => true);
-  await press(page, "Cast my ballot");
-  await heading(page, "You are in a line");
-  await page.getByText("The wait is not known yet").waitFor();
-  await page.unrouteAll();
-  await heading(page, "Your ballot is cast");
+  await cast(page);
+  assert.equal(connections.size, 1);
 });
 
 test("she casts while three authorities and the first replica asked lie", async (t) => {
@@ -175,86 +188,99 @@ test("a sealer that spoils its response is left for another, and blames nobody e
   assert.equal(new Set(member.sent("/respond").map(({ address }) => address)).size, 4);
 });
 
-test("notes that a sealer drops, swaps or spoils are fetched directly, in the same session", async () => {
-  const tamper = changeDelivery((notes) => {
-    const [second, third, fourth] = [2, 3, 4].map((j) => notes.get(j) ?? u8(0));
-    notes.delete(1);
-    notes.set(2, third ?? u8(0)).set(3, second ?? u8(0));
-    notes.set(4, flipped(fourth ?? u8(0), 0));
+/** The first `count` authorities other than her sealer. */
+const others = (sealer: number, count: number) => ALL.filter((j) => j !== sealer).slice(0, count);
+
+test("notes that a sealer drops, swaps or spoils are fetched by one helper, in the same session", async () => {
+  const tamper = changeDelivery((notes, sealer) => {
+    const [a = 0, b = 0, c = 0, d = 0] = others(sealer, 4);
+    const [second = u8(0), third = u8(0), fourth = u8(0)] = [b, c, d].map((j) => notes.get(j));
+    notes.delete(a);
+    notes.set(b, third).set(c, second).set(d, flipped(fourth, 0));
   });
   const member = arrive(cluster, lastMember++, tamper);
   assert.deepEqual(await standbyOf(member), []);
-  const asked = member.sent("/mask").map(({ address }) => address);
-  assert.ok([1, 2, 3, 4].every((j) => asked.includes(addressOf(j) ?? "")));
-  assert.equal(member.sent("/open").length, 1);
+  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 1]);
 });
 
-test("an authority's other server is tried before its slot goes on standby", async () => {
-  const real = manifestOf(cluster);
-  const member = lastMember++;
-  const authorities = real.authorities.map((authority, i) => {
-    const servers = [...authority.servers, ...authority.servers].with(member % 2, "gone:1");
-    return i === 0 ? { ...authority, servers } : authority;
-  });
-  const drop = changeDelivery((notes) => notes.delete(1));
-  const meddle: Meddler = (call, send) =>
-    call.address === "gone:1" ? new Promise(() => {}) : drop(call, send);
-  assert.deepEqual(await standbyOf(arrive(cluster, member, meddle, { ...real, authorities })), []);
+test("helpers that are silent or fail put nobody on standby", async () => {
+  const drop = changeDelivery((notes, sealer) => notes.delete(at(others(sealer, 1), 0)));
+  const failures = [new Promise<Reply>(() => {}), NO_REPLY, { ...NO_REPLY, status: 200 }];
+  const member = arrive(
+    cluster,
+    lastMember++,
+    async (call, send) => (call.path === "/mask" && failures.shift()) || drop(call, send),
+  );
+  assert.deepEqual(await standbyOf(member), []);
+  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 4]);
 });
+
+/** Sealers leave out the note of authority 1, which is not her sealer. */
+const withoutFirst = (): Meddler => {
+  const drop = changeDelivery((notes) => notes.delete(1));
+  return async (call, send) => (call.address === addressOf(1) ? NO_REPLY : drop(call, send));
+};
 
 test("three reports of silence put nobody on standby, and a note overrides any number", async (t) => {
-  changeNotes(t, (j, note) => ({ ...note, silent: j > 4 ? [1, 2] : [2] }));
-  const drop = changeDelivery((notes) => notes.delete(1));
-  assert.deepEqual(await standbyOf(arrive(cluster, lastMember++, drop)), []);
+  let sealer: string | undefined;
+  // Her sealer's answer is a report too.
+  const reports = (j: number) =>
+    ALL.filter((other) => other > 1 && addressOf(other) !== sealer)
+      .slice(0, 2)
+      .includes(j);
+  changeNotes(t, (j, note) => ({ ...note, silent: reports(j) ? [1, 2] : [2] }));
+  const member = arrive(cluster, lastMember++, (call, send) => {
+    if (call.path === "/open") sealer = call.address;
+    return withoutFirst()(call, send);
+  });
+  assert.deepEqual(await standbyOf(member), []);
 });
 
-test("reports of silence count in her first round only", async (t) => {
+test("with four reports she opens again, so that her standby slots are fixed before any mask", async (t) => {
   changeNotes(t, (_, note) => ({ ...note, silent: [1] }));
-  const drop = changeDelivery((notes) => notes.delete(1));
-  assert.deepEqual(await standbyOf(arrive(cluster, lastMember++, drop)), [1]);
-  let failures = 7;
-  const failFirst: Meddler = async (call, send) =>
-    call.path === "/ready" && failures-- > 0 ? NO_REPLY : drop(call, send);
-  assert.deepEqual(await standbyOf(arrive(cluster, lastMember++, failFirst)), []);
+  const member = arrive(cluster, lastMember++, withoutFirst());
+  assert.deepEqual(await standbyOf(member), [1]);
+  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [2, 0]);
 });
 
 test("no refusal that a sealer invents sends her away", async () => {
-  const sealers = [1, 2, 3, 4, 5, 6, 7].map(addressOf);
+  const sealers = ALL.map(addressOf);
   for (const status of [200, 403, 409, 410, 422]) {
     const invented: Reply = { ...NO_REPLY, status, body: u8(1) };
-    const member = arrive(cluster, lastMember++, async (call, send) =>
-      /^\/(ballots|members)/.test(call.path) && sealers.includes(call.address)
-        ? invented
-        : send(call),
-    );
+    let hellos = 0;
+    const member = arrive(cluster, lastMember++, async (call, send) => {
+      const lies = call.path.startsWith("/hello") ? hellos++ === 0 : call.path === "/ballots";
+      return lies && sealers.includes(call.address) ? invented : send(call);
+    });
     await member.ready;
     assert.deepEqual(await standbyOf(member), [], String(status));
   }
 });
 
-test("a sealer that invents a queue holds a member who has cast for one turn only", async () => {
+test("a sealer that invents a line holds her only until its quote is broken", async (t) => {
   let liar: string | undefined;
   const member = arrive(cluster, lastMember++, async (call, send) => {
     liar ??= call.address;
-    const queued = call.address === liar && call.path === "/ready";
-    return queued ? { ...NO_REPLY, status: 503, queued, hint: 5200 } : send(call);
+    if (call.address !== liar || call.path !== "/open") return send(call);
+    const beats = setInterval(() => call.onBeat?.(concat(u8(1), u8(1), u32(100), u32(0))), 100);
+    t.after(() => clearInterval(beats));
+    return new Promise(() => {});
   });
   assert.deepEqual(await standbyOf(member), []);
-  const firstThree = member.sent("/ready").slice(0, 3);
-  assert.ok(firstThree.some(({ address }) => address !== liar));
+  assert.ok(at(member.sent("/open"), 0).signal?.aborted, "she gives up her place there");
 });
 
 test("a sealer that adds a server with every reply restarts her only once", async () => {
   const manifest = manifestOf(cluster);
   const addServer: Meddler = (call, send) => {
     const own = manifest.authorities.find(({ counter }) => counter === call.address);
-    if (call.path === "/ready" && own && own.servers.length < 50) own.servers.push(call.address);
+    if (call.path.startsWith("/hello") && own && own.servers.length < 50)
+      own.servers.push(call.address);
     return send(call);
   };
   const member = arrive(cluster, lastMember++, addServer, manifest);
   assert.deepEqual(await standbyOf(member), []);
-  const sealer = at(member.sent("/respond"), 0).address;
-  assert.equal(member.sent("/ready").filter(({ address }) => address === sealer).length, 2);
+  assert.ok(member.sent("/hello").length <= 3);
 });
 
 test("a connection that died while she read is not waited out", async () => {
@@ -267,8 +293,8 @@ test("a connection that died while she read is not waited out", async () => {
   await eventually("her commit", async () => member.sent("/commit").length > 0);
   dead = at(member.sent("/commit"), 0).address;
   assert.deepEqual(await standbyOf(member), []);
-  const pass = member.sent("/open").at(-1)?.body?.slice(16, 40);
-  assert.ok(pass?.some(Boolean), "she shows the pass that would let her in after the deadline");
+  const tickets = member.sent("/open").map(({ body }) => String(body?.slice(-64 - 73, -64)));
+  assert.ok(tickets.length > 1 && new Set(tickets).size === 1, "she shows her first ticket again");
 });
 
 test("she does not ask authorities that the others know to be silent", async (t) => {
@@ -282,12 +308,8 @@ test("she does not ask authorities that the others know to be silent", async (t)
     silent.includes(call.address) ? NO_REPLY : send(call);
   while (![1, 2, 3, 4].every((j) => reports.get(j) === "5,6,7")) {
     await standbyOf(arrive(cluster, lastMember++, skipSilent));
-    await sleep(500);
   }
   const member = arrive(cluster, lastMember++, skipSilent);
   assert.deepEqual(await standbyOf(member), [5, 6, 7]);
-  assert.deepEqual(
-    member.sent("/mask").filter(({ address }) => silent.includes(address)),
-    [],
-  );
+  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 0]);
 });

@@ -151,7 +151,9 @@ test("refusals that nobody signed never make the device forget its ballot", asyn
 
 test("a member whose look-up failed is not told that she has not voted", async () => {
   const page = await newDevice(browser);
-  await page.route("**/members/*", (route) => route.abort());
+  await page.route("**/look-up", (route) =>
+    route.continue({ url: route.request().url().replace("/look-up", "") }),
+  );
   assert.doesNotMatch(await main(await review(nextCode(), page)), /not voted/);
 });
 

@@ -3,8 +3,6 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bundle, STATIC } from "../bundle.ts";
-import { Pacing } from "../src/client/pacing.ts";
-import { forLastMasks } from "../src/client/session-timing.ts";
 import { at, type Bytes, concat, Invalid, times, u8, u16 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { randomScalar } from "../src/protocol/group.ts";
@@ -116,12 +114,6 @@ test("tiles are named as C2SP names them", () => {
   assert.equal(tilePath(0, 16_406, 5), "/tile/0/x016/406.p/5");
 });
 
-test("a stalling authority's wait is capped, except on a very slow link", () => {
-  assert.equal(forLastMasks(10, 2), 800);
-  assert.equal(forLastMasks(3000, 1), 8000);
-  assert.equal(forLastMasks(15_000, 1), 30_000);
-});
-
 test("a code is found in a link or a mail, however it was pasted", () => {
   const code = "00000-1ABCD-EFGHJ-KMNPQ-RSTVW-XYZ01-23456-789AB";
   const link = `https://vote.example.org/2030/#${code}`;
@@ -179,26 +171,6 @@ test("a share has the digits that keep it on its side of every usual majority", 
   assert.equal(percent(2_799_999, 4_200_000), "66.6666%");
   assert.equal(percent(2_100_001, 4_200_000), "50.00002%");
   assert.equal(percent(0, 0), "0.0%");
-});
-
-test("while every sealer keeps her waiting, her tries get rarer", () => {
-  for (const cast of [false, true]) {
-    const pacing = new Pacing(3);
-    const starts: number[] = [];
-    for (let now = 0; now < 120_000; now = Math.max(now + 200, pacing.nextStart(cast))) {
-      pacing.started(cast, now);
-      pacing.overdue();
-      starts.push(now);
-    }
-    assert.ok(starts.length <= (cast ? 13 : 10), String(starts));
-    assert.equal(
-      at(starts, 3) === 600,
-      cast,
-      "only Cast takes her past three dead sealers at once",
-    );
-    pacing.openedPromptly();
-    assert.equal(pacing.nextStart(cast), 0);
-  }
 });
 
 test("a date follows the device's region, and stays in the page's language", () => {

@@ -8,9 +8,16 @@ import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
 import { readAmendment, readClose, readExtension } from "../src/protocol/entries.ts";
 import { encodeScalars } from "../src/protocol/group.ts";
+import { isTicketFor, readGreeting } from "../src/protocol/line.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
 import { answersOf, type Choice, decide } from "../src/protocol/questions.ts";
-import { type Delivery, readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
+import {
+  type Delivery,
+  readMasks,
+  readNote,
+  readOpened,
+  UnwrapKey,
+} from "../src/protocol/relay.ts";
 import { Session } from "../src/protocol/session.ts";
 import { leafHash } from "../src/tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../src/tlog/receipt.ts";
@@ -45,29 +52,35 @@ for (const version of [1, 2]) {
       );
     const member = readCode(manifest, vectors.code);
     assert.ok("member" in member);
-    const session = new Session(manifest, memberKey(manifest, member), 1);
+    const session = new Session(manifest, memberKey(manifest, member));
     const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
-    const take = ({ notes }: Delivery) => {
-      for (const [j, wrapped] of notes) {
+    const take = (delivery: Delivery | undefined) => {
+      assert.ok(delivery);
+      for (const [j, wrapped] of delivery.notes) {
         const note = key.unwrap(session.name, j, wrapped);
-        assert.ok(note && session.takeMask(j, note.maskReply));
+        assert.ok(note);
+        session.takeMask(j, readNote(manifest, note).maskReply);
       }
     };
 
-    const ticket = new Uint8Array(32).fill(1, 7, 8);
-    sameButSignature("open_request", session.openRequest(ticket, key.order([1, 3])));
-    const { openReply, delivery } = readOpened(manifest, frozen("open_delivery"));
+    const { ticket } = readGreeting(manifest, frozen("greeting"));
+    assert.deepEqual(
+      [1, 2].map((i) => isTicketFor(manifest, i, ticket)),
+      [false, true],
+    );
+    sameButSignature("open_request", session.openRequest(1, 1, key.order([1, 2, 3]), ticket));
+    const { openReply, delivery } = readOpened(manifest, frozen("open_delivery")) ?? assert.fail();
     session.takeOpenReply(openReply);
     take(delivery);
     sameButSignature("mask_request", session.maskRequest(2, key.order([2])));
     take(readMasks(manifest, frozen("mask_delivery")));
-    session.takeStandby([4, 5], delivery.standbyProofs);
+    assert.deepEqual(session.takeStandby(delivery.standbyProofs), [4, 5]);
 
     // The page draws her coefficients last, and the salt as 32 bytes.
     const random = hexToBytes(vectors.commit_random);
     const coefficients = 64 * (manifest.threshold - 1) * manifest.lanes;
     const salt = encodeScalars(bytesToNumberLE(random.slice(-64)));
-    drawing(t, concat(random.slice(coefficients, -64), salt), () => session.prepare());
+    drawing(t, concat(random.slice(coefficients, -64), salt), () => [...session.warmUp()]);
     const choices = (vectors.answers as string)
       .split(",")
       .map((word) =>

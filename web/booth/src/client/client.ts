@@ -1,28 +1,55 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
-import { at, type Bytes, equal } from "../protocol/bytes.ts";
+import { at, type Bytes, equal, Reader } from "../protocol/bytes.ts";
+import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
 import { checkSignature } from "../protocol/group.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import { readReceipt } from "../tlog/receipt.ts";
-import { movesDeadline } from "./attempt.ts";
-import { makeBallot } from "./ballot-maker.ts";
 import { Board, type Verdict } from "./board.ts";
+import { addressOf, type End, ErrandRunner, type Hooks, type Made } from "./errand-runner.ts";
+import { type Peer, server } from "./member/ask.ts";
+import { BallotMaker } from "./member/ballot-maker.ts";
+import { Posting } from "./member/posting.ts";
+import { type Kept, Standing } from "./member/standing.ts";
+import { random } from "./member/turns.ts";
+import type { World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
-import { post } from "./posting.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
+import { ReplyJudge } from "./reply-judge.ts";
 import { type Ending, fetchEnding, fetchMirroredEnding } from "./result.ts";
-import type { Made } from "./round.ts";
-import { LONGEST_ROUND_TRIP, REQUEST } from "./session-timing.ts";
-import { shuffled } from "./timing.ts";
+import { SessionSteps } from "./session-steps.ts";
+import { SpareSession } from "./spare-session.ts";
+import { REQUEST, sleep } from "./timing.ts";
 import { type Observer, Visit } from "./visit.ts";
+
+/** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
+const LOOK_UP_LIFE = 2000;
+
+/** A fresh slot's serial, commitment and signature. */
+const FRESH_SLOT_BYTES = 16 + 32 + 64;
+
+/**
+ * Whether another ballot of hers could share masks with this one. In an election of version 1, all
+ * her ballots have the same standby masks, so two of them show which answers differ.
+ */
+function repeatsMasks(manifest: Manifest, ballot: Bytes): boolean {
+  if (manifest.version > 1) return false;
+  const input = new Reader(ballot);
+  input.raw(2 + 4 + 1 + 32); // The header and the session.
+  return !manifest.authorities.every(() => input.u8() === 0 && input.raw(FRESH_SLOT_BYTES));
+}
+
+const verdictOf = (end: End) => (end.kind === "made" || end.kind === "not-voted" ? undefined : end);
 
 export class Client {
   private readonly board: Board;
   private visit: Visit | undefined;
+  private maker: BallotMaker | undefined;
   private made: Made | undefined;
-  private greeted: number | undefined;
+  /** The server that last told the hours, to which the page may still be connected. */
+  private connected: Peer | undefined;
 
   /**
    * Throws Invalid unless every authority has signed the manifest. `roundTrip` is what the page knows
@@ -40,52 +67,125 @@ export class Client {
     this.board = new Board(manifest, network);
   }
 
-  /**
-   * Whether the deadline that she knows may be out of date, by the word of the sealer that she will try
-   * first. Undefined if that sealer is silent.
-   */
+  /** This member is at the screen. `kept` is her standing from before a reload. */
+  attend(member: number, kept: Kept | undefined, observer: Observer): void {
+    this.visit = new Visit(this.board, member, kept, observer);
+  }
+
+  /** Whether one server, her own if she has one, knows of a later deadline or of the close. Undefined if it is silent. */
   async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
-    const { manifest, network } = this.board;
-    this.greeted = at(shuffled(manifest.authorities.map((_, i) => i + 1)), 0);
-    const address = at(shuffled(authorityOf(manifest, this.greeted).servers), 0);
-    const { status, body } = await network({ address, path: "/ready", timeout: REQUEST });
-    if (status === 0) return undefined;
-    return status === 200 ? movesDeadline(body, deadline) : status === 410;
+    const { board, visit } = this;
+    const { manifest } = board;
+    const any = 1 + random(manifest.authorities.length);
+    const peer = visit?.sealer ?? server(any, random(authorityOf(manifest, any).servers.length));
+    const [address, member] = [addressOf(manifest, peer), visit?.member ?? 0];
+    const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
+    const answer = new ReplyJudge(board, member).judge("hello", reply);
+    if (answer.kind === "greeted") {
+      this.connected = peer;
+      if (visit?.sealer) visit.greeted(answer.ticket.time);
+      return board.closes > deadline;
+    }
+    // Without a look-up, a server tells of her ballot or her code only after the close.
+    if (answer.kind === "settled" || answer.kind === "refused") return true;
+    if (visit) visit.sealer = undefined;
+    return undefined;
   }
 
   /** Her finished ballot once she has cast, or at any time the board's proof that none is needed. */
-  async make(code: string, observer: Observer): Promise<Bytes | Verdict> {
-    const read = readCode(this.board.manifest, code);
-    if ("slip" in read) throw new Error("the code is mistyped");
-    const key = memberKey(this.board.manifest, read);
-    const roundTrip = Math.min(this.roundTrip, LONGEST_ROUND_TRIP);
-    this.visit = new Visit(this.board, key, roundTrip, observer, this.greeted);
-    const end = await makeBallot(this.visit);
-    this.visit = undefined;
-    if (end.kind !== "made") return end;
-    this.made = end;
-    return end.ballot;
+  async make(code: string): Promise<Bytes | Verdict> {
+    const { board, visit, connected } = this;
+    const read = readCode(board.manifest, code);
+    if ("slip" in read || read.member !== visit?.member) throw new Error("the code is not hers");
+    const spare = new SpareSession(
+      () => new SessionSteps(board.manifest, memberKey(board.manifest, read)),
+    );
+    const hooks: Hooks = {
+      delayed: (cause, quote) => visit.delayed(cause, quote),
+      answered: (ask, answer, replied) => {
+        visit.answered(ask, answer, replied);
+        if (answer.kind === "greeted" && !visit.hasReviewed) spare.warmUp();
+      },
+      newSession: () => spare.take(),
+    };
+    const runner = new ErrandRunner(
+      new ReplyJudge(board, read.member),
+      this.roundTrip,
+      hooks,
+      (world) => new BallotMaker(world, visit.standing, read.member, connected?.number),
+    );
+    this.maker = runner.errand;
+    visit.arrive();
+    const end = await runner.result.finally(() => visit.leave());
+    this.maker = undefined;
+    if (end.kind === "made") {
+      this.made = end;
+      return end.ballot;
+    }
+    // One node can prove the close, but not that she has no ballot.
+    return end.kind === "closed" || end.kind === "not-voted" ? { kind: "ended" } : end;
   }
 
   /** She is shown these answers, and may still change them. There is a bit for each. */
   review(answers: boolean[]): void {
-    this.visit?.intent.review(answers);
+    if (this.visit) this.visit.hasReviewed = true;
+    this.maker?.review(answers);
   }
 
   cast(answers: boolean[]): void {
-    this.visit?.intent.cast(answers);
+    if (this.visit) this.visit.hasReviewed = true;
+    this.maker?.cast(answers);
   }
 
-  post(member: number, ballot: Bytes): Promise<Verdict> {
-    const { made } = this;
+  /** Posts a ballot until the verdict is final, first through its sealer if this tab has just made it. */
+  async post(member: number, ballot: Bytes): Promise<Verdict> {
+    const { made, board } = this;
+    const judge = new ReplyJudge(board, member, ballot);
+    const visit = this.visit?.member === member ? this.visit : undefined;
+    const hooks: Hooks = {
+      delayed: (cause, quote) => visit?.delayed(cause, quote),
+      beforePost: repeatsMasks(board.manifest, ballot) ? this.freshLookUp(judge) : undefined,
+    };
     const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
-    return post(this.board, member, ballot, sealer);
+    const end = await this.askBoard(judge, "post", visit?.standing, hooks, sealer).result;
+    const verdict = verdictOf(end);
+    if (verdict === undefined) throw new Error("a post ended without a verdict");
+    return verdict;
   }
 
-  /** Undefined if she has not voted, or if the board does not say. */
+  /** Undefined if she has not voted, or if the board does not say soon. */
   async lookUp(member: number): Promise<Verdict | undefined> {
-    const found = await this.board.lookUp(member);
-    return found === "none" ? undefined : found;
+    const runner = this.askBoard(new ReplyJudge(this.board, member), "look-up");
+    const end = await Promise.race([runner.result, sleep(GIVE_UP)]);
+    runner.stop();
+    return end ? verdictOf(end) : undefined;
+  }
+
+  /** Lets a post go only just after the board has said that she has not voted, however long the tries go on. */
+  private freshLookUp(judge: ReplyJudge): () => Promise<Verdict | undefined> {
+    let found: Promise<Verdict | undefined>;
+    let goodUntil = 0;
+    return () => {
+      // The wall clock, since the other stands still while a laptop sleeps.
+      if (Date.now() <= goodUntil) return found;
+      goodUntil = Number.POSITIVE_INFINITY;
+      found = this.askBoard(judge, "look-up").result.then((end) => {
+        goodUntil = Date.now() + LOOK_UP_LIFE;
+        return verdictOf(end);
+      });
+      return found;
+    };
+  }
+
+  private askBoard(
+    judge: ReplyJudge,
+    kind: "post" | "look-up",
+    standing = new Standing(),
+    hooks: Hooks = {},
+    first: Peer | number = 1 + random(this.board.manifest.replicas.length),
+  ) {
+    const errand = (world: World) => new Posting(world, standing, judge.member, kind, first);
+    return new ErrandRunner(judge, this.roundTrip, hooks, errand);
   }
 
   checkReceipt(proof: string): Promise<Finding> {

@@ -1,7 +1,6 @@
 import { onSilence } from "./timing.ts";
 
 export interface Letter<T> {
-  readonly from: number;
   readonly value: T;
 }
 
@@ -12,9 +11,9 @@ export class Mailbox<T> {
   private readonly arrived: Promise<Letter<T>>[] = [];
   private wake = () => {};
 
-  expect(from: number, reply: Promise<T>): void {
+  expect(reply: Promise<T>): void {
     this.expected++;
-    const letter = reply.then((value) => ({ from, value }));
+    const letter = reply.then((value) => ({ value }));
     const deliver = () => {
       this.arrived.push(letter);
       this.wake();

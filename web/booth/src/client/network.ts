@@ -1,18 +1,15 @@
-import { type Bytes, concat, fromUtf8 } from "../protocol/bytes.ts";
+import { type Bytes, fromUtf8 } from "../protocol/bytes.ts";
+import { readAnswer } from "./held-answer.ts";
 import { REQUEST } from "./timing.ts";
 
 /** A node's reply. The status is 0 if none came. */
 export interface Reply {
   readonly status: number;
   readonly body: Bytes;
-  /** The node's retry hint, in milliseconds. */
-  readonly hint: number;
-  /** The node is overloaded, and says that she is in a queue. */
-  readonly queued: boolean;
+  /** The body is the node's own words, and no proof. */
+  readonly isText?: boolean;
   /** Names the set of notices that the node has, if it has any. */
   readonly notices?: string | null;
-  /** Milliseconds from the request to the end of the reply. */
-  readonly took: number;
 }
 
 export interface Call {
@@ -21,10 +18,13 @@ export interface Call {
   readonly path: string;
   /** Makes it a POST. */
   readonly body?: Bytes;
+  /** In milliseconds. Each beat starts it again. */
   readonly timeout: number;
   /** The longest reply to take, if that is more than MAX_REPLY_BYTES. */
   readonly limit?: number;
   readonly signal?: AbortSignal;
+  /** Hears each beat as it comes, and none after the reply. */
+  readonly onBeat?: (beat: Bytes) => void;
 }
 
 /** Sends one request once. It never rejects. */
@@ -36,23 +36,14 @@ const MAX_REPLY_BYTES = 256 * 1024;
 /** The address of the copy of the public record that may lie beside the pages. */
 export const MIRROR = "record";
 
-export const NO_REPLY: Reply = {
-  status: 0,
-  body: new Uint8Array(),
-  hint: 0,
-  queued: false,
-  took: 0,
-};
-
-export const isBusy = (reply: Reply) => reply.status === 503 || reply.status === 429;
+export const NO_REPLY: Reply = { status: 0, body: new Uint8Array() };
 
 /** Reaches a node at `prefix + address`: directly when the prefix is "https://". */
 export function httpNetwork(prefix: string): Network {
-  return async ({ address, path, body, timeout, limit = MAX_REPLY_BYTES, signal }) => {
-    const start = performance.now();
+  return async ({ address, path, body, timeout, limit = MAX_REPLY_BYTES, signal, onBeat }) => {
     const own = new AbortController();
     const abort = () => own.abort();
-    const timer = setTimeout(abort, timeout);
+    let timer = setTimeout(abort, timeout);
     signal?.addEventListener("abort", abort);
     try {
       if (signal?.aborted) return NO_REPLY;
@@ -65,11 +56,13 @@ export function httpNetwork(prefix: string): Network {
         redirect: "error",
         signal: own.signal,
       });
-      const hint = Number(response.headers.get("retry-after-ms")) || 0;
-      const [status, queued] = [response.status, response.headers.has("queue")];
-      const notices = response.headers.get("notices");
-      const bytes = await bounded(response, limit);
-      return { status, body: bytes, hint, queued, notices, took: performance.now() - start };
+      const { headers, ...answer } = await readAnswer(response, limit, (beat) => {
+        clearTimeout(timer);
+        timer = setTimeout(abort, timeout);
+        onBeat?.(beat);
+      });
+      const isText = headers.get("content-type")?.startsWith("text/plain");
+      return { ...answer, isText, notices: headers.get("notices") };
     } catch {
       abort();
       return NO_REPLY;
@@ -78,18 +71,6 @@ export function httpNetwork(prefix: string): Network {
       signal?.removeEventListener("abort", abort);
     }
   };
-}
-
-async function bounded(response: Response, limit: number): Promise<Bytes> {
-  const reader = response.body?.getReader();
-  const chunks: Bytes[] = [];
-  let size = 0;
-  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
-    size += chunk.value.length;
-    if (size > limit) throw new RangeError("the reply is too long");
-    chunks.push(chunk.value);
-  }
-  return concat(...chunks);
 }
 
 export type Json = Record<string, unknown>;

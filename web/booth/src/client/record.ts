@@ -5,8 +5,9 @@ import type { Manifest } from "../protocol/manifest.ts";
 import { certifiedHead, signedText } from "../tlog/receipt.ts";
 import { type Files, TiledLog } from "../tlog/tiles.ts";
 import { Mailbox } from "./mailbox.ts";
+import { shuffled } from "./member/turns.ts";
 import { MIRROR, type Network } from "./network.ts";
-import { NEXT_REPLICA, REQUEST, shuffled } from "./timing.ts";
+import { NEXT_REPLICA, REQUEST } from "./timing.ts";
 
 /** 256 entries of the largest size. */
 const MAX_BUNDLE_BYTES = 256 * 65_537;
@@ -62,7 +63,7 @@ export class PublicRecord {
       while (addresses.length > 0 || mail.expected > 0) {
         if (addresses.length > 0 && performance.now() >= nextStart) {
           nextStart = performance.now() + NEXT_REPLICA;
-          mail.expect(0, attempt(this.files(at(addresses.splice(0, 1), 0), done.signal)));
+          mail.expect(attempt(this.files(at(addresses.splice(0, 1), 0), done.signal)));
         }
         const letter = await mail.next(addresses.length > 0 ? nextStart : Number.POSITIVE_INFINITY);
         if (letter?.value !== undefined) return letter.value;

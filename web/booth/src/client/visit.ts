@@ -1,85 +1,116 @@
-import { at, type Bytes, concat, u64 } from "../protocol/bytes.ts";
-import type { MemberKey } from "../protocol/credential.ts";
-import { authorityOf, type Manifest } from "../protocol/manifest.ts";
-import { PASS_BYTES } from "../protocol/relay.ts";
+import { NOT_MOVING } from "../protocol/line.ts";
 import type { Board } from "./board.ts";
-import { Intent } from "./intent.ts";
-import { type Call, isBusy, NO_REPLY, type Reply } from "./network.ts";
-import { Pacing } from "./pacing.ts";
-import { Refusals } from "./refusals.ts";
-import { Suspicions } from "./suspicions.ts";
-import { afterFailure, sleep } from "./timing.ts";
+import type { Ask, Peer } from "./member/ask.ts";
+import { type Kept, Standing } from "./member/standing.ts";
+import type { Answer, Cause } from "./member/world.ts";
+import { onSilence } from "./timing.ts";
 
 /**
- * Why she cannot cast just now. "few" authorities answered, or no server at all did: "unreachable".
- * "busy" is a queue. The others were said by t authorities, so by an honest one.
+ * Why she cannot cast just now. Too "few" servers answer, or none at all does: "unreachable".
+ * "busy" is a line. None of it is proven, and she keeps trying regardless.
  */
 export type Delay = "few" | "unreachable" | "busy" | "early" | "closed" | "unknown-code";
 
-/** What the page hears while her ballot is being made. */
+/** What the page hears while her ballot is being made and posted. */
 export interface Observer {
   /** Undefined when she can cast. With "busy", `seconds` is the wait that she was quoted, if any. */
   delayed(delay: Delay | undefined, seconds?: number): void;
-  /** A sealer says that the deadline is not the manifest's. */
-  deadlineMoved(): void;
+  /** The log proves this later deadline. */
+  deadlineMoved(deadline: number): void;
+  /** What the tab is to give back after a reload. */
+  keep(standing: Kept): void;
 }
 
-/** What all of one member's attempts have in common. */
+/** After so many milliseconds with no word from any node, a ballot must not look live. */
+const UNREACHABLE = 15_000;
+
+/** A quote of fewer milliseconds is over before she could read of it. */
+const WORTH_TELLING = 2000;
+
+/** What she is told of a line that is not moving. */
+const STALLED: Record<Cause, Delay> = {
+  IN_LINE: "busy",
+  TOO_FEW_AUTHORITIES: "few",
+  BOARD_IS_SLOW: "few",
+  AUTHORITIES_SAY_EARLY: "early",
+  AUTHORITIES_SAY_CLOSED: "closed",
+  CODE_NOT_RECOGNISED: "unknown-code",
+};
+
+/** The member at the screen: her standing, and what the page tells her of her errands. */
 export class Visit {
-  readonly manifest: Manifest;
-  readonly intent = new Intent();
-  readonly suspicions: Suspicions;
-  readonly refusals: Refusals;
-  readonly pacing: Pacing;
-  /** Whether any authority has answered her, or a look-up has shown how things stand. */
-  knowsServers = false;
-  private readonly passes = new Map<number, Bytes>();
-  private stamp = 0;
+  readonly standing: Standing;
+  /** The server that last served her, to which she may still be connected. */
+  sealer: Peer | undefined;
+  /** From her first review on, her open tells her of the hours. */
+  hasReviewed = false;
+  private heard = false;
+  private told: [Delay | undefined, number | undefined] | undefined;
+  private cancelTimer = () => {};
 
-  /** `roundTrip` is what she knows of her link beforehand, in milliseconds. */
   constructor(
-    readonly board: Board,
-    readonly key: MemberKey,
-    readonly roundTrip: number,
-    readonly observer: Observer,
-    firstSealer: number | undefined,
+    private readonly board: Board,
+    readonly member: number,
+    kept: Kept | undefined,
+    private readonly observer: Observer,
   ) {
-    this.manifest = board.manifest;
-    this.pacing = new Pacing(board.manifest.threshold - 1);
-    this.refusals = new Refusals(board.manifest.threshold);
-    this.suspicions = new Suspicions(board.manifest, firstSealer);
+    this.standing = new Standing(kept, (standing) => observer.keep(standing));
   }
 
-  /** An authority's servers, from the one that is hers in this round. */
-  servers(authority: number): string[] {
-    const { servers } = authorityOf(this.manifest, authority);
-    const first = this.key.member + this.suspicions.round;
-    return servers.map((_, i) => at(servers, (first + i) % servers.length));
+  /** She begins to make a ballot. */
+  arrive(): void {
+    this.after(UNREACHABLE, () => this.heard || this.tell("unreachable"));
   }
 
-  /** A step's path, marked if she is not waiting for it yet. */
-  path(step: "/open" | "/mask" | "/commit"): string {
-    return this.intent.isCast ? step : `/ahead${step}`;
+  leave(): void {
+    this.cancelTimer();
   }
 
-  /** The stamp and the pass for a new open at this sealer. */
-  ticket(sealer: number): Bytes {
-    this.stamp = Math.max(this.stamp + 1, Date.now());
-    return concat(u64(this.stamp), this.passes.get(sealer) ?? new Uint8Array(PASS_BYTES));
-  }
-
-  keepPass(authority: number, pass: Bytes): void {
-    if (pass.some((byte) => byte !== 0)) this.passes.set(authority, pass);
-  }
-
-  /** Sends again while the server says that it is busy, and so has changed nothing. */
-  async sendUntilServed(call: Call): Promise<Reply> {
-    const deadline = performance.now() + call.timeout;
-    for (let tries = 0; performance.now() < deadline; tries++) {
-      const reply = await this.board.network({ ...call, timeout: deadline - performance.now() });
-      if (!isBusy(reply)) return reply;
-      await sleep(afterFailure(tries, reply.hint));
+  delayed(cause: Cause, quote: number): void {
+    const stalled = STALLED[cause];
+    const inLine = quote !== NOT_MOVING && (stalled === "busy" || stalled === "few");
+    this.heard ||= inLine;
+    if (!inLine) {
+      if (this.heard || this.told?.[0] !== "unreachable") this.tell(stalled);
+    } else if (quote >= WORTH_TELLING || this.told?.[0] !== undefined) {
+      this.tell("busy", Math.ceil(quote / 1000));
     }
-    return NO_REPLY;
+  }
+
+  answered({ to }: Ask, answer: Answer, replied: boolean): void {
+    const wasUnreachable = this.told?.[0] === "unreachable";
+    this.heard ||= replied;
+    // She asks a replica only after enough authorities have failed her.
+    if (!this.heard && !to.isAuthority) this.tell("unreachable");
+    if (replied && wasUnreachable) this.tell("few");
+    if (answer.kind === "greeted") {
+      this.sealer = to;
+      this.greeted(answer.ticket.time);
+    } else if (answer.kind === "masks" || answer.kind === "committed") {
+      if (answer.kind === "committed") this.sealer = to;
+      this.tell(undefined);
+    }
+  }
+
+  /** She is early or late only if her own clock and the server's agree, so neither alone stops her. */
+  greeted(serversTime: number): void {
+    const { closes, manifest } = this.board;
+    if (closes > manifest.closes) this.observer.deadlineMoved(closes);
+    if (this.hasReviewed) return;
+    const untilOpening = manifest.opens - Math.max(serversTime, Date.now());
+    const arrived = Math.min(this.standing.ticket?.time ?? serversTime, Date.now());
+    if (untilOpening > 0) this.after(untilOpening, () => this.greeted(serversTime + untilOpening));
+    this.tell(untilOpening > 0 ? "early" : arrived >= closes ? "closed" : undefined);
+  }
+
+  private after(wait: number, call: () => void): void {
+    this.cancelTimer();
+    this.cancelTimer = onSilence(performance.now() + wait, call);
+  }
+
+  private tell(delay: Delay | undefined, seconds?: number): void {
+    if (this.told && this.told[0] === delay && this.told[1] === seconds) return;
+    this.told = [delay, seconds];
+    this.observer.delayed(delay, seconds);
   }
 }

@@ -16,7 +16,7 @@ export type Outcome =
   | { readonly kind: "cast" | "cast-earlier" | "already-voted"; readonly receipt: HeldReceipt }
   | { readonly kind: Exclude<Verdict["kind"], "receipt" | "already-voted"> };
 
-export interface CastingListener extends Observer {
+export interface CastingListener extends Omit<Observer, "keep"> {
   /** This device has no ballot of hers, so answers are needed. */
   ask(): void;
   /** A ballot exists, and from now on may be in the log. */
@@ -41,6 +41,7 @@ export class Casting {
   async run(code: string | undefined): Promise<Outcome | undefined> {
     const { outbox, member } = this;
     outbox.attend(member);
+    this.attend().catch(() => {}); // A client that did not start fails the next call too.
     const { ballot, receipt } = await this.unlessLeft(outbox.ballots.get(member));
     if (ballot) this.settleOwnership(ballot);
     if (receipt) return { kind: this.tab.visit.own ? "cast" : "already-voted", receipt };
@@ -50,7 +51,7 @@ export class Casting {
     }
     if (code === undefined) return this.lookUp();
     this.listener.ask();
-    const made = await this.unlessLeft((await this.client).make(code, proxy(this.listener)));
+    const made = await this.unlessLeft((await this.client).make(code));
     if ("kind" in made) return this.outcomeOf(made);
     // From this line on it is too late to leave without voting, and the page no longer offers it.
     this.tab.update({ saving: endOf(made) });
@@ -60,6 +61,15 @@ export class Casting {
     void outbox.post(member, standing);
     this.settleOwnership(await this.unlessLeft(standing));
     return this.post(standing);
+  }
+
+  /** It comes before the outbox's first post, which spends from her budget too. */
+  private async attend(): Promise<void> {
+    const { tab, member } = this;
+    const keep: Observer["keep"] = (standing) => {
+      if (!this.left && tab.visit.member === member) tab.update({ standing });
+    };
+    await (await this.client).attend(member, tab.visit.standing, proxy({ ...this.listener, keep }));
   }
 
   /** What the board proves about her just now, if anything. */
@@ -107,6 +117,7 @@ export class Casting {
   }
 
   private outcomeOf(verdict: Verdict): Outcome {
+    this.tab.update({ standing: undefined });
     if (verdict.kind !== "receipt" && verdict.kind !== "already-voted") {
       return { kind: verdict.kind };
     }

@@ -1,9 +1,10 @@
+import type { Kept } from "../client/member/standing.ts";
 import { permitted, storageKey } from "./storage.ts";
 
 /** After this many milliseconds untouched, a ballot may be in somebody else's hands. */
 export const IDLE_LIMIT = 15 * 60_000;
 
-/** Who is voting in this tab. Answers, masks and the authorities' messages are never stored. */
+/** Who is voting in this tab. Answers and masks are never stored. */
 export interface Visit {
   readonly member?: number;
   /** Held until her ballot is made. */
@@ -16,6 +17,8 @@ export interface Visit {
   readonly saving?: string;
   /** The ballot that this device holds is the one that she cast in this tab. */
   readonly own?: boolean;
+  /** Her ticket and her budget of connections, until she has an outcome. */
+  readonly standing?: Kept;
 }
 
 /** What one tab keeps over a reload. */

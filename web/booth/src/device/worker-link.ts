@@ -22,11 +22,19 @@ function startWorker(): Worker {
 function requests(prefix: string): Requests {
   const network = httpNetwork(prefix);
   const inFlight = new Map<number, AbortController>();
+  let onBeat = (_id: number, _beat: Bytes) => {};
   return {
+    listen(listener) {
+      onBeat = listener;
+    },
     async send(id, call) {
       const own = new AbortController();
       inFlight.set(id, own);
-      const reply = await network({ ...call, signal: own.signal });
+      const reply = await network({
+        ...call,
+        signal: own.signal,
+        onBeat: (beat) => onBeat(id, beat),
+      });
       inFlight.delete(id);
       return reply;
     },
@@ -39,7 +47,7 @@ function roundTrip(): number {
   const files = ["navigation", "resource"].flatMap((type) => performance.getEntriesByType(type));
   const waits = (files as PerformanceResourceTiming[]).map((f) => f.responseStart - f.requestStart);
   const { connection } = navigator as { connection?: { rtt?: number } };
-  return Math.max(connection?.rtt ?? 0, ...waits);
+  return Math.round(Math.max(connection?.rtt ?? 0, ...waits));
 }
 
 /** `prefix` goes before a node's address. The result is a proxy, which must not be awaited again. */

@@ -14,6 +14,16 @@ export function check(holds: boolean, cause: string): asserts holds {
   if (!holds) throw new Invalid(cause);
 }
 
+/** What `read` gives, or undefined if it throws Invalid. */
+export function unlessInvalid<T>(read: () => T): T | undefined {
+  try {
+    return read();
+  } catch (error) {
+    if (error instanceof Invalid) return undefined;
+    throw error;
+  }
+}
+
 /** The item at an index that the caller knows to be in range. */
 export function at<T>(items: ArrayLike<T>, index: number): T {
   const item = items[index];
@@ -62,6 +72,7 @@ export const Tag = {
   sealReply: 0x24,
   delivery: 0x25,
   opened: 0x26,
+  greeting: 0x29,
 } as const;
 
 export const header = (tag: number): Bytes => Uint8Array.of(VERSION, tag);

@@ -1,12 +1,12 @@
 // How masks travel: her order, the delivery, and the wrapping. See docs/spec/casting.md.
 import { gcm } from "@noble/ciphers/aes.js";
 import { ml_kem768 } from "@noble/post-quantum/ml-kem.js";
-import { type Bytes, check, concat, Invalid, Reader, Tag, times, u8 } from "./bytes.ts";
+import { type Bytes, concat, Reader, Tag, times, u8, unlessInvalid } from "./bytes.ts";
 import { decodePoint, Point, randomScalar, secretSum } from "./group.ts";
 import { hash } from "./hash.ts";
+import { checkSet, readSet } from "./line.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 
-export const PASS_BYTES = 24;
 const SERIAL_BYTES = 16;
 const CIPHERTEXT_BYTES = 1088;
 
@@ -17,22 +17,7 @@ export interface Delivery {
   readonly standbyProofs: Bytes;
 }
 
-export interface Note {
-  readonly pass: Bytes;
-  /** The authorities that its author finds silent. */
-  readonly silent: number[];
-  readonly maskReply: Bytes;
-}
-
-export const NO_DELIVERY: Delivery = { notes: new Map(), standbyProofs: new Uint8Array() };
-
 const blob = (input: Reader) => input.raw(input.u16());
-
-function checkSet(manifest: Manifest, authorities: number[]): void {
-  const inOrder = (j: number, i: number) =>
-    (authorities[i - 1] ?? 0) < j && j <= manifest.authorities.length;
-  check(authorities.every(inOrder), "not a set of authorities");
-}
 
 function readDelivery(manifest: Manifest, input: Reader): Delivery {
   const notes = times(input.u8(), () => [input.u8(), blob(input)] as const);
@@ -43,21 +28,23 @@ function readDelivery(manifest: Manifest, input: Reader): Delivery {
   return { notes: new Map(notes), standbyProofs: blob(input) };
 }
 
-export function readOpened(manifest: Manifest, reply: Bytes) {
-  return Reader.whole(Tag.opened, reply, (input) => ({
-    openReply: blob(input),
-    delivery: readDelivery(manifest, input),
-  }));
-}
+/** Undefined if the reply does not decode, which blames nobody. */
+export const readOpened = (manifest: Manifest, reply: Bytes) =>
+  unlessInvalid(() =>
+    Reader.whole(Tag.opened, reply, (input) => ({
+      openReply: blob(input),
+      delivery: readDelivery(manifest, input),
+    })),
+  );
 
-/** A delivery that does not decode counts as empty. */
-export function readMasks(manifest: Manifest, reply: Bytes): Delivery {
-  try {
-    return Reader.whole(Tag.delivery, reply, (input) => readDelivery(manifest, input));
-  } catch (error) {
-    if (error instanceof Invalid) return NO_DELIVERY;
-    throw error;
-  }
+/** The same for a helper's reply. */
+export const readMasks = (manifest: Manifest, reply: Bytes) =>
+  unlessInvalid(() => Reader.whole(Tag.delivery, reply, (input) => readDelivery(manifest, input)));
+
+/** `silent` are the authorities that its author finds silent. */
+export function readNote(manifest: Manifest, note: Bytes) {
+  const input = new Reader(note);
+  return { silent: readSet(manifest, input), maskReply: input.rest() };
 }
 
 /** Her two new keys for one order. Only she can read the notes that are wrapped to them. */
@@ -70,16 +57,30 @@ export class UnwrapKey {
     this.kem.publicKey,
   );
 
+  private readonly shared = new Map<number, Bytes>();
+
   constructor(private readonly manifest: Manifest) {}
+
+  *warmUp(): Generator<void> {
+    for (const i of this.manifest.authorities.keys()) yield void this.sharedWith(i + 1);
+  }
+
+  /** f D_j. */
+  private sharedWith(j: number): Bytes {
+    const { sessionKey } = authorityOf(this.manifest, j);
+    const shared = this.shared.get(j) ?? secretSum([this.f, decodePoint(sessionKey)]).toBytes();
+    this.shared.set(j, shared);
+    return shared;
+  }
 
   order(wanted: number[]): Bytes {
     return concat(u8(wanted.length), Uint8Array.from(wanted), u8(1), this.publicKeys);
   }
 
   /** Undefined, which blames nobody, unless authority j wrapped this note for this session. */
-  unwrap(session: Bytes, j: number, wrapped: Bytes): Note | undefined {
+  unwrap(session: Bytes, j: number, wrapped: Bytes): Bytes | undefined {
     const { manifest } = this;
-    const shared = secretSum([this.f, decodePoint(authorityOf(manifest, j).sessionKey)]).toBytes();
+    const shared = this.sharedWith(j);
     try {
       const input = new Reader(wrapped);
       const serial = input.raw(SERIAL_BYTES);
@@ -94,10 +95,7 @@ export class UnwrapKey {
         shared,
         secret,
       );
-      const note = new Reader(gcm(key.slice(0, 32), new Uint8Array(12)).decrypt(input.rest()));
-      const [pass, silent] = [note.raw(PASS_BYTES), times(note.u8(), note.u8)];
-      checkSet(manifest, silent);
-      return { pass, silent, maskReply: note.rest() };
+      return gcm(key.slice(0, 32), new Uint8Array(12)).decrypt(input.rest());
     } catch {
       return undefined;
     }

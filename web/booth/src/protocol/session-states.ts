@@ -12,18 +12,19 @@ export interface Opened {
   readonly blinders: Point[];
 }
 
-/** Her random choices, and all of her first move that does not depend on her answers. */
-export interface Prepared extends Opened {
+/** Her random choices, and all of her first move that depends on neither the sealer nor her answers. */
+export interface Drawn {
   readonly a: Scalar[];
   readonly blinds: Record<"tau" | "xi" | "eta" | "zeta" | "c", Scalar>;
   readonly salt: Bytes;
-  /** Each bit's part of X~, if it is 0 and if it is 1. */
+  /** Each bit's part of X~, if it is 0 and if it is 1, but for its blinder. */
   readonly xParts: [Point, Point][];
+  readonly x: Point;
   readonly y: Point;
   readonly z: Point;
 }
 
-export interface Committed extends Prepared {
+export interface Committed extends Drawn, Opened {
   readonly slots: Slot[];
   readonly masks: ReturnType<typeof masksOf>;
   readonly bits: Scalar[];

@@ -8,12 +8,12 @@ import {
   concat,
   equal,
   header,
-  Invalid,
   Reader,
   Tag,
   times,
   u8,
   u32,
+  u64,
 } from "./bytes.ts";
 import type { MemberKey } from "./credential.ts";
 import { Generators } from "./generators.ts";
@@ -32,15 +32,10 @@ import {
   terms,
 } from "./group.ts";
 import { hash } from "./hash.ts";
+import { encodeTicket, type Ticket } from "./line.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 import { allBits, complete } from "./questions.ts";
-import {
-  type Committed,
-  Once,
-  type Opened,
-  type Prepared,
-  type Responded,
-} from "./session-states.ts";
+import { type Committed, type Drawn, Once, type Opened, type Responded } from "./session-states.ts";
 import { combine, dot, pack, plus, share, weights } from "./sharing.ts";
 import {
   encodeSlots,
@@ -50,7 +45,6 @@ import {
   readScalars,
   residueHolds,
   type Slot,
-  type StandbyPads,
   standbyPads,
   standbySlots,
 } from "./slots.ts";
@@ -67,16 +61,16 @@ const Step = { open: 1, mask: 2, commit: 3, respond: 4 } as const;
 export class Session {
   private readonly bases: Generators;
   private readonly slots = new Map<number, Slot>();
-  private readonly pads = new Map<number, StandbyPads>();
+  private sealer = 0;
   private readonly opened = new Once<Opened>();
-  private readonly prepared = new Once<Prepared>();
+  private readonly drawn = new Once<Drawn>();
+  private readonly drawing = this.draw();
   private readonly committed = new Once<Committed>();
   private readonly responded = new Once<Responded>();
 
   constructor(
     private readonly manifest: Manifest,
     private readonly key: MemberKey,
-    readonly sealer: number,
   ) {
     this.bases = new Generators(manifest);
   }
@@ -91,9 +85,10 @@ export class Session {
     return this.manifest.authorities.map((_, i) => i + 1).filter((j) => !this.slots.has(j));
   }
 
-  /** `ticket` is her stamp and her pass. */
-  openRequest(ticket: Bytes, order: Bytes): Bytes {
-    return this.request(Step.open, this.sealer, ticket, order);
+  openRequest(sealer: number, stamp: number, order: Bytes, ticket: Ticket | undefined): Bytes {
+    this.sealer = sealer;
+    const shown = ticket ? concat(u8(1), encodeTicket(ticket)) : u8(0);
+    return this.request(Step.open, sealer, concat(u64(stamp), new Uint8Array(24)), order, shown);
   }
 
   takeOpenReply(reply: Bytes): void {
@@ -109,57 +104,50 @@ export class Session {
     return this.request(Step.mask, authority, this.opened.peek().id, u8(this.sealer), order);
   }
 
-  /** Fills a fresh slot. False if the reply is a lie, and the session goes on. */
-  takeMask(authority: number, reply: Bytes): boolean {
-    try {
-      const { name } = this.opened.peek();
-      this.slots.set(authority, freshSlot(this.manifest, this.bases, name, authority, reply));
-      return true;
-    } catch (error) {
-      if (error instanceof Invalid) return false;
-      throw error;
-    }
+  /** Fills a slot, unless it is filled. Invalid is that authority's lie, and the session goes on. */
+  takeMask(authority: number, reply: Bytes): void {
+    const slot = freshSlot(this.manifest, this.bases, this.name, authority, reply);
+    if (!this.slots.has(authority)) this.slots.set(authority, slot);
   }
 
-  /** Throws Invalid if the replica's proofs are wrong, and the session goes on. */
-  takeStandby(authorities: number[], proofs: Bytes): void {
-    for (const slot of standbySlots(
-      this.manifest,
-      this.key,
-      (j) => this.padsFor(j),
-      authorities,
-      proofs,
-    )) {
-      this.slots.set(slot.authority, slot);
-    }
+  /** Fills the slots that these proofs are for, and gives their authorities. */
+  takeStandby(proofs: Bytes): number[] {
+    const { manifest, bases, key } = this;
+    const slots = standbySlots(manifest, key, (j) => standbyPads(manifest, bases, key, j), proofs);
+    for (const slot of slots) this.slots.set(slot.authority, slot);
+    return slots.map(({ authority }) => authority);
   }
 
-  /** The arithmetic that needs no answers. Masks may still come after it. */
-  prepare(): void {
-    const opened = this.opened.peek();
-    const { bases } = this;
-    for (const j of this.missing()) this.padsFor(j);
-    const { layout } = this.manifest;
+  /** The arithmetic that needs neither a sealer nor her answers, in pieces. The commit does the rest. */
+  warmUp(): Generator<void> {
+    return this.drawing;
+  }
+
+  private *draw(): Generator<void> {
+    const { manifest, bases } = this;
+    const { layout } = manifest;
     const a = complete(layout, times(layout.sent, randomScalar), 0n);
     const r = randomScalar;
     const blinds = { tau: r(), xi: r(), eta: r(), zeta: r(), c: r() };
+    const salt = randomBytes(32);
     const xParts: [Point, Point][] = [];
     let y = secretSum([blinds.eta, bases.h]);
-    for (const [q, blinder] of opened.blinders.entries()) {
-      const ifNo = secretSum([at(a, q), at(bases.u, q)]);
-      const ifYes = at(bases.k, q).subtract(ifNo).subtract(blinder.double());
+    for (const [q, aq] of a.entries()) {
+      yield;
+      const ifNo = secretSum([aq, at(bases.u, q)]);
+      const ifYes = at(bases.k, q).subtract(ifNo);
       xParts.push([ifNo, ifYes]);
-      // a K - a^2 U - 2 a B is a times (K - a U - 2 B).
-      y = y.add(secretSum([at(a, q), ifYes]));
+      // a K - a^2 U is a times (K - a U).
+      y = y.add(secretSum([aq, ifYes]));
     }
-    const z = secretSum(...bases.com(pack(this.manifest, a.slice(0, layout.answers)), blinds.zeta));
-    this.prepared.value = { ...opened, a, blinds, salt: randomBytes(32), xParts, y, z };
+    const z = secretSum(...bases.com(pack(manifest, a.slice(0, layout.answers)), blinds.zeta));
+    this.drawn.value = { a, blinds, salt, xParts, x: secretSum([blinds.xi, bases.h]), y, z };
   }
 
   commit(answers: boolean[]): Bytes {
     const { manifest, bases } = this;
-    const state = this.prepared.take();
-    this.opened.take();
+    Array.from(this.drawing);
+    const state = { ...this.drawn.take(), ...this.opened.take() };
     const { blinds, name, salt } = state;
     const slots = manifest.authorities.flatMap((_, i) => this.slots.get(i + 1) ?? []);
     const fresh = slots.filter((slot) => slot.kind === "fresh");
@@ -179,11 +167,13 @@ export class Session {
       masks.flatMap(({ mask }) => mask),
     );
     const t = secretSum(...bases.bind(shares, blinds.tau));
-    const x = state.xParts.reduce(
-      (sum, parts, q) => sum.add(at(parts, Number(bits[q]))),
-      secretSum([blinds.xi, bases.h]),
-    );
-    const points = [...fresh.map((slot) => slot.residue), t, x, state.y, state.z];
+    const doubled = state.blinders.map((blinder) => blinder.double());
+    const x = state.xParts.reduce((sum, [ifNo, ifYes], q) => {
+      const parts = [ifNo, ifYes.subtract(at(doubled, q))];
+      return sum.add(at(parts, Number(bits[q])));
+    }, state.x);
+    const y = state.y.subtract(secretSum(...terms(state.a, doubled)));
+    const points = [...fresh.map((slot) => slot.residue), t, x, y, state.z];
     this.committed.value = { ...state, slots, masks, bits, shares };
     return this.request(
       Step.commit,
@@ -283,13 +273,6 @@ export class Session {
     const shares = encodeScalars(...y, tau);
     const fields = [state.name, encodeSlots(slots, true), state.first, shares, responses, seal];
     return this.signed("ballot", concat(header(Tag.ballot), ...fields));
-  }
-
-  private padsFor(authority: number): StandbyPads {
-    const pads =
-      this.pads.get(authority) ?? standbyPads(this.manifest, this.bases, this.key, authority);
-    this.pads.set(authority, pads);
-    return pads;
   }
 
   /** An authority is blamed only if k is the session's and its residue is wrong. */

@@ -16,6 +16,7 @@ import {
   terms,
 } from "./group.ts";
 import { hash } from "./hash.ts";
+import { checkSet } from "./line.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
 import { dot } from "./sharing.ts";
 
@@ -117,7 +118,6 @@ export function standbySlots(
   manifest: Manifest,
   key: MemberKey,
   own: (authority: number) => StandbyPads,
-  wanted: number[],
   proofs: Bytes,
 ): Slot[] {
   const items = Reader.whole(Tag.standbyProofs, proofs, (input) => {
@@ -128,9 +128,10 @@ export function standbySlots(
       path: times(input.u8(), input.bytes32),
     }));
   });
-  return wanted.map((authority) => {
-    const item = items.find((candidate) => candidate.authority === authority);
-    check(item !== undefined, "an entry is missing");
+  const authorities = items.map(({ authority }) => authority);
+  check(checkSet(manifest, authorities).length <= manifest.maxStandby, "too many entries");
+  return items.map((item) => {
+    const { authority } = item;
     const table = { size: manifest.rollSize, root: at(manifest.tableRoots, authority - 1) };
     checkInclusion(table, key.member, leafHash(item.entry), item.path);
     const { pads, commitments, entry } = own(authority);

@@ -61,7 +61,11 @@ export class Site {
   }
 
   async refreshDeadline(): Promise<void> {
-    this.endings.extend(await (await this.client).deadline());
+    this.extend(await (await this.client).deadline());
+  }
+
+  extend(deadline: number): void {
+    this.endings.extend(deadline);
     this.drawLines();
   }
 

@@ -211,7 +211,7 @@ export class VotePage {
         this.form.draw();
       },
       delayed: (delay, seconds) => this.run(this.delayed(delay, seconds)),
-      deadlineMoved: () => this.run(this.site.refreshDeadline()),
+      deadlineMoved: (deadline) => this.site.extend(deadline),
       posting: (saved) => this.showPosting(saved),
     });
     this.casting = casting;

@@ -4,9 +4,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.quorate.client.member.Standing;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Standing;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
@@ -34,8 +35,8 @@ final class Twin {
       SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
       VotingClient home = client.atHome(link, roundTrip, new Standing());
       boolean[] answers = manifest.parameters().layout().unmarked();
-      Visit visit = home.arrive(Credential.parse(manifest, args[1]), _ -> {});
-      link.awaitReplyTo("/members/");
+      Visit visit = home.arrive(Credential.parse(manifest, args[1]), Observer.NONE);
+      link.awaitReplyTo("/hello/");
       for (int review = 0; review < 2; review++) {
         answers[0] = !answers[0];
         System.out.println("review");

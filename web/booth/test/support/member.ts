@@ -1,8 +1,9 @@
 // The page's client, run in this process on a real cluster, with a network that a test can bend.
 import { readFileSync } from "node:fs";
 import { request } from "node:https";
-import { buffer } from "node:stream/consumers";
+import { Readable } from "node:stream";
 import { Client } from "../../src/client/client.ts";
+import { readAnswer } from "../../src/client/held-answer.ts";
 import { type Call, type Network, NO_REPLY, type Reply } from "../../src/client/network.ts";
 import { at } from "../../src/protocol/bytes.ts";
 import { type Manifest, readManifest } from "../../src/protocol/manifest.ts";
@@ -16,16 +17,19 @@ const ROUND_TRIP = 1000;
 
 export function nodeNetwork(cluster: Cluster): Network {
   const ca = readFileSync(cluster.path("cert.pem"));
-  return ({ address, path, body, timeout, signal }) =>
+  return ({ address, path, body, timeout, signal, onBeat = () => {} }) =>
     new Promise((give) => {
       const options = { ca, signal, timeout, agent: false, method: body ? "POST" : "GET" };
-      const sent = request(`https://${address}${path}`, options, async (response) => {
-        const bytes = await buffer(response).catch(() => undefined);
-        const status = response.statusCode ?? 0;
-        give(
-          bytes
-            ? { ...NO_REPLY, status, body: Uint8Array.from(bytes), took: ROUND_TRIP }
-            : NO_REPLY,
+      const sent = request(`https://${address}${path}`, options, (response) => {
+        const head = { status: response.statusCode, headers: response.headers as HeadersInit };
+        readAnswer(
+          new Response(Readable.toWeb(response) as ReadableStream, head),
+          1 << 20,
+          onBeat,
+        ).then(
+          ({ headers, ...answer }) =>
+            give({ ...answer, isText: /^text/.test(headers.get("content-type") ?? "") }),
+          () => give(NO_REPLY),
         );
       });
       sent.on("timeout", () => sent.destroy()).on("error", () => give(NO_REPLY));
@@ -36,7 +40,7 @@ export function nodeNetwork(cluster: Cluster): Network {
 export const manifestOf = (cluster: Cluster): Manifest =>
   readManifest(Uint8Array.from(readFileSync(cluster.path("site", "manifest"))), cluster.id);
 
-/** A member who has just arrived. `ready` is when she has her masks. */
+/** A member who has just arrived. `ready` is when a sealer has greeted her. */
 export function arrive(
   cluster: Cluster,
   member: number,
@@ -54,12 +58,17 @@ export function arrive(
   const ready = new Promise<void>((give) => {
     onReady = give;
   });
-  const observer = { delayed: (delay?: string) => delay ?? onReady(), deadlineMoved() {} };
-  const made = client.make(at(cluster.codes, member), observer);
+  const observer = {
+    delayed: (delay?: string) => delay ?? onReady(),
+    deadlineMoved() {},
+    keep() {},
+  };
+  client.attend(member, undefined, observer);
+  const made = client.make(at(cluster.codes, member));
   return {
     client,
     ready,
-    sent: (step: string) => calls.filter(({ path }) => path.endsWith(step)),
+    sent: (step: string) => calls.filter(({ path }) => path.includes(step)),
     /** Gives the verdict's kind, and the ballot in hex. */
     async cast(answers: boolean[]) {
       client.cast(answers);

@@ -11,11 +11,11 @@ const script = Object.assign(globalThis, { ending: { close: "open", count } as E
 const finished = <T>() => new Promise<T>((finish) => Object.assign(script, { finish }));
 
 const client: Partial<Client> = {
-  make(_, observer) {
+  attend(_member, _kept, observer) {
     Object.assign(script, { observer });
     observer.delayed(undefined);
-    return finished();
   },
+  make: finished,
   review() {},
   cast() {},
   post: finished,

@@ -1,0 +1,98 @@
+import { beatGap, GIVE_UP, QUOTE_SLACK } from "../../protocol/casting-limits.ts";
+import { type Beat, NOT_MOVING, type Ticket } from "../../protocol/line.ts";
+
+export const NEVER = Number.POSITIVE_INFINITY;
+
+/** A process that she can connect to. `number` counts from 1, and `index` from 0. */
+export interface Peer {
+  readonly isAuthority: boolean;
+  readonly number: number;
+  readonly index: number;
+}
+
+export const server = (number: number, index: number) => ({ isAuthority: true, number, index });
+export const worker = (number: number, index: number) => ({ isAuthority: false, number, index });
+
+/** Sessions are numbered by her, from 1. `ahead` says that she is not waiting yet. */
+export type Question =
+  | { readonly kind: "hello"; readonly lookUp: boolean }
+  | {
+      readonly kind: "open";
+      readonly session: number;
+      readonly without: number[];
+      readonly ticket: Ticket | undefined;
+      readonly ahead: boolean;
+    }
+  | { readonly kind: "fetch"; readonly session: number; readonly wanted: number[] }
+  | {
+      readonly kind: "commit";
+      readonly session: number;
+      readonly answers: boolean[];
+      readonly ahead: boolean;
+    }
+  | { readonly kind: "respond"; readonly session: number }
+  | { readonly kind: "post" }
+  | { readonly kind: "look-up" };
+
+/** One request of a member, and what she has heard of it so far. */
+export class Ask {
+  /** When she will have waited too long for any of its quotes. */
+  brokenAt = NEVER;
+  /** When its latest quote says that she will be served. */
+  servedAt = NEVER;
+  isMoving = true;
+  private sentAt = NEVER;
+  private heardAt = NEVER;
+  private beats = 0;
+
+  constructor(
+    readonly to: Peer,
+    readonly question: Question,
+  ) {}
+
+  /** Only these wait in a line. The others must be answered soon, whatever their beats say. */
+  get isHeld(): boolean {
+    return this.question.kind === "open" || this.question.kind === "post";
+  }
+
+  sent(now: number): void {
+    this.sentAt = now;
+    this.heardAt = now;
+  }
+
+  beat(beat: Beat, now: number): void {
+    this.heardAt = now;
+    this.beats++;
+    const quote = this.isHeld ? beat.quote : 0;
+    this.isMoving = quote !== NOT_MOVING;
+    this.servedAt = this.isMoving ? now + quote : NEVER;
+    if (this.isMoving) this.brokenAt = Math.min(this.brokenAt, now + 2 * quote + QUOTE_SLACK);
+  }
+
+  /** The server owes her nothing more just now. */
+  landed(): void {
+    this.heardAt = NEVER;
+  }
+
+  /** She goes on with the wait that began with an earlier request, which was told to come back. */
+  follow(earlier: Ask): void {
+    this.brokenAt = earlier.brokenAt;
+    this.servedAt = earlier.servedAt;
+    this.isMoving = earlier.isMoving;
+  }
+
+  /** Her device was asleep until now, which is not the server's silence. */
+  excuse(now: number): void {
+    if (this.heardAt !== NEVER) this.sent(now);
+  }
+
+  /** When its silence or its broken quote sends her to another node as well. */
+  doubtAt(patience: number): number {
+    const allowed = patience + (this.beats === 0 ? 0 : 2 * beatGap(this.beats));
+    return this.heardAt === NEVER ? NEVER : Math.min(this.brokenAt, this.heardAt + allowed);
+  }
+
+  failsAt(): number {
+    return this.heardAt === NEVER ? NEVER : (this.isHeld ? this.heardAt : this.sentAt) + GIVE_UP;
+  }
+}

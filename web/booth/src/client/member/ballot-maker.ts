@@ -1,0 +1,271 @@
+import { times } from "../../protocol/bytes.ts";
+import { NOT_MOVING, type Ticket } from "../../protocol/line.ts";
+import { Absences } from "./absences.ts";
+import { type Ask, NEVER, server, worker } from "./ask.ts";
+import { Errand } from "./errand.ts";
+import { Sitting, Stage } from "./sitting.ts";
+import type { Standing } from "./standing.ts";
+import { Turns } from "./turns.ts";
+import type { Answer, Masks, World } from "./world.ts";
+
+const within = (part: number[], whole: number[]) => part.every((j) => whole.includes(j));
+
+/**
+ * A member's way to a ballot. She says hello as she arrives, opens and commits when she reviews her
+ * answers, and responds once she has pressed Cast. It ends with her first ballot, so she never
+ * holds two.
+ */
+export class BallotMaker extends Errand<Sitting> {
+  private readonly sealers: Turns;
+  private readonly helpers: Turns;
+  private readonly replicas: Turns;
+  private readonly maskLiars = new Set<number>();
+  private readonly lyingSealers = new Set<number>();
+  private readonly sayUnrecognised = new Set<number>();
+  private answers: boolean[] | undefined;
+  private isCast = false;
+  private sessions = 0;
+  /** The sealers that she has tried since one last greeted her. */
+  private unanswered = 0;
+
+  /** She begins with the authority `connected`, if the page has asked one for the hours. */
+  constructor(world: World, standing: Standing, member: number, connected?: number) {
+    super(world, standing, member);
+    this.sealers = new Turns(this.sizes.authorities, world);
+    this.helpers = new Turns(this.sizes.authorities, world);
+    this.replicas = new Turns(this.sizes.replicas, world);
+    if (connected !== undefined) this.sealers.putFirst(connected);
+  }
+
+  /** She is shown these answers. She may still change them. */
+  review(shown: boolean[]): void {
+    this.choose(shown, false);
+  }
+
+  /** She presses Cast. Nothing changes her answers afterwards. */
+  cast(chosen: boolean[]): void {
+    this.choose(chosen, true);
+  }
+
+  private choose(chosen: boolean[], pressed: boolean): void {
+    if (this.isCast) return;
+    this.answers = chosen;
+    this.isCast = pressed;
+    for (const place of this.places) {
+      if (place.committed?.some((bit, i) => bit !== chosen[i])) {
+        // She never responds for other answers than she committed to.
+        place.absences = this.noAbsences();
+        this.open(place, []);
+      } else if (place.ask === undefined) {
+        this.goOn(place);
+      }
+    }
+    this.proceed();
+  }
+
+  protected enoughNodes(): number {
+    return Math.max(this.sizes.threshold, this.sizes.maxStandby + 1);
+  }
+
+  protected needsConnection(): boolean {
+    const place = this.fetching();
+    return place !== undefined && (!place.ask || this.doubtAt(place) <= this.world.now());
+  }
+
+  protected connect(): void {
+    const { world, member, sealers, replicas } = this;
+    const place = this.fetching();
+    if (place && this.needsConnection()) {
+      this.fetch(place);
+    } else if (this.unanswered >= this.enoughNodes()) {
+      // The authorities may have been switched off. Any one replica can prove the close.
+      this.unanswered = 0;
+      world.delayed("TOO_FEW_AUTHORITIES", NOT_MOVING);
+      const replica = replicas.next(() => true);
+      const peer = worker(replica, replicas.index(member, world.workers(replica)));
+      this.enter(new Sitting(peer, 0, this.noAbsences()), { kind: "look-up" });
+    } else {
+      this.unanswered++;
+      const sealer = sealers.next((j) => !this.isLiar(j) && !this.isAt(true, j));
+      const among = world.servers(sealer);
+      const peer = server(sealer, sealers.index(member, among));
+      const hello = { kind: "hello", lookUp: !this.isCast } as const;
+      this.enter(new Sitting(peer, among, this.noAbsences()), hello);
+    }
+  }
+
+  /** Of two places at the same stage she keeps one: the older, if it is the better. */
+  protected held(place: Sitting): void {
+    const other = this.otherThan(place);
+    if (other === undefined) return;
+    const now = this.world.now();
+    if (place === this.places[0]) {
+      if (this.probeAt(place) > now && other.stage <= place.stage) this.leave(other);
+    } else if (place.stage === Stage.greeting && other.stage === Stage.greeting) {
+      const [promised, offered] = [other.ask?.servedAt ?? NEVER, place.ask?.servedAt ?? NEVER];
+      const stays = this.doubtAt(other) > now && promised !== NEVER && promised <= offered;
+      this.probed(other);
+      this.leave(stays ? place : other);
+    }
+  }
+
+  protected take(place: Sitting, ask: Ask, answer: Answer): void {
+    if (answer.kind === "refused" && answer.verdict.kind === "closed") {
+      this.settle(answer.verdict);
+    } else if (answer.kind === "greeted") {
+      this.greeted(place, answer.ticket, answer.silent);
+    } else if (answer.kind === "masks") {
+      this.takeMasks(place, ask, answer);
+    } else if (answer.kind === "committed") {
+      this.reach(place, Stage.commit);
+    } else if (answer.kind === "sealed") {
+      this.end();
+      this.standing.renew(this.world.now());
+      this.world.made(answer.ballot, place.peer);
+    } else if (answer.kind === "wrong-masks") {
+      for (const j of answer.liars) this.maskLiars.add(j);
+      this.open(place, place.standby);
+    } else if (answer.kind === "sealer-lied") {
+      this.lyingSealers.add(place.peer.number);
+      this.leave(place);
+    } else {
+      this.failed(place, ask, answer);
+    }
+  }
+
+  protected override leave(place: Sitting): void {
+    super.leave(place);
+    this.forgetSession(place);
+  }
+
+  /** A helper's failure costs her only that helper. She keeps her session. */
+  private failed(place: Sitting, ask: Ask, answer: Answer): void {
+    if (ask.question.kind !== "fetch") this.leave(place);
+    if (answer.kind !== "unrecognised" || this.sayUnrecognised.has(ask.to.number)) return;
+    if (this.sayUnrecognised.add(ask.to.number).size >= this.sizes.threshold) {
+      this.world.delayed("CODE_NOT_RECOGNISED", NOT_MOVING);
+    }
+  }
+
+  private greeted(place: Sitting, ticket: Ticket, silent: number[]): void {
+    this.unanswered = 0;
+    this.standing.offer(ticket, this.world);
+    // A hint that names more than could be silent is a lie, or of no use.
+    if (silent.length <= this.sizes.maxStandby) this.sealers.putLast(silent);
+    const among = this.world.servers(place.peer.number);
+    if (among > place.among && this.sealers.index(this.member, among) !== place.peer.index) {
+      // She has just learnt of more servers, and hers is among the others.
+      this.leave(place);
+      this.sealers.putFirst(place.peer.number);
+    } else {
+      this.reach(place, Stage.greeting);
+    }
+  }
+
+  /** She leaves a place that has come less far, and goes on here. */
+  private reach(place: Sitting, stage: number): void {
+    place.stage = stage;
+    const other = this.otherThan(place);
+    if (other && (other.stage < stage || (other.stage === stage && place === this.places[0]))) {
+      this.leave(other);
+    }
+    this.goOn(place);
+  }
+
+  private goOn(place: Sitting): void {
+    const { answers, isCast } = this;
+    const { stage, session, peer } = place;
+    if (answers === undefined) return;
+    if (stage === Stage.greeting) {
+      this.open(place, []);
+    } else if (stage === Stage.allMasks) {
+      place.committed = answers;
+      this.ask(place, peer, { kind: "commit", session, answers, ahead: !isCast });
+    } else if (stage === Stage.commit && isCast) {
+      this.ask(place, peer, { kind: "respond", session });
+    }
+  }
+
+  private open(place: Sitting, absent: number[]): void {
+    const without = this.authorities().filter((j) => absent.includes(j) || this.maskLiars.has(j));
+    if (without.length > this.sizes.maxStandby || without.includes(place.peer.number)) {
+      this.leave(place);
+      return;
+    }
+    this.forgetSession(place);
+    const [session, { ticket }] = [++this.sessions, this.standing];
+    place.session = session;
+    place.stage = Stage.greeting;
+    place.committed = undefined;
+    this.ask(place, place.peer, { kind: "open", session, without, ticket, ahead: !this.isCast });
+  }
+
+  private takeMasks(place: Sitting, { question, to }: Ask, masks: Masks): void {
+    for (const j of masks.liars) this.maskLiars.add(j);
+    if (question.kind === "open") {
+      place.standby = masks.standby;
+      place.lacking = this.authorities();
+    } else {
+      this.standing.refund(this.world.now());
+    }
+    for (const [author, silent] of masks.reports) {
+      place.lacking = place.lacking.filter((j) => j !== author);
+      for (const j of silent) place.absences.says(author, j);
+    }
+    const { lacking, standby } = place;
+    for (const j of lacking) {
+      if (question.kind !== "fetch" || question.wanted.includes(j))
+        place.absences.says(to.number, j);
+    }
+
+    const named = question.kind === "open" ? question.without : [];
+    if (
+      !within(named, standby) ||
+      !within(standby, lacking) ||
+      lacking.includes(place.peer.number)
+    ) {
+      // The sealer has left out a mask that she could have had, or its own.
+      this.leave(place);
+    } else if (place.unexcused().length > 0) {
+      this.reach(place, Stage.someMasks);
+    } else if (within(lacking, standby)) {
+      this.reach(place, Stage.allMasks);
+    } else {
+      this.open(place, lacking);
+    }
+  }
+
+  /** Asks one more authority for the masks that she lacks, or leaves if all have been asked. */
+  private fetch(place: Sitting): void {
+    const wanted = place.unexcused();
+    const canHelp = (helper: number) => wanted.some((j) => !place.absences.hasSaid(helper, j));
+    this.helpers.putLast(place.lacking);
+    const helper = this.helpers.next(canHelp);
+    if (canHelp(helper)) {
+      const peer = server(helper, this.helpers.index(this.member, this.world.servers(helper)));
+      this.ask(place, peer, { kind: "fetch", session: place.session, wanted });
+    } else {
+      this.leave(place);
+    }
+  }
+
+  private fetching(): Sitting | undefined {
+    return this.places.find(({ stage }) => stage === Stage.someMasks);
+  }
+
+  private forgetSession({ session }: Sitting): void {
+    if (session !== 0) this.world.forget(session);
+  }
+
+  private noAbsences(): Absences {
+    return new Absences(this.sizes.threshold, this.maskLiars);
+  }
+
+  private authorities(): number[] {
+    return times(this.sizes.authorities, (i) => i + 1);
+  }
+
+  private isLiar(authority: number): boolean {
+    return this.maskLiars.has(authority) || this.lyingSealers.has(authority);
+  }
+}

@@ -1,0 +1,228 @@
+import {
+  LEAST_PATIENCE,
+  LONGEST_ABSENCE,
+  LONGEST_ROUND_TRIP,
+  PATIENT_ROUND_TRIPS,
+} from "../../protocol/casting-limits.ts";
+import type { Beat } from "../../protocol/line.ts";
+import type { Verdict } from "../board.ts";
+import { Ask, NEVER, type Peer, type Question } from "./ask.ts";
+import type { Standing } from "./standing.ts";
+import { type Answer, type Cause, FAILED, type Sizes, type World } from "./world.ts";
+
+/** Where a member stands with one node. */
+export class Place {
+  /** What she is waiting for here, if anything. */
+  ask: Ask | undefined;
+  /** When the server began to hold that request in its line. */
+  heldSince = NEVER;
+  /** When she is to ask the same again, if the server sent her away. */
+  returnAt = NEVER;
+
+  constructor(readonly peer: Peer) {}
+}
+
+const CAUSES: Record<Exclude<Beat["cause"], "WORK">, Cause> = {
+  CROWD: "IN_LINE",
+  AUTHORITIES: "TOO_FEW_AUTHORITIES",
+  BOARD: "BOARD_IS_SLOW",
+  EARLY: "AUTHORITIES_SAY_EARLY",
+  LATE: "AUTHORITIES_SAY_CLOSED",
+};
+
+/**
+ * Something that a member needs from any one of several nodes. She holds one place, and a second
+ * only while she doubts the first. Each new place comes out of her budget. She never gives up.
+ */
+export abstract class Errand<P extends Place = Place> {
+  protected readonly sizes: Sizes;
+  /** The older first. */
+  protected places: P[] = [];
+  private readonly patience: number;
+  private wakeAt = NEVER;
+  private ended = false;
+
+  constructor(
+    protected readonly world: World,
+    protected readonly standing: Standing,
+    protected readonly member: number,
+  ) {
+    this.sizes = world.sizes;
+    const roundTrip = Math.min(world.roundTrip, LONGEST_ROUND_TRIP);
+    this.patience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+  }
+
+  /** How many of the nodes that she tries are sure to include an honest one. */
+  protected abstract enoughNodes(): number;
+
+  /** Takes a new place, or has an old one ask a new node. It costs one connection. */
+  protected abstract connect(): void;
+
+  /** Whether a place can go no further without a new connection. */
+  protected abstract needsConnection(): boolean;
+
+  /** The server shows that it holds her at this place. */
+  protected abstract held(place: P): void;
+
+  protected abstract take(place: P, ask: Ask, answer: Answer): void;
+
+  /** Call it to begin, and then as World.wakeAt asks. */
+  wake(): void {
+    const now = this.world.now();
+    const overslept = now - this.wakeAt > this.patience;
+    this.wakeAt = NEVER;
+    for (const place of this.places) {
+      const { ask } = place;
+      if (ask === undefined) continue;
+      if (overslept) ask.excuse(now);
+      if (now >= place.returnAt) {
+        place.returnAt = NEVER;
+        place.ask = new Ask(ask.to, ask.question);
+        place.ask.follow(ask);
+        this.world.send(place.ask);
+      } else if (now >= ask.failsAt()) {
+        this.world.cancel(ask);
+        this.finish(place, ask, FAILED);
+      }
+    }
+    this.proceed();
+  }
+
+  /** The request is on the wire. */
+  sent(ask: Ask): void {
+    ask.sent(this.world.now());
+    this.proceed();
+  }
+
+  beat(ask: Ask, beat: Beat): void {
+    const place = this.placeOf(ask);
+    if (place === undefined) return;
+    this.hold(place, ask, beat);
+    this.proceed();
+  }
+
+  /** The answer has come, and her device is checking it. */
+  landed(ask: Ask): void {
+    ask.landed();
+  }
+
+  answered(ask: Ask, answer: Answer): void {
+    const place = this.placeOf(ask);
+    if (place === undefined) return;
+    if (answer.kind === "come-back" && ask.isHeld) {
+      this.hold(place, ask, answer.beat);
+      ask.landed();
+      const away = Math.min(Math.max(answer.beat.returnIn, this.patience), LONGEST_ABSENCE);
+      place.returnAt = this.world.now() + away;
+    } else {
+      this.finish(place, ask, answer);
+    }
+    this.proceed();
+  }
+
+  /** She walks away, or has what she came for. */
+  end(): void {
+    this.ended = true;
+    for (const place of this.places) this.leave(place);
+  }
+
+  protected ask(place: P, to: Peer, question: Question): void {
+    this.stopAsking(place);
+    place.ask = new Ask(to, question);
+    this.world.send(place.ask);
+  }
+
+  /** Adds a place. If she has two, it takes the place of the newer. */
+  protected enter(place: P, question: Question): void {
+    const [, newer] = this.places;
+    if (newer) this.leave(newer);
+    this.places = [...this.places, place];
+    this.ask(place, place.peer, question);
+  }
+
+  protected leave(place: P): void {
+    this.stopAsking(place);
+    this.places = this.places.filter((other) => other !== place);
+  }
+
+  protected otherThan(place: P): P | undefined {
+    return this.places.find((other) => other !== place);
+  }
+
+  protected isAt(isAuthority: boolean, number: number): boolean {
+    return this.places.some(
+      ({ peer }) => peer.isAuthority === isAuthority && peer.number === number,
+    );
+  }
+
+  /** When she stops believing a place, for its silence or its broken quote. */
+  protected doubtAt({ ask, returnAt }: P): number {
+    if (ask === undefined) return NEVER;
+    return returnAt === NEVER ? ask.doubtAt(this.patience) : ask.brokenAt;
+  }
+
+  /** When she wants to try another node as well, if only because the line is long. */
+  protected probeAt(place: P): number {
+    const gap = place.ask ? this.standing.probeGap(place.ask.isMoving) : NEVER;
+    return Math.min(this.doubtAt(place), place.heldSince + gap);
+  }
+
+  /** A probe has shown her a second line, so the next probe comes twice as late. */
+  protected probed(older: P): void {
+    if (older.ask === undefined || older.heldSince === NEVER) return;
+    this.standing.probed(older.ask.isMoving);
+    older.heldSince = this.world.now();
+  }
+
+  /** Makes the connections that are due, and sets her alarm. */
+  protected proceed(): void {
+    const now = this.world.now();
+    if (!this.ended && now >= this.connectAt(now)) {
+      this.standing.spend(this.world, this.enoughNodes(), this.patience);
+      this.connect();
+    }
+    const due = this.places.flatMap(({ returnAt, ask }) => [returnAt, ask?.failsAt() ?? NEVER]);
+    const next = Math.max(now, Math.min(this.ended ? NEVER : this.connectAt(now), ...due));
+    if (next < this.wakeAt) {
+      this.wakeAt = next;
+      this.world.wakeAt(next);
+    }
+  }
+
+  protected settle(verdict: Verdict): void {
+    this.end();
+    this.world.settled(verdict);
+  }
+
+  private connectAt(now: number): number {
+    const probes = this.needsConnection() ? [] : this.places.map((place) => this.probeAt(place));
+    return Math.max(this.standing.notBefore(now), ...probes);
+  }
+
+  private hold(place: P, ask: Ask, beat: Beat): void {
+    ask.beat(beat, this.world.now());
+    if (ask.isHeld) place.heldSince = Math.min(place.heldSince, this.world.now());
+    this.held(place);
+    if (this.places.includes(place) && ask.isHeld && beat.cause !== "WORK") {
+      this.world.delayed(CAUSES[beat.cause], beat.quote);
+    }
+  }
+
+  private finish(place: P, ask: Ask, answer: Answer): void {
+    place.ask = undefined;
+    this.stopAsking(place);
+    if (answer.kind === "settled") this.settle(answer.verdict);
+    else this.take(place, ask, answer);
+  }
+
+  private stopAsking(place: P): void {
+    if (place.ask) this.world.cancel(place.ask);
+    place.ask = undefined;
+    place.heldSince = NEVER;
+    place.returnAt = NEVER;
+  }
+
+  private placeOf(ask: Ask): P | undefined {
+    return this.places.find((place) => place.ask === ask);
+  }
+}

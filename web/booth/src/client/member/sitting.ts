@@ -1,0 +1,31 @@
+import type { Absences } from "./absences.ts";
+import type { Peer } from "./ask.ts";
+import { Place } from "./errand.ts";
+
+/** What she has from a sealer so far. */
+export const Stage = { nothing: 0, greeting: 1, someMasks: 2, allMasks: 3, commit: 4 } as const;
+
+/** A member's place at one sealer, with her session there. */
+export class Sitting extends Place {
+  stage: number = Stage.nothing;
+  /** Her number for the session, or 0 before she opens one. */
+  session = 0;
+  /** The authorities whose masks the session still lacks. */
+  lacking: number[] = [];
+  /** Those that the sealer has fixed for it to go without. */
+  standby: number[] = [];
+  committed: boolean[] | undefined;
+
+  /** `among` is how many servers she knew that authority to have when she chose this one. */
+  constructor(
+    peer: Peer,
+    readonly among: number,
+    public absences: Absences,
+  ) {
+    super(peer);
+  }
+
+  unexcused(): number[] {
+    return this.lacking.filter((j) => !this.absences.excuses(j));
+  }
+}

@@ -1,0 +1,79 @@
+// The files in this folder are twins of Java's org.quorate.client.member: the member's decisions,
+// with no clock, I/O or cryptography. test/traces.test.ts holds the two to the same behaviour.
+import type { Bytes } from "../../protocol/bytes.ts";
+import type { Beat, Ticket } from "../../protocol/line.ts";
+import type { Verdict } from "../board.ts";
+import type { Ask, Peer } from "./ask.ts";
+
+/** What the nodes say or do. None of it is proven, and she keeps trying regardless. */
+export type Cause =
+  | "IN_LINE"
+  | "TOO_FEW_AUTHORITIES"
+  | "BOARD_IS_SLOW"
+  | "AUTHORITIES_SAY_EARLY"
+  | "AUTHORITIES_SAY_CLOSED"
+  | "CODE_NOT_RECOGNISED";
+
+export interface Sizes {
+  readonly authorities: number;
+  readonly threshold: number;
+  /** How many authorities she may go without. */
+  readonly maxStandby: number;
+  readonly replicas: number;
+  /** How many replicas may lie. */
+  readonly faults: number;
+}
+
+/** The notes that opened, in the answer to an open or a fetch. */
+export interface Masks {
+  readonly kind: "masks";
+  /** For each authority whose mask she has taken, those that its note names. */
+  readonly reports: [number, number[]][];
+  readonly liars: number[];
+  /** In the answer to an open, the authorities that the session goes without. */
+  readonly standby: number[];
+}
+
+/**
+ * What came of an Ask, once her device has checked it. A certified entry is "settled", and one
+ * node's word is "refused" or "no-ballot". "failed" blames nobody.
+ */
+export type Answer =
+  | { readonly kind: "failed" | "unrecognised" | "no-ballot" | "sealer-lied" | "committed" }
+  | { readonly kind: "come-back"; readonly beat: Beat }
+  | { readonly kind: "settled" | "refused"; readonly verdict: Verdict }
+  | { readonly kind: "greeted"; readonly ticket: Ticket; readonly silent: number[] }
+  | { readonly kind: "wrong-masks"; readonly liars: number[] }
+  | { readonly kind: "sealed"; readonly ballot: Bytes }
+  | Masks;
+
+export const FAILED: Answer = { kind: "failed" };
+
+/** All that an Errand needs of the world. No method calls the errand back. Times are in milliseconds. */
+export interface World {
+  readonly sizes: Sizes;
+  /** What she knows of her link. */
+  readonly roundTrip: number;
+  now(): number;
+  /** Has the errand woken at about this time, in place of any time asked for before. */
+  wakeAt(time: number): void;
+  /** A whole number from 0, and below the bound. */
+  random(bound: number): number;
+  /** When the grace period ends, as far as she has proof. */
+  votingEnds(): number;
+  servers(authority: number): number;
+  workers(replica: number): number;
+  isHers(ticket: Ticket): boolean;
+  /** Makes the request, and tells the errand `sent`, each `beat`, `landed` and at last `answered`. */
+  send(ask: Ask): void;
+  cancel(ask: Ask): void;
+  /** She has left this session, so its secrets must go. */
+  forget(session: number): void;
+  /** `quote` is the wait to expect, or NOT_MOVING. */
+  delayed(cause: Cause, quote: number): void;
+  /** The errand has ended with a ballot that she has checked and signed. */
+  made(ballot: Bytes, sealer: Peer): void;
+  settled(verdict: Verdict): void;
+  /** The errand has ended: f + 1 replicas have no ballot of hers, and the board is open. */
+  notVoted(): void;
+}

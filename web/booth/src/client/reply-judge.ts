@@ -1,0 +1,75 @@
+import { type Bytes, check, equal, Invalid, Reader, Tag } from "../protocol/bytes.ts";
+import { readAmendment } from "../protocol/entries.ts";
+import { COME_BACK, readBeat, readGreeting } from "../protocol/line.ts";
+import type { Board, Logged, Verdict } from "./board.ts";
+import type { Question } from "./member/ask.ts";
+import { type Answer, FAILED } from "./member/world.ts";
+import type { Reply } from "./network.ts";
+
+const settled = (verdict: Verdict): Answer => ({ kind: "settled", verdict });
+
+/** Says what a reply about one member is worth, unless it is a step of her session. */
+export class ReplyJudge {
+  /** `ballot` is what she posts, if she does. */
+  constructor(
+    readonly board: Board,
+    readonly member: number,
+    readonly ballot?: Bytes,
+  ) {}
+
+  judge(asked: Question["kind"], reply: Reply): Answer {
+    try {
+      return this.proven(asked, reply);
+    } catch (error) {
+      if (error instanceof Invalid) return FAILED;
+      throw error;
+    }
+  }
+
+  private proven(asked: Question["kind"], { status, body, isText }: Reply): Answer {
+    const { board, ballot } = this;
+    switch (status) {
+      case 200:
+        if (asked === "hello") return this.greeted(body);
+        return this.logged(
+          ballot && asked === "post" ? board.logged(ballot, body) : board.proven(body),
+        );
+      case COME_BACK:
+        return { kind: "come-back", beat: readBeat(body) };
+      case 409:
+        return this.logged(board.proven(body));
+      case 403:
+        return isText ? { kind: "unrecognised" } : this.revoked(body);
+      case 410:
+        board.closeEntry(body);
+        return { kind: "refused", verdict: { kind: "closed" } };
+      case 404:
+        return asked === "look-up" ? { kind: "no-ballot" } : FAILED;
+      case 400:
+      case 413:
+      case 422:
+        return asked === "post" ? { kind: "refused", verdict: { kind: "invalid" } } : FAILED;
+      default:
+        return FAILED;
+    }
+  }
+
+  private greeted(body: Bytes): Answer {
+    const { ticket, silent, extension } = readGreeting(this.board.manifest, body);
+    if (extension.length > 0) this.board.takeExtension(extension);
+    return { kind: "greeted", ticket, silent };
+  }
+
+  private logged(logged: Logged): Answer {
+    if (this.ballot && equal(logged.entry, this.ballot))
+      return settled({ kind: "receipt", logged });
+    check(Reader.of(Tag.ballot, logged.entry).u32() === this.member, "another member's ballot");
+    return settled({ kind: "already-voted", logged });
+  }
+
+  private revoked(body: Bytes): Answer {
+    const { revoked, activates } = readAmendment(this.board.proven(body).entry);
+    check(revoked === this.member, "the amendment does not revoke her code");
+    return settled({ kind: activates ? "replaced" : "withdrawn" });
+  }
+}

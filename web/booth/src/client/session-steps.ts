@@ -1,0 +1,122 @@
+import { type Bytes, Invalid } from "../protocol/bytes.ts";
+import type { MemberKey } from "../protocol/credential.ts";
+import type { Manifest } from "../protocol/manifest.ts";
+import { type Delivery, readMasks, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
+import { FalseMasks, Session } from "../protocol/session.ts";
+import type { Question } from "./member/ask.ts";
+import { type Answer, FAILED, type Masks } from "./member/world.ts";
+
+/** A request that is ready to send. */
+export interface Exchange {
+  readonly path: string;
+  readonly body?: Bytes;
+  /** How to read a 200 to it, if it is a step of a session. */
+  read?(reply: Bytes): Answer;
+}
+
+export type Step = Extract<Question, { session: number }>;
+
+let stamp = 0;
+
+const pathOf = (step: string, ahead: boolean) => (ahead ? `/ahead${step}` : step);
+
+/** The cryptography of one session: for each step, the request and the check of its reply. */
+export class SessionSteps {
+  private readonly session: Session;
+  private readonly key: UnwrapKey;
+  private opening: Exchange | undefined;
+  private standby: number[] = [];
+  private response: Bytes | undefined;
+
+  constructor(
+    private readonly manifest: Manifest,
+    member: MemberKey,
+  ) {
+    this.session = new Session(manifest, member);
+    this.key = new UnwrapKey(manifest);
+  }
+
+  /** The arithmetic that needs neither a sealer nor her answers, in pieces. Any may be left undone. */
+  *warmUp(): Generator<void> {
+    yield* this.key.warmUp();
+    yield* this.session.warmUp();
+  }
+
+  /** `to` is the authority that she asks. */
+  exchange(to: number, step: Step): Exchange {
+    const { session } = this;
+    switch (step.kind) {
+      case "open":
+        // A member who was told to come back sends the same open again.
+        this.opening ??= this.open(to, step);
+        return this.opening;
+      case "fetch": {
+        const key = new UnwrapKey(this.manifest);
+        const read = (reply: Bytes) => {
+          const delivery = readMasks(this.manifest, reply);
+          return delivery ? this.masks(key, delivery) : FAILED;
+        };
+        return { path: "/mask", body: session.maskRequest(to, key.order(step.wanted)), read };
+      }
+      case "commit": {
+        // She reads the reply at once, to find any lie while she has time. The response waits for Cast.
+        const read = blaming((reply) => {
+          this.response = session.respond(reply);
+          return { kind: "committed" };
+        });
+        return { path: pathOf("/commit", step.ahead), body: session.commit(step.answers), read };
+      }
+      case "respond": {
+        const read = blaming((reply) => ({ kind: "sealed", ballot: session.finish(reply) }));
+        return { path: "/respond", body: this.response, read };
+      }
+    }
+  }
+
+  private open(sealer: number, open: Extract<Step, { kind: "open" }>): Exchange {
+    const { manifest, session, key } = this;
+    const wanted = session.missing().filter((j) => !open.without.includes(j));
+    stamp = Math.max(stamp + 1, Date.now());
+    const read = blaming((reply) => {
+      const opened = readOpened(manifest, reply);
+      if (opened === undefined) return FAILED;
+      session.takeOpenReply(opened.openReply);
+      // Whether she may use these slots is for the errand to say, before it commits.
+      const { standbyProofs } = opened.delivery;
+      if (standbyProofs.length > 0) this.standby = session.takeStandby(standbyProofs);
+      return this.masks(key, opened.delivery);
+    });
+    const body = session.openRequest(sealer, stamp, key.order(wanted), open.ticket);
+    return { path: pathOf("/open", open.ahead), body, read };
+  }
+
+  private masks(key: UnwrapKey, { notes }: Delivery): Masks {
+    const masks: Masks = { kind: "masks", reports: [], liars: [], standby: this.standby };
+    for (const [j, wrapped] of notes) {
+      const opened = key.unwrap(this.session.name, j, wrapped);
+      if (opened === undefined) continue;
+      try {
+        const { silent, maskReply } = readNote(this.manifest, opened);
+        this.session.takeMask(j, maskReply);
+        masks.reports.push([j, silent]);
+      } catch (error) {
+        if (!(error instanceof Invalid)) throw error;
+        masks.liars.push(j);
+      }
+    }
+    return masks;
+  }
+}
+
+/** Turns the lie that a step catches into its answer. */
+function blaming(read: (reply: Bytes) => Answer): (reply: Bytes) => Answer {
+  return (reply) => {
+    try {
+      return read(reply);
+    } catch (error) {
+      if (error instanceof FalseMasks) return { kind: "wrong-masks", liars: error.authorities };
+      if (error instanceof Invalid) return { kind: "sealer-lied" };
+      throw error;
+    }
+  };
+}

@@ -1,0 +1,17 @@
+// The times that a member and her sealer must agree on, in milliseconds. Java's CastingLimits
+// explains each, and test/traces.test.ts holds them equal.
+export const FIRST_BEAT = 100;
+export const LONGEST_BEAT_GAP = 2_000;
+export const LEAST_PATIENCE = 300;
+export const PATIENT_ROUND_TRIPS = 4;
+export const LONGEST_ROUND_TRIP = 1_000;
+export const GIVE_UP = 8_000;
+export const FIRST_CONNECTION_GAP = 2_000;
+export const LONGEST_ABSENCE = 50_000;
+export const QUOTE_SLACK = 5_000;
+export const PROBE_STALLED = 2_000;
+export const PROBE_MOVING = 30_000;
+export const LONGEST_PROBE_GAP = 240_000;
+
+/** The gap before a request's next beat, when it has had so many. */
+export const beatGap = (beats: number) => Math.min(LONGEST_BEAT_GAP, FIRST_BEAT * 2 ** beats);
