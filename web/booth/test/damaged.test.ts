@@ -4,8 +4,9 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { at, concat, header, Invalid, Tag, times, u8, u16 } from "../src/protocol/bytes.ts";
+import { at, concat, header, Tag, times, u8, u16, unlessInvalid } from "../src/protocol/bytes.ts";
 import { Point } from "../src/protocol/group.ts";
+import { readBeat, readGreeting } from "../src/protocol/line.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
 import { readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
 import { findReceipt } from "../src/ui/pasted.ts";
@@ -72,15 +73,33 @@ test("a sealer's damaged delivery is refused or read, and its notes never open",
   for (let i = 0; i < 300; i++) {
     const changed = delivery.with(at([0, 1, 2, 3, 1204, 1205, 1206], below(7)), below(5));
     const cut = changed.slice(0, below(2) ? undefined : below(changed.length));
-    try {
-      readOpened(manifest, concat(header(Tag.opened), blob(2), cut));
-    } catch (error) {
-      assert.ok(error instanceof Invalid);
-    }
-    for (const [j, note] of readMasks(manifest, concat(header(Tag.delivery), cut)).notes) {
+    readOpened(manifest, concat(header(Tag.opened), blob(2), cut));
+    for (const [j, note] of readMasks(manifest, concat(header(Tag.delivery), cut))?.notes ?? []) {
       assert.equal(key.unwrap(new Uint8Array(37), j, note), undefined);
       notes++;
     }
   }
   assert.ok(notes > 0);
+});
+
+test("a damaged beat or greeting is refused or read", () => {
+  const { formats } = JSON.parse(
+    readFileSync(`${ROOT}testdata/vectors/version-2/vectors.json`, "utf8"),
+  );
+  const manifest = { authorities: { length: 5 } } as Manifest;
+  const readers = {
+    beat: readBeat,
+    greeting: (bytes: Uint8Array) => readGreeting(manifest, bytes),
+  };
+  for (const [format, read] of Object.entries(readers)) {
+    const right = Uint8Array.from(Buffer.from(formats[format], "hex"));
+    read(right);
+    const refused = times(500, () => {
+      const changed = right.with(below(Math.min(80, right.length)), below(256));
+      return (
+        unlessInvalid(() => read(changed.slice(0, below(2) ? undefined : below(80)))) === undefined
+      );
+    });
+    assert.deepEqual(new Set(refused), new Set([true, false]), format);
+  }
 });

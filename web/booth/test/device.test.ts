@@ -7,6 +7,7 @@ import { at } from "../src/protocol/bytes.ts";
 import { onStandby, watchBallots } from "./support/ballots.ts";
 import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { eventually } from "./support/programs.ts";
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -170,12 +171,17 @@ test("storage that never answers does not stop her", async () => {
   await cast(page);
 });
 
-test("an authority that is back by the time she casts gets a fresh slot", async () => {
+test("an authority that is back by the time she reviews gets a fresh slot", async () => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);
   await cluster.kill("authority-3");
-  await review(page, nextCode());
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await heading(page, "Your ballot");
   await cluster.start("authority-3");
+  for (const name of ["authority-1", "authority-2"] as const) {
+    await eventually("its link", async () => (await cluster.line(name)).silent.length === 0);
+  }
+  await answer(page, () => true);
   await cast(page);
   assert.deepEqual(onStandby(ballots, 3), []);
 });

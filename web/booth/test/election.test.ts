@@ -4,7 +4,6 @@ import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
-import english from "../static/texts.json" with { type: "json" };
 import { onStandby, watchBallots } from "./support/ballots.ts";
 import {
   answer,
@@ -331,12 +330,14 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
   await review(slow, 10);
   await quorate("close", ...cluster.asOperator("officer"), "--yes");
   await press(slow, "Cast my ballot");
-  await press(slow, english["closed.ask"]);
-  await slow.getByText("holds no ballot for this code").waitFor();
+  // Her sealer may still seal a ballot, which the board then refuses.
+  await slow
+    .getByText(/holds no ballot for this code|No ballot was cast from this device/)
+    .waitFor();
   const page = await newDevice(browser, PHONE);
   await page.goto(link(11));
-  await page.getByText(english["closed.here"]).waitFor();
-  await press(page, english["closed.ask"]);
+  await page.getByText("No ballot was cast from this device").waitFor();
+  await press(page, "Check whether I voted");
   await page.getByText("holds no ballot for this code").waitFor();
   await page.getByRole("link", { name: "See the result" }).waitFor();
   await scan(page, "late-phone");

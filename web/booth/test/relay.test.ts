@@ -245,7 +245,7 @@ test("with four reports she opens again, so that her standby slots are fixed bef
 
 test("no refusal that a sealer invents sends her away", async () => {
   const sealers = ALL.map(addressOf);
-  for (const status of [200, 403, 409, 410, 422]) {
+  const visits = [200, 403, 409, 410, 422].map(async (status) => {
     const invented: Reply = { ...NO_REPLY, status, body: u8(1) };
     let hellos = 0;
     const member = arrive(cluster, lastMember++, async (call, send) => {
@@ -254,7 +254,8 @@ test("no refusal that a sealer invents sends her away", async () => {
     });
     await member.ready;
     assert.deepEqual(await standbyOf(member), [], String(status));
-  }
+  });
+  await Promise.all(visits);
 });
 
 test("a sealer that invents a line holds her only until its quote is broken", async (t) => {

@@ -54,7 +54,10 @@ function answerOf([kind, ...words]: string[]): Answer {
     case "wrong-masks":
       return { kind, liars: set(first) };
     case "masks": {
-      const reports = notes.map((note): [number, number[]] => [Number.parseInt(note, 10), set(note)]);
+      const reports = notes.map((note): [number, number[]] => [
+        Number.parseInt(note, 10),
+        set(note),
+      ]);
       return { kind, liars: set(first), standby: set(second), reports };
     }
     default:
@@ -64,7 +67,10 @@ function answerOf([kind, ...words]: string[]): Answer {
 
 /** Gives her each event of a trace, and fails at the first after which she does something else. */
 function replay(trace: string): void {
-  const steps = trace.trimEnd().split(/\n(?! )/).map((step) => step.split("\n  "));
+  const steps = trace
+    .trimEnd()
+    .split(/\n(?! )/)
+    .map((step) => step.split("\n  "));
   const numbers = (step: number) => at(at(steps, step), 0).split(" ").slice(2).map(Number);
   const [authorities = 0, threshold = 0, maxStandby = 0] = numbers(0);
   const [replicas = 0, faults = 0] = numbers(1);
@@ -116,8 +122,15 @@ function replay(trace: string): void {
     else if (kind === "post" || kind === "look-up") {
       errand = new Posting(world, standing(), member, kind, Number(first));
     } else if (kind === "post-through") {
-      errand = new Posting(world, standing(), member, "post", server(Number(rest[0]), Number(rest[1])));
-    } else if (kind === "review" || kind === "cast") (errand as BallotMaker)[kind]([first === "true"]);
+      errand = new Posting(
+        world,
+        standing(),
+        member,
+        "post",
+        server(Number(rest[0]), Number(rest[1])),
+      );
+    } else if (kind === "review" || kind === "cast")
+      (errand as BallotMaker)[kind]([first === "true"]);
     else if (kind === "wake") errand?.wake();
     else if (kind === "leave") errand?.end();
     else if (kind === "sent" || kind === "landed") errand?.[kind](ask());

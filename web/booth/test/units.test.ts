@@ -3,7 +3,8 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bundle, STATIC } from "../bundle.ts";
-import { at, type Bytes, concat, Invalid, times, u8, u16 } from "../src/protocol/bytes.ts";
+import { readAnswer } from "../src/client/held-answer.ts";
+import { at, type Bytes, concat, Invalid, times, u8, u16, utf8 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { randomScalar } from "../src/protocol/group.ts";
 import { hash } from "../src/protocol/hash.ts";
@@ -107,6 +108,38 @@ test("Merkle proofs hold only for their own position and history", () => {
       assert.throws(() => checkConsistency(forked, head, link), Invalid);
     }
   }
+});
+
+/** Reads these bytes as a held answer that comes in pieces of this size. */
+async function readHeld(bytes: Bytes, size: number) {
+  const pieces = times(Math.ceil(bytes.length / size), (i) =>
+    bytes.slice(i * size, (i + 1) * size),
+  );
+  const stream = new ReadableStream({
+    pull: (out) => (pieces.length > 0 ? out.enqueue(pieces.shift()) : out.close()),
+  });
+  const response = new Response(stream, {
+    headers: { "content-type": "application/x-quorate-held" },
+  });
+  const beats: number[][] = [];
+  const { status, headers, body } = await readAnswer(response, 8, (beat) => beats.push([...beat]));
+  return [beats, status, headers.get("notices"), [...body]];
+}
+
+test("a held answer reads the same in pieces of any size, and a damaged one is read or refused", async () => {
+  const headers = utf8("notices: ab\n");
+  const head = concat(Uint8Array.of(2, 7, 0, 1, 9, 0), u16(409), u16(headers.length), headers);
+  const whole = concat(head, Uint8Array.of(0, 1, 2));
+  for (let size = 1; size <= whole.length; size++) {
+    assert.deepEqual(await readHeld(whole, size), [[[7, 0], [9]], 409, "ab", [0, 1, 2]]);
+    if (size < head.length) await assert.rejects(readHeld(whole.slice(0, size), 3), Invalid);
+    for (const byte of [0, 1, 10, 128, 255]) {
+      await readHeld(whole.with(size - 1, byte), 5).catch((error) =>
+        assert.ok(error instanceof Invalid),
+      );
+    }
+  }
+  await assert.rejects(readHeld(concat(head, new Uint8Array(9)), 4), /too long/);
 });
 
 test("tiles are named as C2SP names them", () => {

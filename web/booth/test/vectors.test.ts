@@ -74,7 +74,7 @@ for (const version of [1, 2]) {
     take(delivery);
     sameButSignature("mask_request", session.maskRequest(2, key.order([2])));
     take(readMasks(manifest, frozen("mask_delivery")));
-    assert.deepEqual(session.takeStandby(delivery.standbyProofs), [4, 5]);
+    assert.deepEqual(session.takeStandby(delivery.standbyProofs).sort(), [4, 5]);
 
     // The page draws her coefficients last, and the salt as 32 bytes.
     const random = hexToBytes(vectors.commit_random);

@@ -21,8 +21,8 @@ export interface Observer {
   keep(standing: Kept): void;
 }
 
-/** After so many milliseconds with no word from any node, a ballot must not look live. */
-const UNREACHABLE = 15_000;
+/** What she is told after so many milliseconds with no word from any node, lest a ballot look live. */
+const SILENCE = { few: 4000, unreachable: 15_000 };
 
 /** A quote of fewer milliseconds is over before she could read of it. */
 const WORTH_TELLING = 2000;
@@ -59,7 +59,11 @@ export class Visit {
 
   /** She begins to make a ballot. */
   arrive(): void {
-    this.after(UNREACHABLE, () => this.heard || this.tell("unreachable"));
+    this.after(SILENCE.few, () => {
+      if (this.heard) return;
+      if (!this.told) this.tell("few");
+      this.after(SILENCE.unreachable - SILENCE.few, () => this.heard || this.tell("unreachable"));
+    });
   }
 
   leave(): void {

@@ -128,7 +128,7 @@ export function standbySlots(
       path: times(input.u8(), input.bytes32),
     }));
   });
-  const authorities = items.map(({ authority }) => authority);
+  const authorities = items.map(({ authority }) => authority).sort((a, b) => a - b);
   check(checkSet(manifest, authorities).length <= manifest.maxStandby, "too many entries");
   return items.map((item) => {
     const { authority } = item;

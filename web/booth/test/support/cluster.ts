@@ -3,9 +3,11 @@
 import type { ChildProcess } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import type { IncomingMessage } from "node:http";
 import { get } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { bundleInto } from "../../bundle.ts";
 import { at, times } from "../../src/protocol/bytes.ts";
 import {
@@ -125,7 +127,10 @@ export class Cluster {
     );
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
-      await eventually(`${name} (see ${this.folder})`, () => this.answers(name, path));
+      await eventually(
+        `${name} (see ${this.folder})`,
+        async () => (await this.get(name, path)).resume().statusCode === 200,
+      );
     }
   }
 
@@ -151,12 +156,15 @@ export class Cluster {
     rmSync(this.folder, { recursive: true });
   }
 
-  private answers(name: NodeName, path: string): Promise<boolean> {
+  /** An authority's line, as its operator sees it. */
+  async line(name: NodeName): Promise<{ waiting: number; silent: number[] }> {
+    return JSON.parse(await text(await this.get(name, "/line")));
+  }
+
+  private get(name: NodeName, path: string): Promise<IncomingMessage> {
     const options = { ca: readFileSync(this.path("cert.pem")), signal: AbortSignal.timeout(5000) };
     return new Promise((resolve, reject) => {
-      get(`https://${this.addresses.get(name)}${path}`, options, (response) =>
-        resolve(response.resume().statusCode === 200),
-      ).on("error", reject);
+      get(`https://${this.addresses.get(name)}${path}`, options, resolve).on("error", reject);
     });
   }
 }

@@ -75,9 +75,10 @@ export class BallotMaker extends Errand<Sitting> {
   protected connect(): void {
     const { world, member, sealers, replicas } = this;
     const place = this.fetching();
+    const enough = world.now() < world.votingEnds() ? this.sizes.authorities : this.enoughNodes();
     if (place && this.needsConnection()) {
       this.fetch(place);
-    } else if (this.unanswered >= this.enoughNodes()) {
+    } else if (this.unanswered >= enough) {
       // The authorities may have been switched off. Any one replica can prove the close.
       this.unanswered = 0;
       world.delayed("TOO_FEW_AUTHORITIES", NOT_MOVING);

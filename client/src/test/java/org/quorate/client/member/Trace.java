@@ -339,17 +339,26 @@ final class Trace implements World {
               set(masks.standby()),
               line(
                   new TreeMap<>(masks.reports())
-                      .entrySet().stream().map(note -> note.getKey() + set(note.getValue())).toArray()));
+                      .entrySet().stream()
+                          .map(note -> note.getKey() + set(note.getValue()))
+                          .toArray()));
       default -> "";
     };
   }
 
   private static String set(Collection<Integer> numbers) {
-    return numbers.stream().sorted().map(String::valueOf).collect(Collectors.joining(",", "[", "]"));
+    return numbers.stream()
+        .sorted()
+        .map(String::valueOf)
+        .collect(Collectors.joining(",", "[", "]"));
   }
 
   /** As in "come-back". */
   private static String name(Object value) {
-    return value.getClass().getSimpleName().replaceAll("\\B([A-Z])", "-$1").toLowerCase(Locale.ROOT);
+    return value
+        .getClass()
+        .getSimpleName()
+        .replaceAll("\\B([A-Z])", "-$1")
+        .toLowerCase(Locale.ROOT);
   }
 }
