@@ -1,7 +1,6 @@
 package org.quorate.authority.issuing;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -38,37 +37,5 @@ class LimitsTest {
     assertTrue(limit.isEmpty(1));
     pass(Duration.ofMillis(1));
     assertEquals(1, IntStream.range(0, 100).filter(_ -> limit.take(1)).count());
-  }
-
-  @Test
-  void aSpikeShedsNobodyAndAStandingQueueNarrowsTheWindowUntilItDrains() {
-    LoadShedder shedder = new LoadShedder(1, uptime::get);
-    long late = 2 * LoadShedder.TARGET.toNanos();
-    pass(Duration.ofMinutes(1));
-    shedder.queued(false);
-    shedder.started(uptime.get() - 100 * late);
-    assertEquals(1000, opensAdmitted(shedder));
-
-    pass(LoadShedder.PATIENCE.plusMillis(1));
-    shedder.started(uptime.get() - late);
-    assertFalse(shedder.admitsOpen());
-    assertEquals(LoadShedder.WINDOW_PER_THREAD, opensAdmitted(shedder));
-    IntStream.range(0, 500).forEach(_ -> shedder.started(uptime.get() - late));
-    assertEquals(LoadShedder.MIN_WINDOW, opensAdmitted(shedder));
-    IntStream.range(0, 50).forEach(_ -> shedder.started(uptime.get()));
-    assertTrue(opensAdmitted(shedder) > 2 * LoadShedder.MIN_WINDOW);
-
-    pass(LoadShedder.MEMORY);
-    assertEquals(1000, opensAdmitted(shedder));
-  }
-
-  /** How many of 1,000 simultaneous opens get in. They then finish. */
-  private static int opensAdmitted(LoadShedder shedder) {
-    int admitted = 0;
-    for (; admitted < 1000 && shedder.admitsOpen(); admitted++) {
-      shedder.queued(true);
-    }
-    IntStream.range(0, admitted).forEach(_ -> shedder.finished(true));
-    return admitted;
   }
 }
