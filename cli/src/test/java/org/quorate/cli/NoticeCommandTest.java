@@ -153,9 +153,7 @@ class NoticeCommandTest {
 
   private void vote(VotingClient client) {
     Credential credential = election.credentials().credential(voted++);
-    assertInstanceOf(
-        Verdict.Receipt.class,
-        client.vote(credential, new boolean[] {true}, client.anyReplica()).join());
+    assertInstanceOf(Verdict.Receipt.class, client.vote(credential, new boolean[] {true}).join());
   }
 
   private void voteUntilServed(Supplier<VotingClient> voter, String... requests) {
