@@ -58,8 +58,7 @@ final class Steps implements AutoCloseable {
           member,
           client.vote(
               rig.election().credentials().credential(member),
-              new boolean[] {member % 2 == 0, member % 3 == 0},
-              member % 4 + 1));
+              new boolean[] {member % 2 == 0, member % 3 == 0}));
     }
     return IntStream.range(from, to).mapToObj(verdicts::get).toList();
   }

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.quorate.client.casting.Prepared;
+import org.quorate.client.member.Peer;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
 
 /** Her Cast lies so far in the past that the reloads that are due all happen at once. */
 class ReloaderTest {
   private static final byte[] BALLOT = {1, 2, 3};
+  private static final Prepared MADE = new Prepared.Ballot(BALLOT, Peer.server(1, 0));
 
   private final List<String> events = new ArrayList<>();
   private final List<CompletableFuture<Prepared>> making = new ArrayList<>();
@@ -26,6 +28,10 @@ class ReloaderTest {
           new LoadClock(Instant.now().minusSeconds(41)),
           () -> events.add("reload"),
           () -> begin("make", making),
+          made -> {
+            assertEquals(MADE, made);
+            return begin("post through the sealer", posting);
+          },
           ballot -> {
             assertArrayEquals(BALLOT, ballot);
             return begin("post", posting);
@@ -37,8 +43,8 @@ class ReloaderTest {
     assertEquals(List.of("make", "reload", "make", "reload", "make"), events);
     assertEquals(
         List.of(true, true, false), making.stream().map(CompletableFuture::isCancelled).toList());
-    making.getLast().complete(new Prepared.Ballot(BALLOT));
-    assertEquals("post", events.getLast());
+    making.getLast().complete(MADE);
+    assertEquals("post through the sealer", events.getLast());
     assertFalse(outcome.isDone());
     posting.getLast().completeExceptionally(new IllegalStateException("the client failed"));
     assertTrue(outcome.isCompletedExceptionally());
@@ -46,8 +52,8 @@ class ReloaderTest {
 
   @Test
   void withASavedBallotShePostsItAndMakesNoOther() {
-    var outcome = reloader.cast(0, CompletableFuture.completedFuture(new Prepared.Ballot(BALLOT)));
-    assertEquals(List.of("post", "reload", "post", "reload", "post"), events);
+    var outcome = reloader.cast(0, CompletableFuture.completedFuture(MADE));
+    assertEquals(List.of("post through the sealer", "reload", "post", "reload", "post"), events);
     assertEquals(
         List.of(true, true, false), posting.stream().map(CompletableFuture::isCancelled).toList());
     assertFalse(outcome.isDone());
