@@ -118,7 +118,7 @@ class DeploymentTest {
       while (!Files.readString(r1.log).contains("is listening")) {
         Thread.sleep(50);
       }
-      small.startLate();
+      small.startLate("authority-3", "replica-4");
       small.awaitStatus("Open until");
       small.vote(0, SmallElection.codesIn(Files.readString(codes)).getFirst());
 

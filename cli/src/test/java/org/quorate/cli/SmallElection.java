@@ -131,8 +131,14 @@ final class SmallElection {
     start("a1", "a2", "a3", "r1", "r2", "r3", "r4");
   }
 
-  void startLate() {
-    List.of("r1", "r2", "r3").forEach(r -> command(0, "replica", "start-late", keys(r), "--yes"));
+  /** Takes the nodes that are not running, such as {@code replica-4}. */
+  void startLate(String... absent) {
+    for (String replica : List.of("r1", "r2", "r3")) {
+      List<Object> words =
+          new ArrayList<>(List.of("replica", "start-late", keys(replica), "--yes"));
+      Stream.of(absent).forEach(node -> words.add("--without=" + node));
+      command(0, words.toArray());
+    }
   }
 
   String id() throws IOException {
