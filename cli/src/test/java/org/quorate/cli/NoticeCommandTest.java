@@ -52,8 +52,8 @@ import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Notice;
-import org.quorate.replica.worker.ReplicaNode;
-import org.quorate.replica.worker.ReplicaPart;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
 
 /** Capacity is added and moved under a running election, with no other process restarted. */
 @Timeout(180)

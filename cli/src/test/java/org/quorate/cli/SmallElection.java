@@ -26,8 +26,8 @@ import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.replica.worker.ReplicaNode;
-import org.quorate.replica.worker.ReplicaPart;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
 
 /**
  * An election that the commands set up, open since a minute ago and for an hour. Its three

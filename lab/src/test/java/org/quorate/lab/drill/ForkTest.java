@@ -44,9 +44,9 @@ import org.quorate.net.Unreachable;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.worker.LateStart;
-import org.quorate.replica.worker.ReplicaNode;
-import org.quorate.replica.worker.ReplicaPart;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
 

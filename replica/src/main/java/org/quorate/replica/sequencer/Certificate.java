@@ -26,7 +26,7 @@ public record Certificate(BatchHeader header, List<Ack> acks) {
   }
 
   /** Whether a quorum has acked, and more than f have verified: so an honest replica has. */
-  boolean hasEnoughAcks(Membership members) {
+  public boolean hasEnoughAcks(Membership members) {
     return members.isQuorum(signers())
         && acks.stream().filter(Ack::verified).count() > members.faults();
   }

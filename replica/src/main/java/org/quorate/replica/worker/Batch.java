@@ -53,7 +53,7 @@ public final class Batch {
   }
 
   /** How many entries of this size fit. */
-  static int capacity(int entryBytes) {
+  public static int capacity(int entryBytes) {
     return Math.min(MAX_ENTRIES, (MAX_BYTES - PREFIX_BYTES) / (4 + entryBytes));
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.replica.sequencer.BatchAcker;
+import org.quorate.replica.acks.BatchAcker;
 import org.quorate.replica.worker.Admission.Candidate;
 import org.quorate.replica.worker.Admission.Verdict;
 import org.slf4j.Logger;

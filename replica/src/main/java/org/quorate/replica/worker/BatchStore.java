@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>Each run starts a new segment, so the store is usable at once: earlier ones are indexed
  * meanwhile, by {@link #indexEarlierRuns}. A record is a batch's digest and then its bytes.
  */
-final class BatchStore implements Closeable {
+public final class BatchStore implements Closeable {
   /** What memory indexes is a segment or two, however long the election runs. */
   static final long SEGMENT_BYTES = 32 << 20;
 
@@ -58,7 +58,7 @@ final class BatchStore implements Closeable {
   private int lastNumber;
   private boolean unusable;
 
-  BatchStore(Path folder) throws IOException {
+  public BatchStore(Path folder) throws IOException {
     this.folder = folder;
     disk = new FolderDisk(folder);
     earlier = names(PREFIX);
@@ -111,7 +111,7 @@ final class BatchStore implements Closeable {
   }
 
   /** Returns once all these are on stable storage. After a failure the store takes no more. */
-  void put(List<Batch> batches) throws IOException {
+  public void put(List<Batch> batches) throws IOException {
     List<byte[]> records = new ArrayList<>();
     for (Batch batch : batches) {
       if (!has(batch.digest())) {

@@ -17,7 +17,7 @@ import org.quorate.tlog.Tile;
  * A worker's full entry bundles, as the public record lays them out, and the last certified head
  * that it knew. Thread-safe.
  */
-final class BundleFiles {
+public final class BundleFiles {
   private static final String CHECKPOINT = "checkpoint";
 
   private final Path folder;
@@ -27,7 +27,7 @@ final class BundleFiles {
    */
   private final Map<Long, Integer> checksums = new ConcurrentHashMap<>();
 
-  BundleFiles(Path workerFolder) throws IOException {
+  public BundleFiles(Path workerFolder) throws IOException {
     folder = PendingFile.createFolder(workerFolder.resolve("record"));
   }
 
@@ -72,7 +72,7 @@ final class BundleFiles {
   }
 
   /** Takes a bundle that has been checked, and returns once it is durable. */
-  void write(long bundle, byte[] bytes) throws IOException {
+  public void write(long bundle, byte[] bytes) throws IOException {
     PendingFile.replace(path(bundle), bytes);
     checked(bundle, bytes);
   }
@@ -81,7 +81,7 @@ final class BundleFiles {
     return read(folder.resolve(CHECKPOINT), SignedHead.MAX_BYTES);
   }
 
-  void writeHead(SignedHead head) throws IOException {
+  public void writeHead(SignedHead head) throws IOException {
     PendingFile.replace(folder.resolve(CHECKPOINT), head.note());
   }
 }

@@ -30,7 +30,7 @@ public final class HeadSurvey {
   private static final Duration RETRY = Duration.ofMillis(200);
 
   /** Throws to refuse what the operator is about to do. */
-  interface Check {
+  public interface Check {
     void accept(String node, SignedHead head) throws IOException;
   }
 
@@ -74,7 +74,7 @@ public final class HeadSurvey {
   }
 
   /** Shows the check every saved head. Throws IllegalStateException if a node is missing. */
-  void run(Check check) throws IOException {
+  public void run(Check check) throws IOException {
     long giveUpAt = System.nanoTime() + patience.toNanos();
     Map<Endpoint, String> silent = new LinkedHashMap<>(processes);
     while (true) {

@@ -19,7 +19,7 @@ import org.quorate.replica.sequencer.Sequencer;
 /** An operator's word to her own running replica that the election's log has never begun. */
 public final class LateStart {
   /** Short enough for a line of {@code quorate status}. */
-  static final Health JOINING =
+  public static final Health JOINING =
       Health.joining(
           "its folder is new or a copy, so it waits for the log. If the board has never run, each"
               + " replica's operator runs: quorate replica start-late");

@@ -6,7 +6,7 @@ import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
 
 /** A worker's view of its own replica's sequencer, in this process or another. */
-interface Ordering {
+public interface Ordering {
   /** May be lost; the worker repeats it until the log has decided the batch. */
   void submit(Certificate certificate);
 
@@ -15,6 +15,6 @@ interface Ordering {
 
   CompletableFuture<Sequencer.Status> status();
 
-  /** A size of this replica's log that holds every entry with a receipt. See {@link SizePoll}. */
+  /** A size of this replica's log that holds every entry with a receipt. See {@code SizePoll}. */
   CompletableFuture<Long> confirmedSize();
 }

@@ -23,7 +23,7 @@ import org.quorate.protocol.Definition;
 /**
  * The replicas' private ports: who is who, which worker takes a lane, and who has failed lately.
  */
-final class PeerPorts {
+public final class PeerPorts {
   /** What may await one process's answer, so that a paused peer cannot fill this heap. */
   private static final long MAX_UNANSWERED_BYTES = 16 << 20;
 
@@ -45,7 +45,7 @@ final class PeerPorts {
   private final Supplier<AddressBook> books;
   private final Map<Endpoint, Health> health = new ConcurrentHashMap<>();
 
-  PeerPorts(Definition definition, int self, Network network) {
+  public PeerPorts(Definition definition, int self, Network network) {
     this.definition = definition;
     this.self = self;
     this.network = network;
@@ -55,20 +55,20 @@ final class PeerPorts {
     }
   }
 
-  int self() {
+  public int self() {
     return self;
   }
 
-  int count() {
+  public int count() {
     return definition.replicas().size();
   }
 
-  Set<Pin> pins() {
+  public Set<Pin> pins() {
     return numbers.keySet();
   }
 
   /** The replica that sent a request to a mutual-TLS port. */
-  int sender(Request request) {
+  public int sender(Request request) {
     Integer number = numbers.get(request.caller().pin());
     if (number == null) {
       throw new IllegalArgumentException("the caller is not a replica");
@@ -76,13 +76,13 @@ final class PeerPorts {
     return number;
   }
 
-  Endpoint sequencer(int replica) {
+  public Endpoint sequencer(int replica) {
     Definition.Replica entry = definition.replica(replica);
     return new Endpoint(entry.sequencer(), Pin.of(entry.pin()));
   }
 
   /** With those that notices have added. */
-  int workerCount(int replica) {
+  public int workerCount(int replica) {
     return books.get().peerPorts(replica).size();
   }
 
@@ -92,7 +92,7 @@ final class PeerPorts {
   }
 
   /** The worker whose lane it is, or with {@code skip} above 0 one that stands in for it. */
-  Endpoint worker(int replica, int lane, int skip) {
+  public Endpoint worker(int replica, int lane, int skip) {
     List<Endpoint> all = books.get().peerPorts(replica);
     return all.get((lane + skip) % all.size());
   }
@@ -110,21 +110,21 @@ final class PeerPorts {
   }
 
   /** Sends a message that may be lost, and that has no answer. */
-  void tell(Endpoint to, Request request) {
+  public void tell(Endpoint to, Request request) {
     network.tell(to, request);
   }
 
   /** Asks its health, and draws no conclusion from a failure. */
-  CompletableFuture<Response> greet(Endpoint to, Duration timeout) {
+  public CompletableFuture<Response> greet(Endpoint to, Duration timeout) {
     return network.send(to, Request.get(Routes.HEALTH), timeout);
   }
 
-  void after(Duration delay, Runnable task) {
+  public void after(Duration delay, Runnable task) {
     network.after(delay, task);
   }
 
   /** Sends within the bound on unanswered bytes, and shuns a peer that does not answer. */
-  CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     AtomicLong unanswered = health(to).unanswered;
     if (unanswered.get() > MAX_UNANSWERED_BYTES) {
       shun(to);

@@ -16,10 +16,10 @@ public final class PeerProtocol {
   public static final String STORE = "/peer/1/spread/store";
 
   /** Sequencer to sequencer: the answer is the size of its durable log, in 64 bits. */
-  static final String SIZE = "/peer/1/size";
+  public static final String SIZE = "/peer/1/size";
 
   /** Worker to its own sequencer: the answer is a size that covers every receipt so far. */
-  static final String CONFIRMED_SIZE = "/own/1/confirmed-size";
+  public static final String CONFIRMED_SIZE = "/own/1/confirmed-size";
 
   /** Worker to worker: a list of digests; the answer lists those batches that it holds. */
   public static final String FETCH = "/peer/1/fetch";
@@ -37,29 +37,29 @@ public final class PeerProtocol {
   public static final String CONSENSUS = "/peer/1/consensus";
 
   /** Sequencer to sequencer: a question or an answer about settled history. */
-  static final String STRETCHES = "/peer/1/stretches";
+  public static final String STRETCHES = "/peer/1/stretches";
 
   /** Worker to its own sequencer: a certificate to order. */
-  static final String SUBMIT = "/own/1/submit";
+  public static final String SUBMIT = "/own/1/submit";
 
   /** Worker to its own sequencer: a long poll, followed by {@code position/headSize}. */
-  static final String FEED = "/own/1/feed/";
+  public static final String FEED = "/own/1/feed/";
 
-  static final String STATUS = "/own/1/status";
+  public static final String STATUS = "/own/1/status";
 
   /** Operator to her own sequencer: a {@link LateStart}. */
-  static final String START = "/own/1/start";
+  public static final String START = "/own/1/start";
 
   /** One bundle of entries comes from at most this many batches. */
   static final int MAX_FETCH = 256;
 
   private PeerProtocol() {}
 
-  static byte[] encodeSize(long size) {
+  public static byte[] encodeSize(long size) {
     return new ByteWriter().u64(size).bytes();
   }
 
-  static long decodeSize(byte[] body) {
+  public static long decodeSize(byte[] body) {
     return ByteReader.whole(body, ByteReader::u64);
   }
 

@@ -9,7 +9,7 @@ import org.quorate.protocol.Manifest;
 import org.quorate.replica.sequencer.Committee;
 
 /** What all the parts of a replica in one process share. */
-record Replica(
+public record Replica(
     ElectionFolder election,
     ReplicaKeyring keys,
     Committee committee,
@@ -19,7 +19,7 @@ record Replica(
     Metrics metrics,
     Consumer<Throwable> onFatal) {
 
-  Manifest manifest() {
+  public Manifest manifest() {
     return election.manifest();
   }
 

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.quorate.base.Batcher;
 
 /** Lets many callers share one call. Each gets the answer of a call that began after it asked. */
-final class SharedCall<T> implements AutoCloseable {
+public final class SharedCall<T> implements AutoCloseable {
   private static final Duration BETWEEN_CALLS = Duration.ofMillis(20);
   private static final int MAX_WAITING = 1 << 15;
 
@@ -15,7 +15,7 @@ final class SharedCall<T> implements AutoCloseable {
 
   private final Batcher<Boolean, Begun<T>> callers;
 
-  SharedCall(String name, Supplier<CompletableFuture<T>> call) {
+  public SharedCall(String name, Supplier<CompletableFuture<T>> call) {
     callers =
         new Batcher<>(
             name,
@@ -26,7 +26,7 @@ final class SharedCall<T> implements AutoCloseable {
             waiting -> Collections.nCopies(waiting.size(), new Begun<>(call.get())));
   }
 
-  CompletableFuture<T> call() {
+  public CompletableFuture<T> call() {
     return callers.submit(true).thenCompose(Begun::answer);
   }
 

@@ -30,7 +30,7 @@ import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Admission.Candidate;
 
 /** One worker: its parts, its routes and its background threads. */
-final class Worker implements Closeable {
+public final class Worker implements Closeable {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final String MEMBERS = "/members/";
   private static final String HINTS = LookUps.PATH + "/";
@@ -60,7 +60,7 @@ final class Worker implements Closeable {
   private volatile boolean closed;
 
   /** {@code index} counts from 0. */
-  Worker(Replica replica, int index, Path folder, Ordering ordering) throws IOException {
+  public Worker(Replica replica, int index, Path folder, Ordering ordering) throws IOException {
     this.replica = replica;
     this.index = index;
     this.ordering = ordering;
@@ -84,7 +84,7 @@ final class Worker implements Closeable {
         new Follower(replica.manifest().policy(), ordering, log, store, waiters, this::committed);
   }
 
-  void start() {
+  public void start() {
     Metrics metrics = replica.metrics();
     metrics.gauge("quorate.log.size", "Committed entries", log.tree()::size);
     metrics.gauge(
@@ -150,14 +150,14 @@ final class Worker implements Closeable {
     }
   }
 
-  void routePeers(Routes routes) {
+  public void routePeers(Routes routes) {
     routes
         .post(PeerProtocol.VERIFY, request -> receiver.receive(request, true))
         .post(PeerProtocol.STORE, request -> receiver.receive(request, false));
     store.routePeers(routes);
   }
 
-  Routes publicRoutes(Supplier<Health> healthChecks) {
+  public Routes publicRoutes(Supplier<Health> healthChecks) {
     Supplier<Health> health = () -> health().and(healthChecks.get());
     RecordRoutes record = new RecordRoutes(replica, log, store);
     Routes routes =

@@ -7,7 +7,8 @@ import java.util.Collections;
 import java.util.Queue;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.replica.sequencer.BatchCertifier.Ask;
+import org.quorate.replica.acks.BatchCertifier;
+import org.quorate.replica.acks.BatchCertifier.Ask;
 
 class BatchCertifierTest {
   private static final int BATCHES = 900;

@@ -52,16 +52,12 @@ enum PlantedBug {
       "count() > members.faults()",
       "count() >= members.faults()"),
 
-  SKIPS_THE_PROOFS(
-      "replica/sequencer", "BatchAcker", "verify ? verify(batch)", "false ? verify(batch)"),
+  SKIPS_THE_PROOFS("replica/acks", "BatchAcker", "verify ? verify(batch)", "false ? verify(batch)"),
   SIGNS_AS_VERIFIER_UNASKED(
-      "replica/sequencer",
-      "BatchAcker",
-      "storeAndSign(batch, verify)",
-      "storeAndSign(batch, true)"),
-  COUNTS_FORGED_ACKS("replica/sequencer", "BatchCertifier", "if (!valid[i])", "if (false)"),
+      "replica/acks", "BatchAcker", "storeAndSign(batch, verify)", "storeAndSign(batch, true)"),
+  COUNTS_FORGED_ACKS("replica/acks", "BatchCertifier", "if (!valid[i])", "if (false)"),
   ASKS_TOO_FEW_TO_VERIFY(
-      "replica/sequencer",
+      "replica/acks",
       "BatchCertifier",
       "boolean verify = verifiers <= members.faults()",
       "boolean verify = flight.asks.isEmpty()"),

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Timing;
+import org.quorate.replica.acks.BatchAcker;
+import org.quorate.replica.acks.BatchCertifier;
 
 /**
  * One node's workers: the real {@link BatchCertifier} and {@link BatchAcker}, with simulated disks,

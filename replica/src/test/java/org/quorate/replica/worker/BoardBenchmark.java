@@ -30,6 +30,8 @@ import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
 
 /**
  * Measures a board of ten replicas alone, in one process, on real sockets and files: {@code

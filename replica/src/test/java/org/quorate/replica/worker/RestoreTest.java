@@ -26,6 +26,8 @@ import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.replica.node.ReplicaPart;
+import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 

@@ -43,6 +43,8 @@ import org.quorate.net.Response;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MemberKey;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
 import org.quorate.tlog.Receipt;
 
 /** Four replicas on real sockets, with each worker and sequencer a node of its own. */

@@ -25,9 +25,9 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.Definition;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.worker.LateStart;
-import org.quorate.replica.worker.ReplicaNode;
-import org.quorate.replica.worker.ReplicaPart;
 
 /**
  * The same authority or replica as operators run, behind a network that can be cut, slowed or made

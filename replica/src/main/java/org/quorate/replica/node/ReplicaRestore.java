@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +23,10 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.LogRule;
 import org.quorate.protocol.Manifest;
 import org.quorate.replica.sequencer.RestoredLog;
+import org.quorate.replica.worker.Batch;
+import org.quorate.replica.worker.BatchStore;
+import org.quorate.replica.worker.BundleFiles;
+import org.quorate.replica.worker.HeadSurvey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.SignedHead;

@@ -1,4 +1,4 @@
-package org.quorate.replica.sequencer;
+package org.quorate.replica.acks;
 
 /**
  * How promptly one worker of another replica has acknowledged batches. After a late answer, or

@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import java.time.Duration;
 import java.util.Map;
@@ -8,6 +8,7 @@ import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.replica.worker.PeerPorts;
 
 /**
  * Whether the other replicas reach this process. Its own calls cannot show that: they get through a

@@ -1,4 +1,4 @@
-package org.quorate.replica.sequencer;
+package org.quorate.replica.acks;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +13,10 @@ import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Timing;
+import org.quorate.replica.sequencer.Ack;
+import org.quorate.replica.sequencer.BatchHeader;
+import org.quorate.replica.sequencer.Certificate;
+import org.quorate.replica.sequencer.Item;
 
 /**
  * Carries one worker's own batches to certificates, and repeats each step until the log has decided

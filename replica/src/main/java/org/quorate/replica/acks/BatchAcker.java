@@ -1,4 +1,4 @@
-package org.quorate.replica.sequencer;
+package org.quorate.replica.acks;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +36,10 @@ import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.replica.sequencer.Committee;
 import org.quorate.replica.sequencer.Sequencer;
+import org.quorate.replica.worker.Ordering;
+import org.quorate.replica.worker.PeerPorts;
+import org.quorate.replica.worker.Replica;
+import org.quorate.replica.worker.Worker;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +20,13 @@ import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.sequencer.StartPermit;
 import org.quorate.replica.sequencer.TlogHeads;
+import org.quorate.replica.worker.LateStart;
+import org.quorate.replica.worker.Ordering;
+import org.quorate.replica.worker.PathNumbers;
+import org.quorate.replica.worker.PeerPorts;
+import org.quorate.replica.worker.PeerProtocol;
+import org.quorate.replica.worker.Replica;
+import org.quorate.replica.worker.SharedCall;
 import org.quorate.tlog.Merkle;
 import org.slf4j.LoggerFactory;
 

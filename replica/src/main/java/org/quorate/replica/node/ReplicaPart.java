@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +9,9 @@ import org.quorate.net.Response;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
+import org.quorate.replica.worker.Ordering;
+import org.quorate.replica.worker.PeerPorts;
+import org.quorate.replica.worker.PeerProtocol;
 
 /** The replica's sequencer, when it runs in another process. */
 final class RemoteSequencer implements Ordering {
