@@ -6,18 +6,18 @@ import java.util.List;
 /**
  * Sums over fixed bases, in constant time. Scratch space for one thread.
  *
- * <p>A scalar is 8 rows of 8 digits. Row r has a table of 1 to 8 times 2^(32 r) times the base. The
- * lanes take the digits of one row, so they share its table, and every lane is busy even for a
- * single term. That leaves one subtotal per column, with no doubling so far. Then the lanes take
- * one sum each, and combine its columns by Horner's rule.
+ * <p>A scalar is 8 rows of 8 digits, or 16 rows of 4 where there are four lanes. A row has a table
+ * of 1 to 8 times the base, at the weight of the row's first digit. The lanes take the digits of
+ * one row, so they share its table, and every lane is busy even for a single term. That leaves one
+ * subtotal per column, with no doubling so far. Then the lanes take one sum each, and combine its
+ * columns by Horner's rule.
  */
 final class Comb<E> {
   /** One term of a sum. */
-  record Term(Scalar scalar, FixedBase base) {}
+  record Term(Digits scalar, FixedBase base) {}
 
-  private static final int COLUMNS = 8;
-  private static final int ROWS = Multiples.WINDOWS / COLUMNS;
-
+  private final int columnCount;
+  private final int rowCount;
   private final Field<E> field;
   private final Backend<E> backend;
   private final Edwards<E> edwards;
@@ -32,12 +32,19 @@ final class Comb<E> {
   Comb(Backend<E> backend) {
     this.backend = backend;
     field = backend.field;
+    columnCount = columnCount(field);
+    rowCount = Multiples.WINDOWS / columnCount;
     edwards = new Edwards<>(backend);
     multiples = new Multiples<>(backend, edwards);
     part = new Extended<>(backend);
     total = new Extended<>(backend);
-    digits = field.allocate(ROWS * field.lanes);
-    columns = field.createTable(4 * COLUMNS);
+    digits = field.allocate(rowCount * field.lanes);
+    columns = field.createTable(4 * columnCount);
+  }
+
+  /** Fewer columns take fewer doublings and larger tables. */
+  private static int columnCount(Field<?> field) {
+    return field.lanes == 4 ? 4 : 8;
   }
 
   /** Builds the table of each row. */
@@ -45,9 +52,10 @@ final class Comb<E> {
     Edwards<long[]> edwards = new Edwards<>(Backend.SCALAR);
     List<Extended<long[]>> entries = new ArrayList<>();
     Extended<long[]> rowBase = base.unpack();
-    for (int row = 0; row < ROWS; row++) {
+    int columnCount = columnCount(backend.field);
+    for (int row = 0; row < Multiples.WINDOWS / columnCount; row++) {
       if (row > 0) {
-        edwards.doubleRepeatedly(rowBase, COLUMNS * Multiples.WINDOW);
+        edwards.doubleRepeatedly(rowBase, columnCount * Multiples.WINDOW);
       }
       for (int e = 0; e < Field.CHOICES; e++) {
         Extended<long[]> entry = new Extended<>(Backend.SCALAR);
@@ -84,16 +92,12 @@ final class Comb<E> {
 
   /** Leaves the subtotals of one sum in lane {@code slot} of {@link #columns}. */
   private void addColumns(List<Term> terms, int slot) {
-    Digits[] scalars = new Digits[terms.size()];
-    for (int i = 0; i < scalars.length; i++) {
-      scalars[i] = terms.get(i).scalar.digits();
-    }
-    for (int column = 0; column < COLUMNS; column += field.lanes) {
+    for (int column = 0; column < columnCount; column += field.lanes) {
       part.setIdentity();
-      for (int i = 0; i < scalars.length; i++) {
-        recode(scalars[i], column);
-        List<E> tables = terms.get(i).base.tables(backend);
-        for (int row = 0; row < ROWS; row++) {
+      for (Term term : terms) {
+        recode(term.scalar, column);
+        List<E> tables = term.base.tables(backend);
+        for (int row = 0; row < rowCount; row++) {
           multiples.addShared(part, tables.get(row), digits, row * field.lanes);
         }
       }
@@ -104,17 +108,17 @@ final class Comb<E> {
   }
 
   private void recode(Digits scalar, int firstColumn) {
-    for (int row = 0; row < ROWS; row++) {
+    for (int row = 0; row < rowCount; row++) {
       for (int lane = 0; lane < field.lanes; lane++) {
-        int position = (row * COLUMNS + firstColumn + lane) * Multiples.WINDOW;
+        int position = (row * columnCount + firstColumn + lane) * Multiples.WINDOW;
         field.setDigit(digits, row * field.lanes + lane, scalar.at(position, Multiples.WINDOW));
       }
     }
   }
 
   private void combineColumns() {
-    total.load(columns, COLUMNS - 1);
-    for (int column = COLUMNS - 2; column >= 0; column--) {
+    total.load(columns, columnCount - 1);
+    for (int column = columnCount - 2; column >= 0; column--) {
       edwards.doubleRepeatedly(total, Multiples.WINDOW);
       part.load(columns, column);
       edwards.add(total, part);

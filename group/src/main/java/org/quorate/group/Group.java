@@ -59,10 +59,14 @@ public final class Group {
 
   /** Returns the back end for decoding or encoding, where a lone item gains nothing from lanes. */
   static Backend<?> backendFor(int items) {
+    return backendFor(active, items);
+  }
+
+  static Backend<?> backendFor(Backend<?> preferred, int items) {
     if (!WARMING_IN_BACKGROUND.get() && POINTS.addAndGet(items) >= POINTS_BEFORE_WARM_UP) {
       warmUpInBackground();
     }
-    return items > 1 ? active : Backend.SCALAR;
+    return items > 1 ? preferred : Backend.SCALAR;
   }
 
   private static Backend<?> initial() {

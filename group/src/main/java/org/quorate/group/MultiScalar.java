@@ -48,7 +48,7 @@ public final class MultiScalar {
     if (!fixed.isEmpty()) {
       List<Comb.Term> terms = new ArrayList<>();
       for (Map.Entry<FixedBase, Scalar[]> entry : fixed.entrySet()) {
-        terms.add(new Comb.Term(entry.getValue()[0], entry.getKey()));
+        terms.add(new Comb.Term(entry.getValue()[0].digits(), entry.getKey()));
       }
       parts.add(backend.scratch().comb.evaluate(List.of(terms))[0]);
     }

@@ -114,6 +114,16 @@ public final class Point {
 
   /** Returns each point's encoding, which the point then remembers. */
   public static byte[][] encodeAll(List<Point> points) {
+    rememberEncodings(points);
+    byte[][] encodings = new byte[points.size()][];
+    int i = 0;
+    for (Point point : points) {
+      encodings[i++] = point.encode();
+    }
+    return encodings;
+  }
+
+  static void rememberEncodings(List<Point> points) {
     List<Point> unknown = new ArrayList<>();
     for (Point point : points) {
       if (point.encoding == null) {
@@ -124,12 +134,6 @@ public final class Point {
     for (int i = 0; i < found.length; i++) {
       unknown.get(i).encoding = found[i];
     }
-    byte[][] encodings = new byte[points.size()][];
-    int i = 0;
-    for (Point point : points) {
-      encodings[i++] = point.encode();
-    }
-    return encodings;
   }
 
   /** Returns the canonical encoding, in a new array. */
@@ -194,21 +198,21 @@ public final class Point {
     return multiplyAll(scalar, new Point[] {this})[0];
   }
 
-  /** Returns {@code scalar} times each point. */
+  /** Returns {@code scalar} times each point, with its encoding. */
   public static Point[] multiplyAll(Scalar scalar, Point[] points) {
     Scalar[] scalars = new Scalar[points.length];
     Arrays.fill(scalars, scalar);
     return multiplyAll(scalars, points);
   }
 
-  /** Returns each scalar times the point at the same index. */
+  /** Returns each scalar times the point at the same index, with its encoding. */
   public static Point[] multiplyAll(Scalar[] scalars, Point[] points) {
     Lengths.same(scalars.length, points.length);
     Sums sums = new Sums();
     for (int i = 0; i < points.length; i++) {
       sums.next().add(scalars[i], points[i]);
     }
-    return sums.evaluate();
+    return sums.evaluateAndEncode();
   }
 
   public boolean isIdentity() {

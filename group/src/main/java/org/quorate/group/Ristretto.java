@@ -17,6 +17,7 @@ final class Ristretto<E> {
 
   private final Backend<E> constants;
   private final Field<E> field;
+  private final Signs<E> signs;
   private final long[] limbs = new long[Limbs.COUNT];
   private final E u1;
   private final E u2;
@@ -26,15 +27,13 @@ final class Ristretto<E> {
   private final E check;
   private final E scratch;
 
-  /** Lanes past this many hold no input, and their results are meaningless. */
-  private int used;
-
   /** The lanes whose encoding is an even number below p. */
   private int canonical;
 
   Ristretto(Backend<E> backend) {
     constants = backend;
     field = backend.field;
+    signs = new Signs<>(field);
     point = new Extended<>(backend);
     power = field.create();
     u1 = field.create();
@@ -48,7 +47,7 @@ final class Ristretto<E> {
 
   /** Starts on {@code count} encodings, the first at {@code offset}. */
   void startDecoding(byte[] packed, int offset, int count) {
-    used = count;
+    signs.used = count;
     E s = point.x;
     canonical = 0;
     for (int lane = 0; lane < count; lane++) {
@@ -76,17 +75,17 @@ final class Ristretto<E> {
     field.multiply(v, v, u2); // den_y
     field.add(u2, u2, u2);
     field.multiply(point.x, point.x, u2);
-    negateWhere(negatives(point.x), point.x);
+    signs.negateWhere(signs.negatives(point.x), point.x);
     field.multiply(point.y, u1, v);
     field.copy(point.z, constants.one);
     field.multiply(point.t, point.x, point.y);
-    return valid & ~negatives(point.t) & ~zeros(point.y);
+    return valid & ~signs.negatives(point.t) & ~signs.zeros(point.y);
   }
 
   /** Starts on at most one point per lane. */
   void startEncoding(List<Point> points) {
-    used = points.size();
-    for (int lane = 0; lane < used; lane++) {
+    signs.used = points.size();
+    for (int lane = 0; lane < signs.used; lane++) {
       point.put(lane, points.get(lane).coordinates);
     }
     field.butterfly(u1, w, 1, point.z, point.y);
@@ -106,7 +105,7 @@ final class Ristretto<E> {
     field.multiply(v, v, point.t); // z_inv
 
     field.multiply(w, v, point.t);
-    int rotate = negatives(w);
+    int rotate = signs.negatives(w);
     field.multiply(w, point.x, constants.sqrtMinusOne);
     field.multiply(root, point.y, constants.sqrtMinusOne);
     field.multiply(u1, u1, constants.invSqrtAMinusD);
@@ -114,19 +113,19 @@ final class Ristretto<E> {
     field.select(point.y, rotate, point.y, w);
     field.select(u2, rotate, u2, u1); // den_inv
     field.multiply(w, point.x, v);
-    negateWhere(negatives(w), point.y);
+    signs.negateWhere(signs.negatives(w), point.y);
     field.subtract(w, point.z, point.y);
     field.multiply(w, w, u2);
-    negateWhere(negatives(w), w);
+    signs.negateWhere(signs.negatives(w), w);
 
-    for (int lane = 0; lane < used; lane++) {
-      encodings[first + lane] = Limbs.encode(normalised(w, lane));
+    for (int lane = 0; lane < signs.used; lane++) {
+      encodings[first + lane] = signs.encode(w, lane);
     }
   }
 
   /** Maps the 32 bytes at {@code offset} to a point. */
   Point map(byte[] bytes, int offset) {
-    used = 1;
+    signs.used = 1;
     E t = point.t;
     E r = point.x;
     E c = point.y;
@@ -150,10 +149,10 @@ final class Ristretto<E> {
     field.multiply(w, u1, constants.sqrtMinusOne);
     field.add(w, w, check);
     field.multiply(u2, s, constants.sqrtMinusOne);
-    field.select(s, zeros(w) & ~wasSquare, s, u2);
-    negateWhere(negatives(s), s);
+    field.select(s, signs.zeros(w) & ~wasSquare, s, u2);
+    signs.negateWhere(signs.negatives(s), s);
     field.multiply(w, s, t);
-    negateWhere(~negatives(w), w);
+    signs.negateWhere(~signs.negatives(w), w);
     field.select(s, wasSquare, w, s);
     field.negate(c, constants.one);
     field.select(c, wasSquare, r, c);
@@ -193,39 +192,11 @@ final class Ristretto<E> {
     field.square(check, root);
     field.multiply(check, check, bottom);
     field.subtract(scratch, check, top);
-    int correct = zeros(scratch);
+    int correct = signs.zeros(scratch);
     field.add(scratch, check, top);
-    int flipped = zeros(scratch);
+    int flipped = signs.zeros(scratch);
     field.multiply(scratch, root, constants.sqrtMinusOne);
     field.select(root, flipped, root, scratch);
     return correct | flipped;
-  }
-
-  private void negateWhere(int mask, E a) {
-    field.negate(scratch, a);
-    field.select(a, mask, a, scratch);
-  }
-
-  private int negatives(E a) {
-    int mask = 0;
-    for (int lane = 0; lane < used; lane++) {
-      mask |= (int) (normalised(a, lane)[0] & 1) << lane;
-    }
-    return mask;
-  }
-
-  private int zeros(E a) {
-    int mask = 0;
-    for (int lane = 0; lane < used; lane++) {
-      long[] n = normalised(a, lane);
-      mask |= Limbs.zeroBit(n[0] | n[1] | n[2] | n[3] | n[4]) << lane;
-    }
-    return mask;
-  }
-
-  private long[] normalised(E a, int lane) {
-    field.get(a, lane, limbs, 0);
-    Limbs.normalise(limbs);
-    return limbs;
   }
 }

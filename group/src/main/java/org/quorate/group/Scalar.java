@@ -36,6 +36,9 @@ public final class Scalar {
   private static final Scalar ENTER_HIGH = limbsOf(BigInteger.TWO.pow(776).mod(ORDER));
   private static final Scalar LEAVE = limbsOf(BigInteger.ONE);
 
+  /** Leaves Montgomery form, and halves. */
+  private static final Scalar LEAVE_HALVED = limbsOf(BigInteger.TWO.modInverse(ORDER));
+
   public static final Scalar ZERO = limbsOf(BigInteger.ZERO);
   public static final Scalar ONE = LEAVE.multiply(ENTER);
 
@@ -241,7 +244,15 @@ public final class Scalar {
 
   /** Returns the value, less l if it is 2^251 or more. */
   Digits digits() {
-    Scalar x = multiply(LEAVE);
+    return centred(multiply(LEAVE));
+  }
+
+  /** As {@link #digits}, for half of this. */
+  Digits digitsOfHalf() {
+    return centred(multiply(LEAVE_HALVED));
+  }
+
+  private static Digits centred(Scalar x) {
     long large = (L4 / 2 - 1 - x.x4) >> 63;
     x =
         carried(

@@ -8,6 +8,7 @@ package org.quorate.group;
 final class Scratch<E> {
   final Edwards<E> edwards;
   final Codec<E> codec;
+  final Doubles<E> doubles;
   final Comb<E> comb;
   final Straus<E> straus;
 
@@ -19,6 +20,7 @@ final class Scratch<E> {
   Scratch(Backend<E> backend) {
     edwards = new Edwards<>(backend);
     codec = new Codec<>(backend);
+    doubles = new Doubles<>(backend);
     comb = new Comb<>(backend);
     straus = new Straus<>(backend);
     p = new Extended<>(backend);

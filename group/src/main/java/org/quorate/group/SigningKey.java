@@ -123,9 +123,7 @@ public final class SigningKey {
     for (Scalar scalar : scalars) {
       sums.next().add(scalar, FixedBase.BASE);
     }
-    Point[] points = sums.evaluate();
-    Point.encodeAll(points);
-    return points;
+    return sums.evaluateAndEncode();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package org.quorate.group;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -15,6 +17,12 @@ import java.util.List;
  * }</pre>
  */
 public final class Sums {
+  private record Term<B>(Scalar scalar, B base) {
+    Digits digits(boolean halved) {
+      return halved ? scalar.digitsOfHalf() : scalar.digits();
+    }
+  }
+
   private final List<Sum> sums = new ArrayList<>();
 
   /** Starts with no combinations. */
@@ -22,22 +30,19 @@ public final class Sums {
 
   /** One linear combination, which starts as the identity. */
   public static final class Sum {
-    private final int index;
-    private final List<Comb.Term> fixed = new ArrayList<>();
-    private final List<ScaledPoint> variable = new ArrayList<>();
+    private final List<Term<FixedBase>> fixed = new ArrayList<>();
+    private final List<Term<Point>> variable = new ArrayList<>();
     private final List<Point> plain = new ArrayList<>();
 
-    private Sum(int index) {
-      this.index = index;
-    }
+    private Sum() {}
 
     public Sum add(Scalar scalar, FixedBase base) {
-      fixed.add(new Comb.Term(scalar, base));
+      fixed.add(new Term<>(scalar, base));
       return this;
     }
 
     public Sum add(Scalar scalar, Point point) {
-      variable.add(new ScaledPoint(scalar.digits(), point));
+      variable.add(new Term<>(scalar, point));
       return this;
     }
 
@@ -53,7 +58,7 @@ public final class Sums {
 
   /** Starts another combination. */
   public Sum next() {
-    Sum sum = new Sum(sums.size());
+    Sum sum = new Sum();
     sums.add(sum);
     return sum;
   }
@@ -63,27 +68,63 @@ public final class Sums {
    * number of terms and on which fixed bases they use, never on a scalar or a point.
    */
   public Point[] evaluate() {
-    return evaluate(Group.active(), true);
+    return evaluate(Group.active(), false);
   }
 
-  Point[] evaluate(Backend<?> backend, boolean secret) {
+  /**
+   * As {@link #evaluate}, and each value knows its encoding. That is several times cheaper than
+   * encoding afterwards, for a combination in which every point has a scalar.
+   */
+  public Point[] evaluateAndEncode() {
+    return evaluateAndEncode(Group.active());
+  }
+
+  Point[] evaluateAndEncode(Backend<?> backend) {
+    Point[] results = evaluate(backend, true);
+    List<Point> halves = new ArrayList<>(results.length);
+    for (int i = 0; i < results.length; i++) {
+      if (sums.get(i).plain.isEmpty()) {
+        halves.add(results[i]);
+      }
+    }
+    Iterator<Point> doubles =
+        Group.backendFor(backend, halves.size()).scratch().doubles.of(halves).iterator();
+    for (int i = 0; i < results.length; i++) {
+      if (sums.get(i).plain.isEmpty()) {
+        results[i] = doubles.next();
+      }
+    }
+    Point.rememberEncodings(Arrays.asList(results));
+    return results;
+  }
+
+  /** With {@code halve}, it gives half of each combination in which every point has a scalar. */
+  Point[] evaluate(Backend<?> backend, boolean halve) {
     List<List<Comb.Term>> fixed = new ArrayList<>();
     List<List<ScaledPoint>> variable = new ArrayList<>();
     for (Sum sum : sums) {
+      boolean halved = halve && sum.plain.isEmpty();
       if (!sum.fixed.isEmpty()) {
-        fixed.add(sum.fixed);
+        fixed.add(new ArrayList<>(sum.fixed.size()));
+        for (Term<FixedBase> term : sum.fixed) {
+          fixed.getLast().add(new Comb.Term(term.digits(halved), term.base));
+        }
       }
       if (!sum.variable.isEmpty()) {
-        variable.add(sum.variable);
+        variable.add(new ArrayList<>(sum.variable.size()));
+        for (Term<Point> term : sum.variable) {
+          variable.getLast().add(new ScaledPoint(term.digits(halved), term.base));
+        }
       }
     }
     Point[] fixedParts = fixed.isEmpty() ? new Point[0] : backend.scratch().comb.evaluate(fixed);
     Point[] variableParts =
-        variable.isEmpty() ? new Point[0] : Straus.evaluate(backend, variable, secret);
+        variable.isEmpty() ? new Point[0] : Straus.evaluate(backend, variable, true);
     Point[] results = new Point[sums.size()];
     int nextFixed = 0;
     int nextVariable = 0;
-    for (Sum sum : sums) {
+    for (int i = 0; i < results.length; i++) {
+      Sum sum = sums.get(i);
       List<Point> parts = new ArrayList<>(sum.plain);
       if (!sum.fixed.isEmpty()) {
         parts.add(fixedParts[nextFixed++]);
@@ -91,7 +132,7 @@ public final class Sums {
       if (!sum.variable.isEmpty()) {
         parts.add(variableParts[nextVariable++]);
       }
-      results[sum.index] = Point.sum(parts);
+      results[i] = Point.sum(parts);
     }
     return results;
   }

@@ -47,8 +47,8 @@ class CombinationTest {
       sums.next().add(scalar, point);
       sums.next().add(scalar, reused);
       RistrettoElement expected = Oracle.times(scalar, point);
-      for (boolean secret : new boolean[] {true, false}) {
-        for (Point result : sums.evaluate(backend, secret)) {
+      for (Point[] results : bothWays(sums)) {
+        for (Point result : results) {
           assertSamePoint(expected, result);
         }
       }
@@ -67,12 +67,38 @@ class CombinationTest {
       for (int i = 0; i < count; i++) {
         expected.add(fill(sums.next(), bases));
       }
-      Point[] results = sums.evaluate(backend, random.nextBoolean());
-      assertEquals(count, results.length);
-      for (int i = 0; i < count; i++) {
-        assertSamePoint(expected.get(i), results[i]);
+      for (Point[] results : bothWays(sums)) {
+        assertEquals(count, results.length);
+        for (int i = 0; i < count; i++) {
+          assertSamePoint(expected.get(i), results[i]);
+        }
       }
     }
+  }
+
+  /** They share an inversion, which an identity among them must not spoil. */
+  @Test
+  void doublesAreEncodedWhateverTheirCoordinatesAndNeighbours() {
+    for (int count : new int[] {1, 2, 9, 31, 33, 130, 300}) {
+      List<Point> halves = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        // Decoding gives other coordinates for the same element, so this has all four identities.
+        Point point = Oracle.point(random).add(Oracle.point(random));
+        Point identity = point.subtract(Point.decode(point.encode()));
+        halves.add(random.nextInt(3) == 0 ? identity : point);
+      }
+      List<Point> doubles = backend.scratch().doubles.of(halves);
+      assertEquals(count, doubles.size());
+      for (int i = 0; i < count; i++) {
+        RistrettoElement expected = Oracle.times(Scalar.of(2), halves.get(i));
+        assertSamePoint(expected, doubles.get(i));
+        assertSamePoint(expected, new Point(doubles.get(i).coordinates));
+      }
+    }
+  }
+
+  private List<Point[]> bothWays(Sums sums) {
+    return List.of(sums.evaluate(backend, false), sums.evaluateAndEncode(backend));
   }
 
   private RistrettoElement fill(Sums.Sum sum, List<FixedBase> bases) {

@@ -26,7 +26,7 @@ class MagnitudeTest {
       Sums sums = new Sums();
       sums.next().add(scalar, FixedBase.of(Point.BASE));
       sums.next().add(scalar, Point.BASE).add(scalar, Point.BASE);
-      sums.evaluate(backend, true);
+      sums.evaluateAndEncode(backend);
       Pippenger.evaluate(backend, List.of(new ScaledPoint(scalar.digits(), Point.BASE)));
     }
     assertEquals(Field.MAX_MAGNITUDE, field.largest);

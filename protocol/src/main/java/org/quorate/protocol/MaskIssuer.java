@@ -68,9 +68,7 @@ public final class MaskIssuer {
   }
 
   private List<Point> sharedSecrets(List<Point> all) {
-    Point[] shared = Point.multiplyAll(secrets.session(), all.toArray(Point[]::new));
-    Point.encodeAll(shared);
-    return List.of(shared);
+    return List.of(Point.multiplyAll(secrets.session(), all.toArray(Point[]::new)));
   }
 
   private Drawn draw(Asked asked, List<Point> shared) {

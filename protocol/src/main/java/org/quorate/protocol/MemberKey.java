@@ -3,7 +3,6 @@ package org.quorate.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import org.quorate.base.ByteWriter;
-import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
 
@@ -39,12 +38,9 @@ public final class MemberKey {
     }
     SigningKey[] pairs = SigningKey.ofAll(scalars);
     List<MemberKey> keys = new ArrayList<>(pairs.length);
-    List<Point> points = new ArrayList<>(pairs.length);
     for (int i = 0; i < pairs.length; i++) {
       keys.add(new MemberKey(credentials.get(i).member(), pairs[i]));
-      points.add(pairs[i].verifyingKey().point());
     }
-    Point.encodeAll(points);
     return keys;
   }
 

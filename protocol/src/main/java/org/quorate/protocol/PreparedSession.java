@@ -45,7 +45,7 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
     List<PreparedSession> make(int count) {
       return StagedBatch.of(Collections.nCopies(count, random))
           .each(Maker::draw)
-          .evaluate(this::terms, this::encoded, this::prepared)
+          .combine(this::terms, this::prepared)
           .values();
     }
 
@@ -72,10 +72,6 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
       for (int q = 0; q < bases.u.size(); q++) {
         sums.get().add(b.get(q), bases.u.get(q)).add(blinding.beta().get(q), bases.h);
       }
-    }
-
-    private List<Point> encoded(List<Point> points) {
-      return points.subList(FirstMove.POINTS, points.size());
     }
 
     private PreparedSession prepared(Drawn drawn, List<Point> points) {

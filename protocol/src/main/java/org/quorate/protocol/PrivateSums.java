@@ -98,7 +98,6 @@ public final class PrivateSums {
   private void addStandby(List<VerifiedBallot> standby) {
     Point[] keys = standby.stream().map(VerifiedBallot::memberKey).toArray(Point[]::new);
     Point[] shared = Point.multiplyAll(secrets.standby(), keys);
-    Point.encodeAll(shared);
     for (int i = 0; i < shared.length; i++) {
       int member = standby.get(i).member();
       List<Mask> pads =

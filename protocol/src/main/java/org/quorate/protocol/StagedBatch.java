@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Bisection;
@@ -112,14 +111,6 @@ final class StagedBatch<T> {
    */
   <U> StagedBatch<U> combine(
       BiConsumer<T, Supplier<Sums.Sum>> terms, BiFunction<T, List<Point>, U> then) {
-    return evaluate(terms, all -> all, then);
-  }
-
-  /** As {@link #combine}, where only the points that {@code encoded} picks need their encodings. */
-  <U> StagedBatch<U> evaluate(
-      BiConsumer<T, Supplier<Sums.Sum>> terms,
-      UnaryOperator<List<Point>> encoded,
-      BiFunction<T, List<Point>, U> then) {
     return together(
         left -> {
           Sums sums = new Sums();
@@ -134,11 +125,7 @@ final class StagedBatch<T> {
                 });
             ends[i] = count[0];
           }
-          List<List<Point>> points = slices(List.of(sums.evaluate()), ends);
-          List<Point> toEncode = new ArrayList<>(count[0]);
-          points.forEach(own -> toEncode.addAll(encoded.apply(own)));
-          Point.encodeAll(toEncode);
-          return points;
+          return slices(List.of(sums.evaluateAndEncode()), ends);
         },
         then);
   }

@@ -52,7 +52,7 @@ public final class StandbyTable {
     FixedBase base = RECENT_KEYS.computeIfAbsent(standby, FixedBase::of);
     Sums shared = new Sums();
     keys.forEach(key -> shared.next().add(key.signing().scalar(), base));
-    return commit(definition, authority, i -> keys.get(i).member(), shared.evaluate());
+    return commit(definition, authority, i -> keys.get(i).member(), shared.evaluateAndEncode());
   }
 
   /** Signs that this table is the authority's, for this definition and roll. */
@@ -100,7 +100,6 @@ public final class StandbyTable {
     Parameters parameters = definition.parameters();
     Generators generators = new Generators(parameters);
     byte[] hash = definition.hash();
-    Point.encodeAll(shared);
     Sums pads = new Sums();
     for (int i = 0; i < shared.length; i++) {
       int member = parameters.checkMember(memberAt.applyAsInt(i));
@@ -108,7 +107,7 @@ public final class StandbyTable {
         generators.com(pads.next(), pad.values(), pad.blinding());
       }
     }
-    List<byte[]> commitments = List.of(Point.encodeAll(pads.evaluate()));
+    List<byte[]> commitments = List.of(Point.encodeAll(pads.evaluateAndEncode()));
     ByteWriter out = new ByteWriter(shared.length * Sizes.POINT);
     for (int at = 0; at < commitments.size(); at += parameters.pads()) {
       out.raw(Pads.entry(commitments.subList(at, at + parameters.pads())));
