@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createSecureServer } from "node:http2";
 import type { AddressInfo } from "node:net";
+import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import type { Page } from "playwright-core";
@@ -19,11 +20,11 @@ const [SLOWDOWN, ROUND_TRIP, BIT_RATE] = [4, 150, 1_600_000];
 const RUNS = Number(process.argv[2] ?? 5);
 const WARM_UP_BALLOTS = 60;
 
-/** `reviewing` is in seconds. After 20 s the server has closed her connection. */
+/** `reviewing` is in seconds. With none, she presses Cast as soon as the page takes it. */
 const CASES = [
   { name: "DevTools throttling", workerToo: false, reviewing: 3 },
   { name: "worker slowed too", workerToo: true, reviewing: 3 },
-  { name: "worker slowed too, long review", workerToo: true, reviewing: 25 },
+  { name: "worker slowed too, no pause at the review", workerToo: true, reviewing: 0 },
   {
     name: "worker slowed too, 3 authorities and 3 replicas silent",
     workerToo: true,
@@ -83,16 +84,21 @@ async function run(member: number, { workerToo, reviewing }: (typeof CASES)[numb
   await heading(page, "Your ballot");
   await sleep(5000);
   const longestTask = await page.evaluate<number>("longest");
+  const committed = page.waitForResponse("**/commit").then(() => performance.now());
   await answer(page, (q) => q % 3 === 0);
+  const reviewed = performance.now();
   await sleep(1000 * reviewing);
+  const posted = page.waitForEvent("requestfinished", (sent) => sent.url().endsWith("/ballots"));
   const receipt = await cast(page);
+  const post = (await posted).timing().responseEnd;
+  const commit = (await committed) - reviewed;
   const connections = link.connections.filter((to) => to !== host).length;
   const questions = await page.evaluate<number>("shown");
   const slowed = await workerPace(page);
   await restore();
   const workerSlowdown = slowed / (await workerPace(page));
   await browser.close();
-  return { questions, receipt, longestTask, connections, workerSlowdown };
+  return { questions, commit, receipt, post, longestTask, connections, workerSlowdown };
 }
 
 try {
@@ -116,9 +122,11 @@ try {
       );
       return `${median} (${least} to ${most})`;
     };
-    console.log(`${one.name}: median and range of ${RUNS}
+    console.log(`${one.name}: median and range of ${RUNS}, at a load of ${at(loadavg(), 0).toFixed(0)}
   link to questions, ms       ${range("questions")}
+  review to commit, ms        ${range("commit")}
   Cast to receipt, ms         ${range("receipt")}
+  of that, the post           ${range("post")}
   longest task as she reads   ${range("longestTask")}
   connections to nodes        ${range("connections")}
   the worker's real slowdown  ${range("workerSlowdown", 1)}`);

@@ -10,6 +10,7 @@ import { Board, type Verdict } from "./board.ts";
 import { addressOf, type End, ErrandRunner, type Hooks, type Made } from "./errand-runner.ts";
 import { type Peer, server } from "./member/ask.ts";
 import { BallotMaker } from "./member/ballot-maker.ts";
+import { patienceOn } from "./member/errand.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random } from "./member/turns.ts";
@@ -50,6 +51,8 @@ export class Client {
   private made: Made | undefined;
   /** The server that last told the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
+  /** Her sealer, once it has failed to tell them. */
+  private silent: Peer | undefined;
 
   /**
    * Throws Invalid unless every authority has signed the manifest. `roundTrip` is what the page knows
@@ -72,23 +75,30 @@ export class Client {
     this.visit = new Visit(this.board, member, kept, observer);
   }
 
-  /** Whether one server, her own if she has one, knows of a later deadline or of the close. Undefined if it is silent. */
+  /**
+   * Whether one server, her own if she has one, knows of a later deadline or of the close. Undefined
+   * if it is silent.
+   */
   async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
     const { board, visit } = this;
     const { manifest } = board;
+    // The server that holds her would tell her of the close.
+    if (visit?.isInLine) return false;
+    const hers = this.maker?.sealer;
     const any = 1 + random(manifest.authorities.length);
-    const peer = visit?.sealer ?? server(any, random(authorityOf(manifest, any).servers.length));
+    const other = server(any, random(authorityOf(manifest, any).servers.length));
+    const peer = hers && hers !== this.silent ? hers : other;
     const [address, member] = [addressOf(manifest, peer), visit?.member ?? 0];
     const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
     const answer = new ReplyJudge(board, member).judge("hello", reply);
     if (answer.kind === "greeted") {
       this.connected = peer;
-      if (visit?.sealer) visit.greeted(answer.ticket.time);
+      if (hers) visit?.greeted(answer.ticket.time);
       return board.closes > deadline;
     }
     // Without a look-up, a server tells of her ballot or her code only after the close.
     if (answer.kind === "settled" || answer.kind === "refused") return true;
-    if (visit) visit.sealer = undefined;
+    if (peer === hers) this.silent = hers;
     return undefined;
   }
 
@@ -156,7 +166,8 @@ export class Client {
   /** Undefined if she has not voted, or if the board does not say soon. */
   async lookUp(member: number): Promise<Verdict | undefined> {
     const runner = this.askBoard(new ReplyJudge(this.board, member), "look-up");
-    const end = await Promise.race([runner.result, sleep(GIVE_UP)]);
+    const turns = this.board.manifest.replicas.length * patienceOn(this.roundTrip);
+    const end = await Promise.race([runner.result, sleep(GIVE_UP + turns)]);
     runner.stop();
     return end ? verdictOf(end) : undefined;
   }

@@ -1,6 +1,6 @@
 import { NOT_MOVING } from "../protocol/line.ts";
 import type { Board } from "./board.ts";
-import type { Ask, Peer } from "./member/ask.ts";
+import type { Ask } from "./member/ask.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import type { Answer, Cause } from "./member/world.ts";
 import { onSilence } from "./timing.ts";
@@ -40,8 +40,6 @@ const STALLED: Record<Cause, Delay> = {
 /** The member at the screen: her standing, and what the page tells her of her errands. */
 export class Visit {
   readonly standing: Standing;
-  /** The server that last served her, to which she may still be connected. */
-  sealer: Peer | undefined;
   /** From her first review on, her open tells her of the hours. */
   hasReviewed = false;
   private heard = false;
@@ -55,6 +53,10 @@ export class Visit {
     private readonly observer: Observer,
   ) {
     this.standing = new Standing(kept, (standing) => observer.keep(standing));
+  }
+
+  get isInLine(): boolean {
+    return this.told?.[0] === "busy";
   }
 
   /** She begins to make a ballot. */
@@ -88,10 +90,8 @@ export class Visit {
     if (!this.heard && !to.isAuthority) this.tell("unreachable");
     if (replied && wasUnreachable) this.tell("few");
     if (answer.kind === "greeted") {
-      this.sealer = to;
       this.greeted(answer.ticket.time);
     } else if (answer.kind === "masks" || answer.kind === "committed") {
-      if (answer.kind === "committed") this.sealer = to;
       this.tell(undefined);
     }
   }

@@ -1,7 +1,7 @@
 import { times } from "../../protocol/bytes.ts";
 import { NOT_MOVING, type Ticket } from "../../protocol/line.ts";
 import { Absences } from "./absences.ts";
-import { type Ask, NEVER, server, worker } from "./ask.ts";
+import { type Ask, NEVER, type Peer, server, worker } from "./ask.ts";
 import { Errand } from "./errand.ts";
 import { Sitting, Stage } from "./sitting.ts";
 import type { Standing } from "./standing.ts";
@@ -35,6 +35,11 @@ export class BallotMaker extends Errand<Sitting> {
     this.helpers = new Turns(this.sizes.authorities, world);
     this.replicas = new Turns(this.sizes.replicas, world);
     if (connected !== undefined) this.sealers.putFirst(connected);
+  }
+
+  /** The server that has greeted her, at which the page asks for the hours. */
+  get sealer(): Peer | undefined {
+    return this.places.find(({ stage }) => stage > Stage.nothing)?.peer;
   }
 
   /** She is shown these answers. She may still change them. */

@@ -22,6 +22,10 @@ export class Place {
   constructor(readonly peer: Peer) {}
 }
 
+/** The silence after which she tries another node as well. */
+export const patienceOn = (roundTrip: number) =>
+  Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * Math.min(roundTrip, LONGEST_ROUND_TRIP));
+
 const CAUSES: Record<Exclude<Beat["cause"], "WORK">, Cause> = {
   CROWD: "IN_LINE",
   AUTHORITIES: "TOO_FEW_AUTHORITIES",
@@ -48,8 +52,7 @@ export abstract class Errand<P extends Place = Place> {
     protected readonly member: number,
   ) {
     this.sizes = world.sizes;
-    const roundTrip = Math.min(world.roundTrip, LONGEST_ROUND_TRIP);
-    this.patience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+    this.patience = patienceOn(world.roundTrip);
   }
 
   /** How many of the nodes that she tries are sure to include an honest one. */

@@ -77,10 +77,10 @@ final class Trace implements World {
     event("arrive");
     BallotMaker maker = new BallotMaker(this, standing, member, List.of());
     int wait = 0;
-    for (int reviews = dice.nextInt(3); reviews >= 0; reviews--) {
+    for (int reviews = dice.nextInt(6); reviews >= 0; reviews--) {
       boolean cast = reviews == 0;
-      boolean[] answers = {dice.nextInt(3) == 0};
-      wait += dice.nextInt(4000);
+      boolean[] answers = {dice.nextBoolean()};
+      wait += dice.nextInt(2500);
       whileAt(
           maker,
           wait,

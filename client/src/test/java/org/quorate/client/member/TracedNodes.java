@@ -44,7 +44,8 @@ final class TracedNodes {
         trace.whileLive(ask, 30, () -> trace.answer(ask, new Answer.Failed()));
       }
     } else if (held && has(Fault.LINE, 25)) {
-      Beat beat = new Beat(Beat.Cause.CROWD, dice.nextInt(40_000), dice.nextInt(70_000));
+      int quote = dice.nextBoolean() ? Beat.NOT_MOVING : dice.nextInt(40_000);
+      Beat beat = new Beat(Beat.Cause.CROWD, quote, dice.nextInt(70_000));
       trace.whileLive(ask, 30, () -> trace.answer(ask, new Answer.ComeBack(beat)));
     } else if (has(Fault.LINE, held ? 80 : 10)) {
       int wait = dice.nextInt(dice.nextBoolean() ? 10_000 : 90_000);
@@ -57,7 +58,7 @@ final class TracedNodes {
   }
 
   private void hold(Ask ask, int beats, int left, Beat beat) {
-    int gap = CastingLimits.beatGap(beats);
+    int gap = CastingLimits.beatGap(beats) + (has(Fault.SLOWNESS, 20) ? dice.nextInt(6000) : 0);
     trace.whileLive(
         ask,
         gap,
@@ -80,8 +81,9 @@ final class TracedNodes {
     }
     return switch (ask.question) {
       case Ask.Hello _ -> greeting(ask.to.number());
-      case Ask.Open _ when has(Fault.REFUSALS, 60) -> new Answer.Unrecognised();
+      case Ask.Open _ when has(Fault.REFUSALS, 40) -> new Answer.Unrecognised();
       case Ask.Open open -> opened(ask.to.number(), open.without());
+      case Ask.Fetch _ when has(Fault.REFUSALS, 80) -> new Answer.Failed();
       case Ask.Fetch fetch -> masks(fetch.wanted(), Set.of(), List.of());
       case Ask.Commit _ when has(Fault.LIES, 30) -> new Answer.WrongMasks(some(20));
       case Ask.Commit _ -> new Answer.Committed();
