@@ -65,7 +65,7 @@ since a proxy could use that to draw one ballot after another from a device.
 
 The client speaks only when she does, so after the close an open ballot looked live. Her own clock cannot close it, because it
 may be wrong by a day. It only adds a warning, and makes the page ask sooner. The page asks one sealer every two minutes while
-it is visible, and the replicas only if that one hints at a change. The idle lock ends the asking after 15 minutes. A member who waits for a receipt
+it is visible, and the replicas only if that one proves a change. In a line it does not ask, since the server that holds her would tell her. The idle lock ends the asking after 15 minutes. A member who waits for a receipt
 asks only the site's copy of the record until the deadline, so that a stalled board gets no more load from this.
 
 With the nodes off, the page says that it cannot tell whether her ballot arrived. Finding it in the copy would mean reading every

@@ -40,7 +40,24 @@ signature is wrong. The manifest and [her language's texts](words-for-members.md
 We expected shared doublings to cut the wait after Cast, and the difference was within the noise. Two round trips
 are 300 ms of it, and a new connection another 300.
 
-With three authorities and three replicas silent she cannot commit early, and four round trips follow Cast: 1,395 ms.
-Her standby pads, 30 multiplications, were then moved to while she reads.
+## Opening at the review
+
+While the page opened on arrival, it could not commit early with three authorities silent, and four round trips followed Cast: 1,395 ms. In
+[the line](../docs/spec/casting.md) standby slots are settled at the review, so Cast is always two round trips. The price is that the open and its
+arithmetic now come while she looks at her answers. So the worker prepares a spare session while she reads: her keys, her secret with each authority, and her
+part of the first move. It works one question at a time, so that a reply or her review never waits long, and starts after the greeting, so that it cannot make a sealer look silent.
+
+Medians, in ms, with the worker slowed too. The machine has 32 cores, and was shared.
+
+| | runs | load | link to questions | review to commit | Cast to receipt |
+|---|---|---|---|---|---|
+| Nothing fails | 3 | 10 | 1,304 | 571 | 571 |
+| Cast as soon as the page takes it | 3 | 8 | 1,265 | 563 | 529 |
+| The same with no spare session | 3 | 73 | 1,271 | 789 | 582 |
+| 3 authorities and 3 replicas silent | 3 | 27 | 1,368 | 640 | 933 |
+| The same | 5 | 80 | 1,323 | 638 | 693 (579 to 980) |
+
+We expected a quick reviewer to wait for the commit after Cast. She hardly can: it is back in about the time for which the page ignores a second tap. The spare session
+saves about 0.2 s of that, though the two rows were not measured at one load. With silent replicas the spread is in the post, which took 208 to 529 ms.
 
 Fixed-base tables and WebAssembly were not built. No real phone was measured.

@@ -3,7 +3,7 @@
 The page must run the voter's whole side, finish within 2 s of the review, and never make a second
 ballot, on a device whose tab can be reloaded, duplicated or cut off at any moment.
 
-This is the first design. [A slow phone](page-on-a-phone.md), [one device and many people](one-device.md) and
+This is the first design. [A slow phone](page-on-a-phone.md), [one device and many people](one-device.md), [the page's twin](the-twin.md) and
 [a site that outlives its nodes](site-after-the-close.md) say what changed since.
 
 ## Arithmetic
@@ -11,11 +11,11 @@ This is the first design. [A slow phone](page-on-a-phone.md), [one device and ma
 `@noble/curves` has no constant-time multi-scalar multiplication, so each secret term is a
 multiplication of its own. Two things keep that cheap.
 
-- **Little waits for the answers.** While she reads, the page opens the session, takes the masks, and
-  computes Y~, Z~ and both possible parts of X~ for each question. After the review it only shares,
-  binds, selects and verifies.
+- **Little waits for the answers.** While she reads, the page computes Z~, and all of Y~ and of both possible
+  parts of X~ that needs no sealer. At the review it opens, takes the masks and commits. After Cast it only verifies.
 - **One product serves twice.** A "yes" adds `K - aU - 2B` to X~ and a "no" adds `aU`. The question's
-  term of Y~, `aK - a²U - 2aB`, is `a` times the first. That is 2 multiplications a question, not 4.
+  term of Y~, `aK - a²U - 2aB`, is `a` times the first. That was 2 multiplications a question, not 4. The sealer's `B`
+  now comes at the review, so `2aB` is a third, and the only one that she waits for.
 
 From the click to the verified receipt, with 18 questions, in headless Chromium on loopback, on a
 32-core machine that was oversubscribed by other work (two runs of `npm test`):

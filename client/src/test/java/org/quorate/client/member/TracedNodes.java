@@ -50,7 +50,7 @@ final class TracedNodes {
     } else if (has(Fault.LINE, held ? 80 : 10)) {
       int wait = dice.nextInt(dice.nextBoolean() ? 10_000 : 90_000);
       int quote = List.of(Beat.NOT_MOVING, wait, wait, wait / 10).get(dice.nextInt(4));
-      hold(ask, 0, wait, new Beat(Beat.Cause.values()[dice.nextInt(6)], quote));
+      hold(ask, 0, wait, new Beat(List.of(Beat.Cause.values()).get(dice.nextInt(6)), quote));
     } else {
       int wait = has(Fault.SLOWNESS, 50) ? dice.nextInt(1500) : 40;
       trace.whileLive(ask, wait, () -> trace.answer(ask, answer(ask)));
