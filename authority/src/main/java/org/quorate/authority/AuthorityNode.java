@@ -269,7 +269,7 @@ public final class AuthorityNode implements AutoCloseable {
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(CastingServer.peerKeys(self.definition()))
-            .withCrowding(() -> casting != null && casting.hasLine());
+            .withCrowding(() -> casting != null && casting.isCrowded());
     own(
         network.listen(
             options, gate.around(routes.observed(metrics, self.manifest().idHex(), health))));

@@ -43,6 +43,7 @@ final class HandshakeQueue {
   /** When each hello came, oldest first. */
   private final LinkedHashMap<ClientHello, Long> waiting = new LinkedHashMap<>();
 
+  private volatile int size;
   private boolean starting;
   private boolean earning;
 
@@ -52,6 +53,11 @@ final class HandshakeQueue {
     this.loops = loops;
     this.crowded = crowded;
     this.longest = longest.toNanos();
+  }
+
+  /** Any thread may ask. */
+  int size() {
+    return size;
   }
 
   static long threadCpu() {
@@ -65,6 +71,7 @@ final class HandshakeQueue {
       return;
     }
     waiting.put(greeting, System.nanoTime() - waited);
+    size = waiting.size();
     if (cpu.isLeft() && !starting) {
       starting = EventLoops.run(loop, this::start);
     }
@@ -73,6 +80,7 @@ final class HandshakeQueue {
   /** Its connection has closed. */
   void forget(ClientHello greeting) {
     waiting.remove(greeting);
+    size = waiting.size();
   }
 
   /**
@@ -92,6 +100,7 @@ final class HandshakeQueue {
       waiting.pollLastEntry().getKey().shakeHands();
       spentSince(before);
     }
+    size = waiting.size();
   }
 
   /** Charges a handshake's work, which began at that reading of {@link #threadCpu}. */

@@ -19,16 +19,24 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A bound port. It empties the kernel's queue at each turn, and deals the connections out to its
- * event loops. Those of known peers go on to the peer loops.
+ * A bound port. Unless it is crowded, it empties the kernel's queue at each turn. It deals the
+ * connections out to its event loops. Those of known peers go on to the peer loops.
  */
 final class HttpListener implements Listener {
-  private static final int BACKLOG = 8192;
+  /** The kernel's queue is short, so that whoever is in it has not given up yet. */
+  private static final int LEAST_BACKLOG = 256;
+
+  private static final int BACKLOG_PER_LOOP = 64;
+
+  /** A crowded server accepts no more while so many hellos wait for each loop. */
+  private static final int HELLOS_PER_LOOP = 8;
+
   private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(5);
 
@@ -44,6 +52,7 @@ final class HttpListener implements Listener {
 
   private final ServerChannel socket = EventLoops.newServerSocket();
   private final ConnectionLimit limit;
+  private final BooleanSupplier crowded;
   private final ServerKeys keys;
   private final List<PortLoop> loops;
   private final List<PortLoop> peerLoops;
@@ -57,6 +66,7 @@ final class HttpListener implements Listener {
       Handler handler,
       ConnectionLimit limit) {
     this.limit = limit;
+    crowded = options.crowded();
     keys = new ServerKeys(options);
     Exchanges exchanges = new Exchanges(options, handler);
     loops = serving(threads, exchanges);
@@ -79,12 +89,13 @@ final class HttpListener implements Listener {
     InetSocketAddress local = local(options);
     HttpListener listener = new HttpListener(threads, peerThreads, options, handler, limit);
     ServerChannel socket = listener.socket;
-    socket.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    int backlog = Math.max(LEAST_BACKLOG, BACKLOG_PER_LOOP * threads.size());
+    socket.config().setOption(ChannelOption.SO_BACKLOG, backlog);
     socket.config().setOption(ChannelOption.SO_REUSEADDR, true);
     socket
         .config()
         .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG));
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(backlog));
     socket.pipeline().addLast(listener.new Acceptor());
     accepting.register(socket).syncUninterruptibly();
     Throwable failure = socket.bind(local).awaitUninterruptibly().cause();
@@ -150,9 +161,20 @@ final class HttpListener implements Listener {
         context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
       }
       // It closes none itself, since it cannot tell a peer before its hello.
-      if (!limit.mayAccept()) {
+      if (!mayAccept()) {
         pause();
       }
+    }
+
+    /**
+     * To accept a connection and close it costs a quarter of serving it, and she tries again. So a
+     * crowded server leaves the excess to the kernel, which drops it for almost nothing.
+     */
+    private boolean mayAccept() {
+      return limit.mayAccept()
+          && !(crowded.getAsBoolean()
+              && loops.stream().mapToInt(PortLoop::hellosWaiting).sum()
+                  >= HELLOS_PER_LOOP * loops.size());
     }
 
     private void pause() {
@@ -161,7 +183,7 @@ final class HttpListener implements Listener {
     }
 
     private void resume() {
-      if (limit.mayAccept()) {
+      if (mayAccept()) {
         socket.config().setAutoRead(true);
       } else if (!closed.get()) {
         pause();

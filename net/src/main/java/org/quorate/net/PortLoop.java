@@ -67,6 +67,11 @@ final class PortLoop {
     }
   }
 
+  /** How many strangers wait for their handshakes. Any thread may ask. */
+  int hellosWaiting() {
+    return ofStrangers.size();
+  }
+
   private SequencedSet<ServerConnection> at(Stage stage) {
     return Objects.requireNonNull(stages.get(stage));
   }

@@ -150,6 +150,11 @@ public final class CastingServer implements AutoCloseable {
     return report.hasLine();
   }
 
+  /** Whether members wait for CPU. A line that waits for anything else leaves it to handshakes. */
+  public boolean isCrowded() {
+    return report.status().shortOf().equals("cpu");
+  }
+
   /** The line in words, or nothing if there is none. */
   public String describeLine() {
     return report.describe();
