@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.site.Explanations;
-import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.protocol.Definition;
 import picocli.CommandLine.Option;
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.organiser.MemberList;
+import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.setup.Invitation;
 import org.quorate.organiser.setup.Operator;
 import org.quorate.organiser.setup.Participant;

@@ -22,11 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.cli.support.Cli;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.Amender;
-import org.quorate.organiser.HelpDesk;
-import org.quorate.organiser.Holder;
-import org.quorate.organiser.Links;
-import org.quorate.organiser.NewCodesFile;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
+import org.quorate.organiser.registrar.Links;
+import org.quorate.organiser.registrar.NewCodesFile;
 
 /** The registrar's commands on a list with postal addresses, against running nodes. */
 @Timeout(240)

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.organiser.ElectionResult;
+import org.quorate.organiser.result.ElectionResult;
 
 /**
  * Runs the shell blocks of the docs on setting up and of the walk-through on a release, changing

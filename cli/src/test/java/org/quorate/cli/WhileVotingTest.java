@@ -26,9 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.Amender;
-import org.quorate.organiser.HelpDesk;
-import org.quorate.organiser.Holder;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
 import org.quorate.protocol.Credential;
 
 /** The registrar's, the authorities' and the officer's commands, against running nodes. */

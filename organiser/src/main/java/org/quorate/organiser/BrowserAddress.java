@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Tells whether a voting page, in any browser, can connect to an address. */
-final class BrowserAddress {
+public final class BrowserAddress {
   /** The Fetch standard's "bad ports", which browsers never connect to. */
   private static final Set<Integer> BLOCKED_PORTS =
       Set.of(
@@ -27,7 +27,7 @@ final class BrowserAddress {
   private BrowserAddress() {}
 
   /** Why it cannot, with the fix. */
-  static Optional<String> fault(String host, int port) {
+  public static Optional<String> fault(String host, int port) {
     if (BLOCKED_PORTS.contains(port)) {
       return Optional.of("browsers block port " + port + ". Choose another, such as 443.");
     }

@@ -26,7 +26,7 @@ public final class Csv {
   }
 
   /** A spreadsheet needs the byte-order mark, which other programs take for part of a heading. */
-  Csv(OutputStream out, boolean marked, String... headings) throws IOException {
+  public Csv(OutputStream out, boolean marked, String... headings) throws IOException {
     Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
     if (marked) {
       text.write('\uFEFF');

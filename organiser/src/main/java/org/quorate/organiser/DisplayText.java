@@ -34,7 +34,7 @@ public final class DisplayText {
   private DisplayText() {}
 
   /** For a CSV cell: an apostrophe goes before text that a spreadsheet would run. */
-  static String cell(String text) {
+  public static String cell(String text) {
     return FORMULA.matcher(text).lookingAt() && !INERT_ADDRESS.matcher(text).matches()
         ? "'" + text
         : text;
@@ -68,7 +68,7 @@ public final class DisplayText {
   }
 
   /** For checks of every row of a list, where a stream costs several times as much. */
-  static boolean has(String text, IntPredicate kind) {
+  public static boolean has(String text, IntPredicate kind) {
     for (int i = 0; i < text.length(); i++) {
       if (kind.test(text.charAt(i))) {
         return true;
@@ -85,12 +85,12 @@ public final class DisplayText {
    * A share in per cent. It has one decimal place, or as many as put it on its true side of a half,
    * two thirds, three quarters and the whole, and of what those leave.
    */
-  static String percent(long part, long whole) {
+  public static String percent(long part, long whole) {
     return percent(part, whole, Majority.MORE_THAN_HALF);
   }
 
   /** The same, and on its true side of a majority too. */
-  static String percent(long part, long whole, Majority majority) {
+  public static String percent(long part, long whole, Majority majority) {
     if (whole == 0) {
       return "0.0";
     }
@@ -115,12 +115,12 @@ public final class DisplayText {
                 .compareTo(BigDecimal.valueOf(100L * above));
   }
 
-  static String quorum(long ballots, long quorum) {
+  public static String quorum(long ballots, long quorum) {
     return "The quorum of %s ballots was %s"
         .formatted(count(quorum), ballots >= quorum ? "met" : "not met");
   }
 
-  static String turnout(long ballots, long members) {
+  public static String turnout(long ballots, long members) {
     return "%s of %s members (%s%%)"
         .formatted(count(ballots), count(members), percent(ballots, members));
   }

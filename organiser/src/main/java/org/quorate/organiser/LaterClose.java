@@ -25,6 +25,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.organiser.electionfile.LocalTimes;
 import org.quorate.protocol.CloseHold;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.ExtensionSignature;

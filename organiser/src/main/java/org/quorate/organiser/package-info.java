@@ -1,2 +1,2 @@
-/** Election file, member list, credentials and result reports. */
+/** What the organisers' rooms share: how text is shown and written, and what browsers can reach. */
 package org.quorate.organiser;

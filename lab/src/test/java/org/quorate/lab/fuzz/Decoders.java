@@ -42,7 +42,7 @@ import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.net.HeldAnswer;
 import org.quorate.net.Hold;
 import org.quorate.net.Response;
-import org.quorate.organiser.ElectionFile;
+import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.AnswerText;
 import org.quorate.protocol.Authenticator;

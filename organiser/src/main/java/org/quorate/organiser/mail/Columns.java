@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.Headings;
-import org.quorate.organiser.Member;
+import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.members.Member;
 
 /** What a template can ask of a member's row, by the keys of the list's headings. */
 final class Columns {

@@ -11,9 +11,9 @@ import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.Member;
-import org.quorate.organiser.MemberIds;
-import org.quorate.organiser.MemberList;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.MemberIds;
+import org.quorate.organiser.members.MemberList;
 
 /**
  * The file of members whom mail has not reached. A run changes only the rows that it deals with.

@@ -3,8 +3,8 @@ package org.quorate.organiser.mail;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.quorate.organiser.Member;
 import org.quorate.organiser.mail.MailMerge.Use;
+import org.quorate.organiser.members.Member;
 
 /** The members who get nothing, because the code in their row can no longer vote. */
 final class LeftOut {

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
-import org.quorate.organiser.Member;
-import org.quorate.organiser.PostalColumns;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.PostalColumns;
 
 /** Writes letters to print: HTML files with a page for each member, and her link as a QR code. */
 public final class Letters {

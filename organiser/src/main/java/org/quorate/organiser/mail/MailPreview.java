@@ -13,12 +13,12 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
-import org.quorate.organiser.Links;
-import org.quorate.organiser.Member;
-import org.quorate.organiser.MemberList;
-import org.quorate.organiser.PostalColumns;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.PostalColumns;
+import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.Definition;
 
 /** Samples of every mail and letter, for one member and with a code that cannot vote. */

@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.Member;
-import org.quorate.organiser.Problems;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.Problems;
 
 /** What a mailing did, and which members it did not reach. */
 public final class MailReport {

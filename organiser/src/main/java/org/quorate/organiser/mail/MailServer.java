@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.MailAddress;
+import org.quorate.organiser.members.MailAddress;
 
 /** An SMTP server, and who sends through it. Codes leave this machine only under verified TLS. */
 public final class MailServer {

@@ -17,11 +17,11 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
-import org.quorate.organiser.Member;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
+import org.quorate.organiser.members.Member;
 
 /** One run that sends each member her message, unless an earlier run has or may have. */
 public final class Mailing {

@@ -4,10 +4,10 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.quorate.organiser.Member;
-import org.quorate.organiser.MemberIds;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.SentLog.State;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.MemberIds;
 
 /**
  * Names messages in the log. A corrected address or a replaced code makes a new message. A new

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.MemberIds;
-import org.quorate.organiser.MemberList;
-import org.quorate.organiser.Problems;
+import org.quorate.organiser.members.MemberIds;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.Problems;
 
 /** Finds the members that some ids name, although either side may have lost its leading zeros. */
 final class Selection {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.Member;
+import org.quorate.organiser.members.Member;
 
 /** Counts members, and names the first few. */
 final class SomeIds {

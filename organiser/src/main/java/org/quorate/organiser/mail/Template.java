@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quorate.election.SmallFile;
-import org.quorate.organiser.Headings;
+import org.quorate.organiser.members.Headings;
 
 /**
  * The words of a mail or a letter in one language: a "Subject:" line, and a body. {@code {{name}}}

@@ -31,7 +31,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
-import org.quorate.organiser.DefinitionSummary;
+import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.setup.InvitedParties.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
 import org.quorate.protocol.Manifest;

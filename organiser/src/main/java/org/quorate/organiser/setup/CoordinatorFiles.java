@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.quorate.base.PendingFile;
-import org.quorate.organiser.DefinitionSummary;
+import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.protocol.Definition;
 
 /** The coordinator's files for one definition. Each is written once, whole or not at all. */

@@ -15,9 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.Progress;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.MemberList;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
 

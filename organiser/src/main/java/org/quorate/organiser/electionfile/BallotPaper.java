@@ -1,0 +1,202 @@
+package org.quorate.organiser.electionfile;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.quorate.client.site.Explanations;
+import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Languages;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Term;
+import org.quorate.protocol.Wording;
+
+/**
+ * The election file's title, questions, majorities, quorum and languages, and what explains them.
+ */
+final class BallotPaper {
+  private static final Set<String> QUESTION =
+      Set.of("text", "abstain", "majority", "options", "choose", "description", "link");
+
+  /** An option, or an item of the short form's list of questions. */
+  private static final Set<String> ITEM = Set.of("text", "description", "link");
+
+  private static final Pattern SHARE =
+      Pattern.compile(
+          "(?<bound>at least |more than )?"
+              + "(?:(?<above>[0-9]{1,4}) ?/ ?(?<below>[0-9]{1,4})|(?<percent>[0-9]{1,3}(?:\\.[0-9]{1,2})?) ?%)");
+
+  private final Section top;
+
+  /** The file's languages, or one empty tag if it names none. */
+  private final List<String> languages;
+
+  /** Each text below is a list, with an item for each language. */
+  private final List<String> title;
+
+  private final List<List<String>> questions = new ArrayList<>();
+  private final List<List<List<String>>> options = new ArrayList<>();
+  private final List<QuestionRule> rules = new ArrayList<>();
+
+  private final List<List<Section>> optionSections = new ArrayList<>();
+  private final List<Explanations> explanations;
+
+  BallotPaper(Section top) {
+    this.top = top;
+    languages = top.has("languages") ? top.texts("languages") : List.of("");
+    title = top.translated("title", languages);
+    if (top.has("questions") && top.has("question")) {
+      throw top.wrong("questions", "cannot go with [[question]]. Give one or the other.");
+    }
+    List<Section> sections =
+        top.has("question") ? top.sections("question", QUESTION) : top.items("questions", ITEM);
+    sections.forEach(this::read);
+    explanations = UnsignedWords.read(languages, top, sections, optionSections);
+    for (int q = 0; q < questions.size(); q++) {
+      if (questions.get(q).size() < languages.size()) {
+        throw new IllegalArgumentException(
+            "question %d needs its text in each language, as in { %s = \"...\", %s = \"...\" }."
+                .formatted(q + 1, languages.get(0), languages.get(1)));
+      }
+    }
+  }
+
+  /** The words in the first language, which the definition itself holds. */
+  Wording own() {
+    return wording(0);
+  }
+
+  /** One for each language, as are the explanations. */
+  List<Wording> wordings() {
+    return IntStream.range(0, languages.size()).mapToObj(this::wording).toList();
+  }
+
+  List<Explanations> explanations() {
+    return explanations;
+  }
+
+  /** Gives the rules, quorum and translations to a definition whose roll has its final size. */
+  Definition addTo(Definition plain) {
+    int widest = Definition.widestPacking(plain.rollSize(), new BallotLayout(rules).answers());
+    Definition definition = plain.withRules(rules, top.number("answers_per_lane", widest));
+    if (top.has("quorum")) {
+      definition = definition.with(Term.QUORUM, quorum(plain.members()));
+    }
+    if (top.has("languages")) {
+      List<Wording> translations = wordings().subList(1, languages.size());
+      definition = definition.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
+    }
+    Manifest.requireRoomFor(definition);
+    return definition;
+  }
+
+  private void read(Section question) {
+    questions.add(question.translated("text", languages));
+    Majority majority = majority(question);
+    if (!question.has("options")) {
+      if (question.has("choose")) {
+        throw question.wrong("choose", "needs options, as in options = [\"A\", \"B\", \"C\"].");
+      }
+      if (majority.equals(Majority.PLURALITY)) {
+        throw question.wrong("majority", "can be \"plurality\" only among options.");
+      }
+      options.add(List.of());
+      optionSections.add(List.of());
+      rules.add(QuestionRule.yesOrNo(question.flag("abstain"), majority));
+      return;
+    }
+    if (question.has("abstain") && !question.flag("abstain")) {
+      throw question.wrong("abstain", "cannot be false with options: a member may choose none.");
+    }
+    optionSections.add(question.items("options", ITEM));
+    List<List<String>> own =
+        optionSections.getLast().stream().map(item -> item.translated("text", languages)).toList();
+    int choose = question.number("choose", 1);
+    if (choose < 1 || choose > own.size()) {
+      throw question.wrong("choose", "must be from 1 to " + own.size() + ".");
+    }
+    options.add(own);
+    try {
+      rules.add(QuestionRule.among(allIn(0, own), choose, majority));
+    } catch (IllegalArgumentException e) {
+      throw question.wrong("options", "are wrong: " + e.getMessage() + ".");
+    }
+  }
+
+  private static Majority majority(Section question) {
+    String text = question.has("majority") ? question.shown("majority") : "more than half";
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "more than half" -> Majority.MORE_THAN_HALF;
+      case "plurality" -> Majority.PLURALITY;
+      default ->
+          share(text)
+              .orElseThrow(
+                  () ->
+                      question.wrong(
+                          "majority",
+                          "must be a share above 0 and up to 1, in quotes, such as \"2/3\", \"60%\" or"
+                              + " \"more than 2/3\", or among options \"plurality\"."));
+    };
+  }
+
+  /** A number of ballots, or a share of the members, which is rounded up. */
+  private int quorum(int members) {
+    String text = top.shown("quorum");
+    long ballots =
+        text.matches("[0-9]{1,10}")
+            ? Long.parseLong(text)
+            : share(text).map(share -> share.leastOf(members)).orElse(0L);
+    if (ballots < 1 || ballots > members) {
+      throw top.wrong(
+          "quorum",
+          "must be a number of ballots from 1 to %d, or a share of the members such as \"1/10\" or \"25%%\"."
+              .formatted(members));
+    }
+    return (int) ballots;
+  }
+
+  private static Optional<Majority> share(String text) {
+    Matcher parts = SHARE.matcher(text.toLowerCase(Locale.ROOT));
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    String percent = parts.group("percent");
+    int above =
+        percent == null
+            ? Integer.parseInt(parts.group("above"))
+            : new BigDecimal(percent).movePointRight(2).intValueExact();
+    int below = percent == null ? Integer.parseInt(parts.group("below")) : 10_000;
+    boolean inclusive = !"more than ".equals(parts.group("bound"));
+    if (above == 0 || above > below || (above == below && !inclusive)) {
+      return Optional.empty();
+    }
+    int common = BigInteger.valueOf(above).gcd(BigInteger.valueOf(below)).intValue();
+    return Optional.of(new Majority(above / common, below / common, inclusive));
+  }
+
+  private Wording wording(int k) {
+    return new Wording(
+        languages.get(k),
+        in(k, title),
+        allIn(k, questions),
+        options.stream().map(own -> allIn(k, own)).toList());
+  }
+
+  /** A text that is given once, such as a person's name, serves every language. */
+  static String in(int language, List<String> text) {
+    return text.get(text.size() == 1 ? 0 : language);
+  }
+
+  private static List<String> allIn(int language, List<List<String>> texts) {
+    return texts.stream().map(text -> in(language, text)).toList();
+  }
+}

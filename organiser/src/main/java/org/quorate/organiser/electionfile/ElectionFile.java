@@ -1,0 +1,377 @@
+package org.quorate.organiser.electionfile;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.quorate.client.site.Explanations;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.Card;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.SafeText;
+import org.quorate.election.SmallFile;
+import org.quorate.election.WorkerAddresses;
+import org.quorate.group.Entropy;
+import org.quorate.organiser.BrowserAddress;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Term;
+import tools.jackson.core.JacksonException;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Turns the organiser's TOML file, and the cards that it names, into a definition. */
+public final class ElectionFile {
+  private static final int VERSION = 1;
+
+  /** A definition must fit in a log entry of 64 KiB; the rest is room for comments. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  /** The most that the board's consensus runs. A manifest has room for one more. */
+  private static final int MAX_REPLICAS = 63;
+
+  private static final String TOML_HINT =
+      "\nPut text in straight \"quotes\", write paths with /, and numbers without commas.";
+
+  private static final int DEFAULT_GRACE_SECONDS = 300;
+
+  /** By default the spares are 2% of the members, and at least ten. */
+  private static final int MEMBERS_PER_SPARE = 50;
+
+  private static final int DEFAULT_LEAST_SPARES = 10;
+
+  /** A larger roll may have a spare for each member. */
+  private static final int MAX_SPARES_OF_SMALL_ROLL = 1000;
+
+  private static final Set<String> SETTINGS =
+      Set.of(
+          "version",
+          "title",
+          "description",
+          "link",
+          "contact",
+          "questions",
+          "question",
+          "quorum",
+          "languages",
+          "members",
+          "time_zone",
+          "opens",
+          "closes",
+          "grace_seconds",
+          "threshold",
+          "answers_per_lane",
+          "minimum_turnout",
+          "spare_codes",
+          "registrars",
+          "allow_fewer_replicas",
+          "officer_card",
+          "invite_officer",
+          "authority",
+          "replica");
+  private static final Set<String> AUTHORITY =
+      Set.of("name", "card", "address", "servers", "counter", "replica");
+  private static final Set<String> REPLICA =
+      Set.of("name", "card", "address", "peer_address", "workers", "sequencer");
+  private static final Set<String> WORKER = Set.of("address", "peer_address");
+
+  /** Where the card comes from when the file names none. Numbers count from 1 within a role. */
+  public interface Cards {
+    Card of(String role, int number);
+  }
+
+  private final Path file;
+  private final Section top;
+  private final Cards cards;
+
+  /** Whether the cards that the file names are read. */
+  private final boolean readsCards;
+
+  private ElectionFile(Path file, Section top, Cards cards, boolean readsCards) {
+    this.readsCards = readsCards;
+    this.cards = cards;
+    this.file = file;
+    this.top = top;
+  }
+
+  /** Each call draws a new salt, so no two definitions are the same. */
+  public static Definition read(Path file) throws IOException {
+    Cards none =
+        (role, number) -> {
+          throw new IllegalArgumentException(
+              "%s %d has no card. Name its file, or collect the cards with `quorate election coordinate`."
+                  .formatted(role, number));
+        };
+    return read(file, text(file), none, Entropy.bytes(32));
+  }
+
+  public static String text(Path file) throws IOException {
+    return SmallFile.readText(file, MAX_BYTES);
+  }
+
+  /** The definition that this text of the file gives. Paths in it are relative to the file. */
+  public static Definition read(Path file, String text, Cards cards, byte[] salt)
+      throws IOException {
+    return parse(file, text, top -> new ElectionFile(file, top, cards, true).definition(salt));
+  }
+
+  /** With throwaway keys for every party, so that no card need exist yet. */
+  public static Definition sketch(Path file) throws IOException {
+    return parse(
+        file,
+        text(file),
+        top -> new ElectionFile(file, top, new StandIns(), false).definition(new byte[32]));
+  }
+
+  /**
+   * The descriptions, links and contact, for each of the definition's wordings. They may have been
+   * changed since the signing. The signed texts may not, or a description could stand under the
+   * wrong candidate.
+   */
+  public static List<Explanations> explanations(Path file, Definition signed) throws IOException {
+    return parse(
+        file,
+        text(file),
+        top -> {
+          BallotPaper paper = new BallotPaper(top);
+          if (!paper.wordings().equals(signed.wordings())) {
+            throw new IllegalArgumentException(
+                "its languages, title, questions or options are not this election's. Compare it"
+                    + " with what `quorate election summary --election DIR` shows.");
+          }
+          return paper.explanations();
+        });
+  }
+
+  private interface Reading<T> {
+    T of(Section top) throws IOException;
+  }
+
+  private static <T> T parse(Path file, String text, Reading<T> reading) throws IOException {
+    try {
+      return reading.of(new Section("", new TomlMapper().readTree(text), SETTINGS));
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException(
+          file
+              + line
+              + ": this is not TOML: "
+              + SafeText.spelled(e.getOriginalMessage())
+              + (e.getLocation() == null ? TOML_HINT : hint(text, e.getLocation().getLineNr())),
+          e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Names what a web page or a chat leaves in copied text, which is hard to see. */
+  private static String hint(String text, int lineNumber) {
+    String line = text.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
+    if (line.strip().startsWith("```")) {
+      return "\nDelete the lines of backquotes.";
+    }
+    return line.matches(".*[\\p{Zs}\\p{Cf}&&[^ ]].*")
+        ? "\nThat line has a no-break space or an invisible mark. Type it again."
+        : TOML_HINT;
+  }
+
+  /** With this many replicas, no group too small to read a ballot can fork the board. */
+  static int replicasNeeded(int threshold) {
+    return 3 * (threshold - 1) + 1;
+  }
+
+  @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
+  private Definition definition(byte[] salt) throws IOException {
+    if (top.number("version") != VERSION) {
+      throw top.wrong("version", "must be " + VERSION + " for this release of Quorate.");
+    }
+    List<Definition.Authority> authorities = new ArrayList<>();
+    for (Section section : top.sections("authority", AUTHORITY)) {
+      Card card = card(section, "card", "authority", authorities.size() + 1);
+      authorities.add(card.asAuthority(section.text("name"), authorityAddresses(section)));
+    }
+    List<Definition.Replica> replicas = new ArrayList<>();
+    for (Section section : top.sections("replica", REPLICA)) {
+      Card card = card(section, "card", "replica", replicas.size() + 1);
+      replicas.add(card.asReplica(section.text("name"), replicaAddresses(section)));
+    }
+    BallotPaper paper = new BallotPaper(top);
+    List<String> questions = paper.own().questions();
+    int members = top.number("members");
+    if (members < 1) {
+      throw top.wrong("members", "must be the number that `quorate roll check` prints.");
+    }
+    ZoneId zone = LocalTimes.zone(top, "time_zone");
+    Definition definition =
+        new Definition(
+            paper.own().title(),
+            questions,
+            top.number("threshold", authorities.size() / 2 + 1),
+            // This fits any roll. The paper widens it once the spares are known.
+            Definition.widestPacking(Integer.MAX_VALUE, questions.size()),
+            members,
+            LocalTimes.time(top, "opens", zone),
+            LocalTimes.time(top, "closes", zone),
+            zone,
+            Duration.ofSeconds(top.number("grace_seconds", DEFAULT_GRACE_SECONDS)),
+            salt,
+            top.has("officer_card") || top.flag("invite_officer")
+                ? card(top, "officer_card", "officer", 1).asOfficerKey()
+                : null,
+            authorities,
+            replicas);
+    definition = paper.addTo(withRollTerms(withOwnReplicas(definition)));
+    requireEnoughReplicas(definition);
+    if (definition.replicas().size() > MAX_REPLICAS) {
+      throw new IllegalArgumentException(
+          "a board has at most " + MAX_REPLICAS + " replicas. Leave some out.");
+    }
+    requireOwnAddresses(definition);
+    requireBrowsersCanConnect(definition);
+    return definition;
+  }
+
+  private Definition withOwnReplicas(Definition plain) {
+    List<String> names = plain.replicas().stream().map(Definition.Replica::name).toList();
+    List<Integer> own = new ArrayList<>();
+    for (Section section : top.sections("authority", AUTHORITY)) {
+      int replica = section.has("replica") ? names.indexOf(section.text("replica")) + 1 : 0;
+      if (section.has("replica") && Collections.frequency(names, section.text("replica")) != 1) {
+        throw section.wrong("replica", "must be the name of exactly one [[replica]].");
+      }
+      if (replica > 0 && own.contains(replica)) {
+        throw section.wrong("replica", "is already another authority's own.");
+      }
+      own.add(replica);
+    }
+    return Collections.max(own) == 0 ? plain : plain.with(Term.OWN_REPLICAS, List.copyOf(own));
+  }
+
+  private Definition withRollTerms(Definition plain) {
+    int members = plain.members();
+    int turnout = top.number("minimum_turnout", plain.minimumTurnout());
+    if (turnout < 0 || turnout > members) {
+      throw top.wrong("minimum_turnout", "is a number of ballots, from 0 to " + members + ".");
+    }
+    int least = Math.max(DEFAULT_LEAST_SPARES, Math.ceilDiv(members, MEMBERS_PER_SPARE));
+    int spares = top.number("spare_codes", least);
+    int most = Math.max(MAX_SPARES_OF_SMALL_ROLL, members);
+    if (spares < 0 || spares > most) {
+      throw top.wrong("spare_codes", "must be from 0 to " + most + ".");
+    }
+    int registrars = top.number("registrars", 1);
+    if (registrars != 1 && registrars != 2) {
+      throw top.wrong("registrars", "must be 1 or 2.");
+    }
+    return plain
+        .with(Term.MINIMUM_TURNOUT, turnout)
+        .with(Term.REGISTRARS, registrars)
+        .with(Term.SPARES, spares);
+  }
+
+  private void requireEnoughReplicas(Definition definition) {
+    int needed = replicasNeeded(definition.threshold());
+    if (!top.flag("allow_fewer_replicas") && definition.replicas().size() < needed) {
+      throw new IllegalArgumentException(
+          "a threshold of %d needs %d replicas, and there are %d. With fewer, a group too small to read ballots could fork the board and then read one. Add replicas, or accept that with allow_fewer_replicas = true."
+              .formatted(definition.threshold(), needed, definition.replicas().size()));
+    }
+  }
+
+  /**
+   * A copied or wildcard address would be signed into the manifest, where nothing can correct it.
+   */
+  private static void requireOwnAddresses(Definition definition) {
+    List<String> listeners = new ArrayList<>();
+    for (Definition.Authority authority : definition.authorities()) {
+      listeners.addAll(authority.servers());
+      if (!authority.servers().contains(authority.counter())) {
+        listeners.add(authority.counter());
+      }
+    }
+    for (Definition.Replica replica : definition.replicas()) {
+      replica.workers().stream()
+          .flatMap(worker -> Stream.of(worker.address(), worker.peerAddress()))
+          .forEach(listeners::add);
+      if (replica.workers().stream().noneMatch(w -> w.peerAddress().equals(replica.sequencer()))) {
+        listeners.add(replica.sequencer());
+      }
+    }
+    Set<String> seen = new HashSet<>();
+    for (String address : listeners) {
+      if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {
+        throw new IllegalArgumentException(
+            "nobody can connect to "
+                + address
+                + ". Give the name by which others reach that machine.");
+      }
+      if (!seen.add(address.toLowerCase(Locale.ROOT))) {
+        throw new IllegalArgumentException(
+            "the address " + address + " is given twice. Each needs its own host or port.");
+      }
+    }
+  }
+
+  private static void requireBrowsersCanConnect(Definition definition) {
+    List<String> addresses = new ArrayList<>();
+    for (Definition.Authority authority : definition.authorities()) {
+      addresses.addAll(authority.servers());
+      addresses.add(authority.counter());
+    }
+    definition.replicas().forEach(r -> r.workers().forEach(w -> addresses.add(w.address())));
+    for (String address : addresses) {
+      int colon = address.lastIndexOf(':');
+      Optional<String> fault =
+          BrowserAddress.fault(
+              address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+      if (fault.isPresent()) {
+        throw new IllegalArgumentException("no browser could use " + address + ": " + fault.get());
+      }
+    }
+  }
+
+  private Card card(Section section, String name, String role, int number) throws IOException {
+    if (!readsCards || !section.has(name)) {
+      return cards.of(role, number);
+    }
+    Path path = file.resolveSibling(section.text(name));
+    Card card = Card.read(path);
+    if (!card.role().equals(role)) {
+      throw section.wrong(
+          name,
+          "must have the role %s, but %s has the role %s.".formatted(role, path, card.role()));
+    }
+    return card;
+  }
+
+  private static AuthorityAddresses authorityAddresses(Section section) {
+    if (!section.has("servers") && !section.has("counter")) {
+      return AuthorityAddresses.single(section.text("address"));
+    }
+    if (section.has("address")) {
+      throw section.wrong("address", "cannot go with servers and counter. Give one or the other.");
+    }
+    return new AuthorityAddresses(section.texts("servers"), section.text("counter"));
+  }
+
+  private static ReplicaAddresses replicaAddresses(Section section) {
+    if (!section.has("workers") && !section.has("sequencer")) {
+      return ReplicaAddresses.single(section.text("address"), section.text("peer_address"));
+    }
+    if (section.has("address") || section.has("peer_address")) {
+      throw section.wrong(
+          "address", "cannot go with workers and sequencer. Give one or the other.");
+    }
+    return new ReplicaAddresses(
+        section.sections("workers", WORKER).stream()
+            .map(worker -> new WorkerAddresses(worker.text("address"), worker.text("peer_address")))
+            .toList(),
+        section.text("sequencer"));
+  }
+}

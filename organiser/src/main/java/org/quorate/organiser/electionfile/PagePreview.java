@@ -1,0 +1,25 @@
+package org.quorate.organiser.electionfile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.quorate.base.PendingFile;
+import org.quorate.client.site.Preview;
+import org.quorate.client.site.Translation;
+import org.quorate.protocol.Definition;
+
+/** Shows an election file as members will see it, before anyone has keys. */
+public final class PagePreview {
+  private PagePreview() {}
+
+  /** Writes one file, which a browser opens from the disk. */
+  public static void write(Path electionFile, List<Translation> translations, Path htmlFile)
+      throws IOException {
+    Definition definition = ElectionFile.sketch(electionFile);
+    String html =
+        Preview.html(definition, translations, ElectionFile.explanations(electionFile, definition));
+    PendingFile.replace(htmlFile, html.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,182 @@
+package org.quorate.organiser.members;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.RowSource.Cells;
+
+/** The header row of a member list, and what its columns hold. An absent column is -1. */
+public final class Header {
+  final RowSource source;
+  public final Cells row;
+  final int id;
+  final int name;
+  final int firstName;
+  final int lastName;
+  final int email;
+  final int language;
+
+  /** The columns that might hold the members' own addresses, when no heading settles it. */
+  final List<String> addressCandidates;
+
+  private Header(RowSource source, Cells row, Pattern idHeading, String emailHeading) {
+    this.source = source;
+    this.row = row;
+    id = only(columns(idHeading), "--id-column");
+    name = first(Headings.NAME);
+    firstName = first(Headings.FIRST_NAME);
+    lastName = first(Headings.LAST_NAME);
+    language = first(Headings.LANGUAGE);
+    List<Integer> headed =
+        best(emailHeading.isEmpty() ? Headings.EMAIL : Headings.exactly(emailHeading));
+    if (headed.isEmpty() && !emailHeading.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no column is headed %s. The headings are %s."
+              .formatted(DisplayText.quoted(emailHeading), DisplayText.quoted(row.texts())));
+    }
+    List<Integer> found = headed.isEmpty() ? columnsOfAddresses(0.5) : List.of();
+    email = found.size() == 1 ? found.getFirst() : only(headed, "--email-column");
+    addressCandidates =
+        email < 0 ? columnsOfAddresses(0).stream().map(row::get).toList() : List.of();
+  }
+
+  /**
+   * The first row with the surest heading for the ids, in the reading of the file that gives that
+   * row the most columns.
+   */
+  static Header find(List<? extends RowSource> readings, String idHeading, String emailHeading) {
+    record Found(RowSource source, Cells row) {}
+    for (Pattern pattern : idPatterns(idHeading)) {
+      Optional<Found> found =
+          readings.stream()
+              .flatMap(
+                  source -> headerRow(source, pattern).map(row -> new Found(source, row)).stream())
+              .max(Comparator.comparingInt(f -> f.row.texts().size()));
+      if (found.isPresent()) {
+        return new Header(found.get().source, found.get().row, pattern, emailHeading);
+      }
+    }
+    throw notFound(readings, idHeading);
+  }
+
+  static boolean isIn(RowSource source, String idHeading) {
+    return idPatterns(idHeading).stream().anyMatch(p -> headerRow(source, p).isPresent());
+  }
+
+  private static List<Pattern> idPatterns(String idHeading) {
+    return idHeading.isEmpty() ? Headings.ID : Headings.exactly(idHeading);
+  }
+
+  private static Optional<Cells> headerRow(RowSource source, Pattern idHeading) {
+    return source.top().stream()
+        .filter(
+            row -> row.texts().stream().map(Headings::key).anyMatch(idHeading.asMatchPredicate()))
+        .findFirst();
+  }
+
+  private static IllegalArgumentException notFound(
+      List<? extends RowSource> readings, String idHeading) {
+    String seen =
+        readings.stream()
+            .flatMap(source -> source.top().stream().limit(10))
+            .max(Comparator.comparingInt(row -> row.filledFrom(0)))
+            .map(row -> " Line %d has %s.".formatted(row.line(), DisplayText.quoted(row.texts())))
+            .orElse("");
+    return new IllegalArgumentException(
+        "no row near the top has %s.%s Add a header row, or name the ids' column with --id-column."
+            .formatted(
+                idHeading.isEmpty()
+                    ? "a heading for the ids, such as member_id or Member No"
+                    : "the heading " + DisplayText.quoted(idHeading),
+                seen));
+  }
+
+  int width() {
+    return row.texts().size();
+  }
+
+  /** The whole name. Beside a column of first names, a plain "Name" may hold either part. */
+  String nameIn(Cells cells) {
+    String whole = cells.get(name);
+    String first = cells.get(firstName);
+    String last = cells.get(lastName);
+    if (firstName >= 0 && lastName >= 0 && !whole.isEmpty()) {
+      return whole;
+    }
+    return (whole.contains(first) ? "" : first + " ")
+        .concat(whole)
+        .concat(whole.contains(last) ? "" : whole.isEmpty() ? last : " " + last)
+        .strip();
+  }
+
+  /** The columns that are not copied into the id, the name or the address as they stand. */
+  public IntStream otherColumns() {
+    boolean nameIsPart = firstName >= 0 || lastName >= 0;
+    return IntStream.range(0, width())
+        .filter(column -> column != id && column != email && (column != name || nameIsPart));
+  }
+
+  /** Says which columns were read, and as what. */
+  String describe() {
+    List<String> names =
+        Stream.of(firstName, name, lastName).filter(c -> c >= 0).map(row::get).toList();
+    List<String> others =
+        otherColumns().mapToObj(row::get).filter(h -> !h.isEmpty() && !names.contains(h)).toList();
+    return "Ids from %s, %s, %s%s."
+        .formatted(
+            DisplayText.quoted(row.get(id)),
+            names.isEmpty() ? "no names" : "names from " + DisplayText.quoted(names),
+            email < 0
+                ? "no e-mail addresses"
+                : "e-mail addresses from " + DisplayText.quoted(row.get(email)),
+            others.isEmpty() ? "" : ". Also kept: " + DisplayText.quoted(others));
+  }
+
+  /** Those near whose top more than this share of the filled cells are addresses. */
+  private List<Integer> columnsOfAddresses(double share) {
+    List<Cells> sample = source.top().stream().filter(r -> r.line() > row.line()).toList();
+    return IntStream.range(0, width())
+        .filter(
+            column -> {
+              List<String> cells =
+                  sample.stream().map(r -> r.get(column)).filter(c -> !c.isEmpty()).toList();
+              long addresses = cells.stream().filter(c -> MailAddress.in(c).isPresent()).count();
+              return addresses > share * cells.size();
+            })
+        .boxed()
+        .toList();
+  }
+
+  private List<Integer> columns(Pattern heading) {
+    return IntStream.range(0, width())
+        .filter(column -> heading.matcher(Headings.key(row.get(column))).matches())
+        .boxed()
+        .toList();
+  }
+
+  private List<Integer> best(List<Pattern> meaning) {
+    return meaning.stream()
+        .map(this::columns)
+        .filter(c -> !c.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private int first(List<Pattern> meaning) {
+    return Headings.surest(meaning, row.texts());
+  }
+
+  private int only(List<Integer> columns, String option) {
+    if (columns.size() > 1) {
+      throw new IllegalArgumentException(
+          "line %d: the columns %s mean the same. Rename all but one, or choose with %s."
+              .formatted(
+                  row.line(), DisplayText.quoted(columns.stream().map(row::get).toList()), option));
+    }
+    return columns.isEmpty() ? -1 : columns.getFirst();
+  }
+}

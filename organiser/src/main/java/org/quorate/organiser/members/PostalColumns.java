@@ -1,0 +1,236 @@
+package org.quorate.organiser.members;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.organiser.DisplayText;
+
+/**
+ * The columns of a list that make up a postal address, line by line. A heading counts if it is made
+ * of postal words alone, so "Zip/Postal Code" does, and "E-mail address" does not.
+ */
+public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
+  /** A heading with words of several parts is the first of them. */
+  private enum Part {
+    POSTCODE(
+        "post(al)?code|zip|postal$|p(code|c)|codepostale?|codigopostal|codpost|cp|plz|postleitzahl"
+            + "|eircode|pincode|cap|npa|post(nummer|nr)"),
+    TOWN(
+        "town|city|suburb|village|locality|municipality|ville|commune|localite|(wohn)?ort|stadt"
+            + "|ciudad|localidad|poblacion|municipio|tref|dinas|pentref|(woon)?plaats|citta|comune"
+            + "|poststed|postort"),
+    COUNTY("county|state|provinc(e|ia)|territory|bundesland|sir"),
+    COUNTRY("country|pays|land|pais|gwlad"),
+    STREET("street|road|rue|voie|stra(ss|ß)e|str|calle|stryd|straat|pobox|postfach|lieudit"),
+    HOUSE("house|haus|huis|building|flat|apartment|apt|suite|piso|careof"),
+    /** It may hold the street, or everything. */
+    ADDRESS("addr(ess)?|add(?=\\d)|adress?e?|anschrift|direccion|domicilio|cyfeiriad|indirizzo");
+
+    final String words;
+    final Pattern word;
+
+    Part(String words) {
+      this.words = words;
+      word = Pattern.compile(words);
+    }
+  }
+
+  /** Words for which of a member's addresses it is, the best for a letter first. */
+  private static final List<String> KINDS =
+      List.of(
+          "mailing|correspondence|contact|postale?|post",
+          "home|residential|primary|main|member|privat|cartref",
+          "",
+          "shipping|delivery",
+          "billing|invoice",
+          "business|work|office|other");
+
+  private static final String FILLERS =
+      "\\d|line|ligne|zeile|linea|llinell|code|name|number|nummer|numero|no|nr|or|and|ou|et|und|de"
+          + "|la|d|region|area|full|complement|zusatz|first|second|third|one|two|three|st|nd|rd";
+
+  private static final Pattern HEADING =
+      Pattern.compile(
+          Stream.of(
+                  Arrays.stream(Part.values()).map(part -> part.words),
+                  KINDS.stream().filter(kind -> !kind.isEmpty()),
+                  Stream.of(FILLERS))
+              .flatMap(words -> words)
+              .collect(joining("|", "(?:", ")+")));
+
+  /** Longer than any postal heading, and short enough for the pattern to be quick. */
+  private static final int MAX_KEY_CHARS = 48;
+
+  private record Column(int index, Part part, int kind) {}
+
+  /** Headings that may stand beside an address, and are no part of it. */
+  private static final Pattern OTHER =
+      Pattern.compile(
+          "memberid|code|link|registrar|.*(name|email|phone|mobile|birth|language).*|tel|dob");
+
+  /** Each line names its headings, with + between those that share it. With none, it finds them. */
+  public static PostalColumns of(List<String> headings, List<String> lines) {
+    return lines.isEmpty() ? found(headings) : named(headings, lines);
+  }
+
+  /** The column that holds the street, or else the address's first line, or -1. */
+  public static int street(List<String> headings) {
+    List<Column> chosen = oneAddress(columns(headings));
+    return Stream.of(Part.STREET, Part.ADDRESS)
+        .flatMap(part -> chosen.stream().filter(column -> column.part == part))
+        .mapToInt(Column::index)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static List<Column> columns(List<String> headings) {
+    return IntStream.range(0, headings.size())
+        .mapToObj(index -> column(index, Headings.key(headings.get(index))))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static PostalColumns named(List<String> headings, List<String> lines) {
+    List<String> keys = headings.stream().map(Headings::key).toList();
+    List<List<Integer>> columns = new ArrayList<>();
+    for (String line : lines) {
+      List<Integer> own =
+          (keys.contains(Headings.key(line)) ? Stream.of(line) : Stream.of(line.split("\\+")))
+              .map(heading -> keys.indexOf(Headings.key(heading)))
+              .toList();
+      if (own.stream().anyMatch(c -> c < 0 || Set.of("code", "link").contains(keys.get(c)))) {
+        throw new IllegalArgumentException(
+            "%s is no column of an address. The headings are %s."
+                .formatted(DisplayText.quoted(line), DisplayText.quoted(headings)));
+      }
+      columns.add(own);
+    }
+    return new PostalColumns(headings, columns);
+  }
+
+  /** Fails if a part of the address seems to be under a heading that is not known. */
+  private static PostalColumns found(List<String> headings) {
+    List<Column> all = columns(headings);
+    List<Column> chosen = oneAddress(all);
+    List<Part> parts = chosen.stream().map(Column::part).toList();
+    if (parts.stream().anyMatch(Set.of(Part.STREET, Part.TOWN, Part.POSTCODE)::contains)
+        && !(parts.containsAll(List.of(Part.TOWN, Part.POSTCODE))
+            && (parts.contains(Part.STREET) || parts.contains(Part.ADDRESS)))) {
+      List<String> unknown =
+          IntStream.range(0, headings.size())
+              .filter(i -> all.stream().noneMatch(c -> c.index == i))
+              .filter(i -> chosen.stream().anyMatch(c -> Math.abs(c.index - i) == 1))
+              .mapToObj(headings::get)
+              .filter(heading -> !OTHER.matcher(Headings.key(heading)).matches())
+              .toList();
+      if (!unknown.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the postal address in %s lacks a street, town or postcode, which may be in %s. Name its columns in order, as in --address 'Street,Postcode+Town'."
+                .formatted(
+                    DisplayText.quoted(chosen.stream().map(c -> headings.get(c.index)).toList()),
+                    DisplayText.quoted(unknown)));
+      }
+    }
+    return new PostalColumns(headings, lines(chosen));
+  }
+
+  private static Optional<Column> column(int index, String key) {
+    if (key.length() > MAX_KEY_CHARS || !HEADING.matcher(key).matches()) {
+      return Optional.empty();
+    }
+    int kind =
+        IntStream.range(0, KINDS.size())
+            .filter(k -> !KINDS.get(k).isEmpty())
+            .filter(k -> key.matches("(?!post(al)?(code|$)|post[^a])(" + KINDS.get(k) + ").+"))
+            .findFirst()
+            .orElse(KINDS.indexOf(""));
+    return Arrays.stream(Part.values())
+        .filter(part -> isIn(part, key))
+        .findFirst()
+        .map(part -> new Column(index, part, kind));
+  }
+
+  /** Whether one of its words is a word of the heading, and not a piece of a longer one. */
+  private static boolean isIn(Part part, String key) {
+    for (Matcher word = part.word.matcher(key); word.find(); ) {
+      if (Stream.of(key.substring(0, word.start()), key.substring(word.end()))
+          .allMatch(rest -> rest.isEmpty() || HEADING.matcher(rest).matches())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The best kind that has a street, and plain headings for the parts that it lacks. */
+  private static List<Column> oneAddress(List<Column> all) {
+    int plain = KINDS.indexOf("");
+    int best =
+        all.stream()
+            .filter(c -> c.part == Part.STREET || c.part == Part.ADDRESS)
+            .mapToInt(Column::kind)
+            .min()
+            .orElse(plain);
+    return all.stream()
+        .filter(
+            c ->
+                c.kind == best
+                    || (c.kind <= plain
+                        && all.stream().noneMatch(o -> o.kind == best && o.part == c.part)))
+        .toList();
+  }
+
+  /** The street comes first and the country last. Otherwise the list's order holds. */
+  private static List<List<Integer>> lines(List<Column> columns) {
+    List<Column> ordered = new ArrayList<>(columns);
+    ordered.sort(
+        Comparator.comparingInt(
+            c ->
+                switch (c.part) {
+                  case STREET, HOUSE, ADDRESS -> 0;
+                  case TOWN, COUNTY, POSTCODE -> 1;
+                  case COUNTRY -> 2;
+                }));
+    List<List<Integer>> lines = new ArrayList<>();
+    for (int i = 0; i < ordered.size(); i++) {
+      List<Column> two = ordered.subList(i, Math.min(i + 2, ordered.size()));
+      List<Part> parts = two.stream().map(Column::part).toList();
+      boolean shared =
+          parts.equals(List.of(Part.POSTCODE, Part.TOWN))
+              || parts.containsAll(List.of(Part.STREET, Part.HOUSE));
+      lines.add(two.stream().limit(shared ? 2 : 1).map(Column::index).toList());
+      i += shared ? 1 : 0;
+    }
+    return lines;
+  }
+
+  /** Her address, without the lines that are empty. */
+  public List<String> of(Member member) {
+    return lines.stream()
+        .map(
+            line ->
+                line.stream()
+                    .map(column -> DisplayText.fromCell(member.cell(column)))
+                    .collect(joining(" "))
+                    .strip())
+        .filter(line -> !line.isEmpty())
+        .toList();
+  }
+
+  public String describe() {
+    return lines.isEmpty()
+        ? "No column looks like a postal address. If some do, name them with --address."
+        : "The postal addresses are from %s. To choose other columns, give --address."
+            .formatted(
+                DisplayText.quoted(
+                    lines.stream().flatMap(List::stream).map(headings::get).toList()));
+  }
+}

@@ -1,0 +1,71 @@
+package org.quorate.organiser.members;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quorate.election.Progress;
+
+/** The rows of a CSV file or a workbook, as text. It can be read any number of times. */
+interface RowSource {
+  /**
+   * One row that is not blank, with the space around each cell removed.
+   *
+   * @param line the line on which it starts, from 1
+   * @param hidden whether a spreadsheet does not show it
+   */
+  record Cells(long line, List<String> texts, boolean hidden) {
+    public Cells {
+      String[] cells = new String[texts.size()];
+      for (int column = 0; column < cells.length; column++) {
+        cells[column] = trimmed(texts.get(column));
+      }
+      texts = List.of(cells);
+    }
+
+    /** Empty for a column that is absent. */
+    public String get(int column) {
+      return column >= 0 && column < texts.size() ? texts.get(column) : "";
+    }
+
+    int filledFrom(int first) {
+      int filled = 0;
+      for (int column = first; column < texts.size(); column++) {
+        filled += texts.get(column).isEmpty() ? 0 : 1;
+      }
+      return filled;
+    }
+  }
+
+  interface Visitor {
+    /** Returns whether to read on. */
+    boolean visit(Cells row) throws IOException;
+  }
+
+  /** The rows from the top of the file, which must hold the header. */
+  List<Cells> top();
+
+  /** Reads the rows below this line, and advances the task by about the file's size in all. */
+  void readBelow(long line, Progress.Task task, Visitor visitor) throws IOException;
+
+  /** Tells of any part of the file that is not read. */
+  default void warn(Consumer<String> warnings) {}
+
+  /** Also removes no-break spaces, zero-width marks and the byte-order marks of joined files. */
+  private static String trimmed(String text) {
+    int from = 0;
+    int to = text.length();
+    while (from < to && isInvisible(text.charAt(from))) {
+      from++;
+    }
+    while (from < to && isInvisible(text.charAt(to - 1))) {
+      to--;
+    }
+    return text.substring(from, to);
+  }
+
+  private static boolean isInvisible(char c) {
+    return Character.isWhitespace(c)
+        || Character.isSpaceChar(c)
+        || Character.getType(c) == Character.FORMAT;
+  }
+}

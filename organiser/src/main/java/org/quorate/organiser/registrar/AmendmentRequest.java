@@ -1,0 +1,58 @@
+package org.quorate.organiser.registrar;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.quorate.base.PendingFile;
+import org.quorate.election.ElectionFolder;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Manifest;
+
+/** One amendment that the first of two registrars has signed, and asks the second to sign. */
+record AmendmentRequest(String id, Amendment amendment, byte[] signature) {
+  private static final String KIND = "quorate-amendment-request/1";
+
+  /** The file names members, so it is private. */
+  static void write(Path file, List<AmendmentRequest> requests) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    for (AmendmentRequest request : requests) {
+      out.write(
+          CheckedLines.encode(
+              KIND,
+              List.of(
+                  request.id,
+                  String.valueOf(request.amendment.revoke()),
+                  String.valueOf(request.amendment.activate()),
+                  HexFormat.of().formatHex(request.signature))));
+    }
+    PendingFile.replaceSecret(file, out.toByteArray());
+  }
+
+  /** The file's requests by member id, each checked against the first registrar's key. */
+  static Map<String, AmendmentRequest> read(Path file, ElectionFolder election) throws IOException {
+    Manifest manifest = election.manifest();
+    Map<String, AmendmentRequest> requests = new HashMap<>();
+    try (FileChannel in = FileChannel.open(file)) {
+      CheckedLines.read(
+          in,
+          (_, line) -> {
+            if (line.size() != 5 || !line.getFirst().equals(KIND)) {
+              throw new IllegalArgumentException("it is damaged, or is another kind of file");
+            }
+            Amendment amendment =
+                new Amendment(Integer.parseInt(line.get(2)), Integer.parseInt(line.get(3)));
+            byte[] signature = HexFormat.of().parseHex(line.get(4));
+            amendment.verify(manifest, election, 1, signature);
+            requests.put(line.get(1), new AmendmentRequest(line.get(1), amendment, signature));
+          });
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);
+    }
+    return requests;
+  }
+}

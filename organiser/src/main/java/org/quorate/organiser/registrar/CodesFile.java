@@ -1,0 +1,69 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.organiser.Csv;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.MailAddress;
+import org.quorate.organiser.members.MemberList;
+
+/** Writes the mail-merge file: columns with fixed names, and then the rest of the list's. */
+final class CodesFile {
+  /** The keys of the fixed headings. */
+  static final List<String> OWN_KEYS =
+      List.of("memberid", "name", "email", "code", "link", "registrar");
+
+  static final int CODE_COLUMN = 3;
+
+  private final Csv out;
+  private final Links links;
+  private final int registrar;
+
+  /** {@code registrar} is 1 or 2 of two, or 0 for the only one. */
+  CodesFile(OutputStream stream, List<String> others, Links links, int registrar)
+      throws IOException {
+    this.links = links;
+    this.registrar = registrar;
+    List<String> headings = new ArrayList<>(List.of("member_id", "name", "email", "code", "link"));
+    if (registrar > 0) {
+      headings.add("registrar");
+    }
+    headings.addAll(others);
+    out = new Csv(stream, headings.toArray(String[]::new));
+  }
+
+  /** Whether this file starts as a file of codes does. */
+  static boolean isOne(Path file) throws IOException {
+    try {
+      return MemberList.of(file).headings().indexOf("code") == CODE_COLUMN;
+    } catch (IllegalArgumentException anotherKindOfFile) {
+      return false;
+    }
+  }
+
+  void add(Holder holder, String code, List<String> others) throws IOException {
+    String link = links.to(code, holder.language());
+    List<String> cells =
+        new ArrayList<>(
+            List.of(holder.id(), holder.name(), addressCell(holder.email()), code, link));
+    if (registrar > 0) {
+      cells.add(String.valueOf(registrar));
+    }
+    cells.addAll(others);
+    out.row(cells.toArray());
+  }
+
+  /** In angle brackets, an address that a spreadsheet would run is the same to a mailer. */
+  static String addressCell(String cell) {
+    return MailAddress.in(cell)
+        .map(a -> DisplayText.cell(a).equals(a) ? a : "<" + a + ">")
+        .orElse(cell);
+  }
+
+  void flush() throws IOException {
+    out.flush();
+  }
+}

@@ -1,0 +1,109 @@
+package org.quorate.organiser.registrar;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.quorate.organiser.members.Header;
+import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.PostalColumns;
+
+/**
+ * A member's cells besides her id, name and e-mail address, such as her postal address. The
+ * headings are those of the codes file, and no two have one {@link Headings#key}.
+ */
+public record Details(List<String> headings, List<String> cells) {
+  static final Details NONE = new Details(List.of(), List.of());
+
+  /** Millions of members share one list of headings. */
+  private static final Map<List<String>, Integer> STREET_COLUMN = new ConcurrentHashMap<>();
+
+  /** Picks the other columns out of a list's rows. */
+  record Columns(List<String> headings, List<Integer> places) {
+    /**
+     * A column with neither a heading nor any of the {@code filled} cells is left out. So are the
+     * columns under the {@code dropped} keys.
+     */
+    static Columns of(Header header, BitSet filled, List<String> dropped) {
+      List<Integer> places =
+          header
+              .otherColumns()
+              .filter(c -> filled.get(c) || !header.row.get(c).isEmpty())
+              .filter(c -> !dropped.contains(Headings.key(header.row.get(c))))
+              .boxed()
+              .toList();
+      List<String> headings = new ArrayList<>();
+      Set<String> taken = new HashSet<>(CodesFile.OWN_KEYS);
+      for (int column : places) {
+        String heading =
+            header.row.get(column).isEmpty() ? "column " + (column + 1) : header.row.get(column);
+        String unique = heading;
+        for (int n = 2; !taken.add(Headings.key(unique)); n++) {
+          unique = heading + " " + n;
+        }
+        headings.add(unique);
+      }
+      return new Columns(headings, places);
+    }
+
+    Details apply(Member row) {
+      List<String> cells = new ArrayList<>(places.size());
+      places.forEach(place -> cells.add(row.cell(place)));
+      return new Details(headings, cells);
+    }
+  }
+
+  static Details blank(List<String> headings) {
+    return new Details(headings, Collections.nCopies(headings.size(), ""));
+  }
+
+  /** Empty if there is no such column. */
+  String get(String heading) {
+    int column = indexOf(heading);
+    return column < 0 ? "" : cells.get(column);
+  }
+
+  private int indexOf(String heading) {
+    int exact = headings.indexOf(heading);
+    return exact >= 0
+        ? exact
+        : headings.stream().map(Headings::key).toList().indexOf(Headings.key(heading));
+  }
+
+  /** The first line of her postal address, or empty. */
+  String street() {
+    int column = streetColumn();
+    return column < 0 ? "" : cells.get(column);
+  }
+
+  private int streetColumn() {
+    return STREET_COLUMN.computeIfAbsent(headings, PostalColumns::street);
+  }
+
+  /**
+   * The earlier details, with these filled in and any new columns after them. An empty cell changes
+   * nothing, unless a street comes with it: the lines of two addresses must not mix.
+   */
+  Details over(Details earlier) {
+    Details both = new Details(new ArrayList<>(earlier.headings), new ArrayList<>(earlier.cells));
+    boolean whole = !street().isEmpty();
+    for (int i = 0; i < headings.size(); i++) {
+      int column = both.indexOf(headings.get(i));
+      if (column < 0 && i == streetColumn()) {
+        column = earlier.streetColumn();
+      }
+      if (column < 0) {
+        both.headings.add(headings.get(i));
+        both.cells.add(cells.get(i));
+      } else if (whole || !cells.get(i).isEmpty()) {
+        both.cells.set(column, cells.get(i));
+      }
+    }
+    return both;
+  }
+}

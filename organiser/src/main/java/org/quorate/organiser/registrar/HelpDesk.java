@@ -1,0 +1,189 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.quorate.base.SecretDraft;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.election.ElectionFolder;
+import org.quorate.net.Network;
+import org.quorate.organiser.Csv;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Problems;
+import org.quorate.organiser.registrar.Register.Change;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Manifest;
+
+/**
+ * What a registrar can find out while voting is open, from her {@link Register} and the board.
+ *
+ * @param patience how long to wait for the board at each step
+ */
+public record HelpDesk(
+    BoardQuery board, Path election, Path secret, Duration patience, Consumer<String> warn) {
+  public static HelpDesk of(
+      Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
+      throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election);
+    if (manifest.definition().registrars() == 0) {
+      throw new IllegalStateException(
+          "this election was defined by release 0.2.0, so its registrar has kept no list of"
+              + " members' places, and its roll cannot be amended.");
+    }
+    return new HelpDesk(new BoardQuery(manifest, network), election, secret, patience, warn);
+  }
+
+  /** Prints the current members who have not voted as CSV, and returns how many they are. */
+  public int printWaiting(OutputStream out) throws IOException {
+    return writeWaiting(out, false);
+  }
+
+  /** The same, in a new private file that a spreadsheet can open. */
+  public int saveWaiting(Path out) throws IOException {
+    ElectionFolder.requireOutside(election, out);
+    try (SecretDraft file = SecretDraft.open(out)) {
+      int count = writeWaiting(file.stream(), true);
+      file.commitNew();
+      return count;
+    }
+  }
+
+  private int writeWaiting(OutputStream out, boolean marked) throws IOException {
+    try (Register register = open(_ -> false)) {
+      CredentialStates states = catchUp(register);
+      Csv csv = new Csv(out, marked, "member_id", "name", "email", "language");
+      int[] count = {0};
+      register.forEachMember(
+          holder -> {
+            if (holder.hasCode()
+                && !states.voted().get(holder.index())
+                && !states.revoked().get(holder.index())) {
+              csv.row(
+                  holder.id(),
+                  holder.name(),
+                  CodesFile.addressCell(holder.email()),
+                  holder.language());
+              count[0]++;
+            }
+          });
+      csv.flush();
+      return count[0];
+    }
+  }
+
+  /** Says in a sentence each where the member with this id stands, or all who match these words. */
+  public List<String> lookUp(String query) throws IOException {
+    Holder asked = Holder.named(query, "", "");
+    try (Register register = openFor(List.of(asked))) {
+      CredentialStates states = catchUp(register);
+      Problems found = new Problems();
+      if (register.find(asked.id()).isEmpty()
+          && register.likeness().withLikeId(asked.id()).isEmpty()) {
+        MemberSearch search = new MemberSearch(query);
+        register.forEachMember(
+            holder -> {
+              if (search.test(holder)) {
+                found.add(standing(holder, register, states));
+              }
+            });
+      }
+      return found.isEmpty()
+          ? List.of(standing(require(register, asked.id()), register, states))
+          : found.lines();
+    }
+  }
+
+  private String standing(Holder holder, Register register, CredentialStates states) {
+    List<String> known =
+        Stream.of(holder.id(), holder.name(), holder.email(), holder.details().street())
+            .filter(text -> !text.isEmpty())
+            .map(text -> DisplayText.quoted(text.replace("\r", "").replace("\n", ", ")))
+            .toList();
+    String who = String.join(", ", known) + (known.size() > 1 ? "," : "");
+    if (!holder.hasCode() || states.revoked().get(holder.index())) {
+      return who + " has no code: it was revoked.";
+    }
+    if (states.voted().get(holder.index())) {
+      return who + " has voted.";
+    }
+    if (register.isHeld(holder.index())) {
+      return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
+    }
+    if (register.unsent(holder.index()).isPresent()) {
+      return who
+          + " has a new code that was perhaps never handed out. `quorate roll add` prints it, and"
+          + " `quorate roll replace` revokes it for another.";
+    }
+    boolean spare = holder.index() >= board.manifest().definition().members();
+    return who
+        + (states.closed() ? " did not vote." : " has not voted.")
+        + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
+  }
+
+  private Register open(Predicate<Holder> wanted) throws IOException {
+    return Register.open(secret, board.manifest(), wanted);
+  }
+
+  /** Opens the register with these members in memory, and all who resemble them. */
+  Register openFor(List<Holder> members) throws IOException {
+    Likeness asked = new Likeness(members.stream());
+    return open(
+        other ->
+            asked.withLikeId(other.id()).isPresent()
+                || asked.withNameAndAddressOf(other).isPresent());
+  }
+
+  static Holder require(Register register, String id) {
+    return register
+        .find(id)
+        .orElseThrow(
+            () -> {
+              Holder like = register.likeness().withLikeId(id).orElse(null);
+              return new IllegalArgumentException(
+                  "there is no member %s.%s"
+                      .formatted(
+                          DisplayText.quoted(id),
+                          like == null
+                              ? ""
+                              : " Did you mean " + DisplayText.quoted(like.id()) + "?"));
+            });
+  }
+
+  /** Asks the board, and records what it shows of any changes that were interrupted. */
+  CredentialStates catchUp(Register register) throws IOException {
+    CredentialStates states = CredentialStates.ask(board, patience);
+    List<Change> logged = new ArrayList<>();
+    List<Change> refused = new ArrayList<>();
+    for (Change change : register.pending().values()) {
+      int revoke = change.holder().index();
+      if ((revoke == Amendment.NONE || states.revoked().get(revoke))
+          && (change.activate() == Amendment.NONE || states.activated().get(change.activate()))) {
+        logged.add(change);
+      } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
+        refused.add(change);
+      }
+    }
+    register.logged(logged);
+    register.refused(refused);
+    long missed = missedCodes(register, states);
+    if (missed > 0) {
+      warn.accept(
+          ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
+                  + " those members out. Use the newest copy.")
+              .formatted(secret, missed));
+    }
+    return states;
+  }
+
+  /** How many spares the board shows as given out, and this register does not. */
+  static long missedCodes(Register register, CredentialStates states) {
+    return register.freeSpares().filter(states.activated()::get).count();
+  }
+}

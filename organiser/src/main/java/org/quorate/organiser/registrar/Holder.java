@@ -1,0 +1,122 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.quorate.election.Progress;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.Amendment;
+
+/**
+ * A member as the {@link Register} knows her.
+ *
+ * @param index her credential's place in the roll, or {@link Amendment#NONE} if she has none
+ */
+public record Holder(
+    int index, String id, String name, String email, String language, Details details) {
+  /** Longer than any membership number, UUID or e-mail address. */
+  private static final int MAX_ID_CHARS = 256;
+
+  private static final int FIXED_FIELDS = 5;
+
+  /** Someone who is named on the command line. */
+  public static Holder named(String id, String name, String email) {
+    String plain = Normalizer.normalize(id.strip(), Normalizer.Form.NFC);
+    return new Holder(Amendment.NONE, plain, name, email, "", Details.NONE).checked();
+  }
+
+  /** The same, with cells for the list's other columns, by their headings. */
+  public Holder with(Map<String, String> cells) {
+    for (String heading : cells.keySet()) {
+      if (Headings.key(heading).isEmpty() || CodesFile.OWN_KEYS.contains(Headings.key(heading))) {
+        throw new IllegalArgumentException(
+            "--column cannot set " + DisplayText.quoted(heading) + ".");
+      }
+    }
+    Details given = new Details(List.copyOf(cells.keySet()), List.copyOf(cells.values()));
+    int column = Headings.surest(Headings.LANGUAGE, given.headings());
+    String spoken = column < 0 ? language : given.cells().get(column);
+    return new Holder(index, id, name, email, spoken, given.over(details));
+  }
+
+  /** Everyone in a list that has no problem. If it is a file of codes, those are left out. */
+  public static List<Holder> allIn(MemberList list) throws IOException {
+    boolean codes =
+        list.headings().stream().map(Headings::key).toList().containsAll(List.of("code", "link"));
+    Details.Columns columns =
+        Details.Columns.of(
+            list.header(),
+            list.check(Progress.NONE).filledColumns(),
+            codes ? CodesFile.OWN_KEYS : List.of());
+    List<Holder> members = new ArrayList<>();
+    list.forEach("Reading the list", Progress.NONE, row -> members.add(of(row, columns)));
+    return members;
+  }
+
+  static Holder of(Member row, Details.Columns columns) {
+    String email = row.address().orElse(row.email());
+    return new Holder(
+        Amendment.NONE, row.id(), row.name(), email, row.language(), columns.apply(row));
+  }
+
+  Holder checked() {
+    if (id.isEmpty()
+        || id.length() > MAX_ID_CHARS
+        || id.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "a member's id is 1 to " + MAX_ID_CHARS + " characters on one line.");
+    }
+    return this;
+  }
+
+  Holder at(int other) {
+    return new Holder(other, id, name, email, language, details);
+  }
+
+  /** These details, with any that are empty taken from an earlier record. */
+  Holder over(Holder earlier) {
+    return new Holder(
+        earlier.index,
+        id,
+        name.isEmpty() ? earlier.name : name,
+        email.isEmpty() ? earlier.email : email,
+        language.isEmpty() ? earlier.language : language,
+        details.over(earlier.details));
+  }
+
+  boolean hasCode() {
+    return index != Amendment.NONE;
+  }
+
+  /** The fixed fields, her other cells, and then their headings if they are asked for. */
+  List<String> fields(boolean withHeadings) {
+    List<String> fields =
+        new ArrayList<>(List.of(String.valueOf(index), id, name, email, language));
+    details.cells().forEach(cell -> fields.add(CheckedLines.escape(cell)));
+    if (withHeadings) {
+      fields.addAll(details.headings().stream().map(CheckedLines::escape).toList());
+    }
+    return fields;
+  }
+
+  /** Reads fields that end with their own headings. */
+  static Holder read(List<String> fields) {
+    int end = FIXED_FIELDS + (fields.size() - FIXED_FIELDS) / 2;
+    return read(fields.subList(0, end), CheckedLines.unescape(fields.subList(end, fields.size())));
+  }
+
+  static Holder read(List<String> fields, List<String> headings) {
+    return new Holder(
+        Integer.parseInt(fields.get(0)),
+        fields.get(1),
+        fields.get(2),
+        fields.get(3),
+        fields.get(4),
+        new Details(headings, CheckedLines.unescape(fields.subList(FIXED_FIELDS, fields.size()))));
+  }
+}

@@ -1,0 +1,76 @@
+package org.quorate.organiser.registrar;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.MailAddress;
+import org.quorate.organiser.members.Repeats;
+
+/**
+ * Finds the member whom a newcomer may be: one with a like id, or with her name and her e-mail or
+ * postal address.
+ */
+final class Likeness {
+  private final Map<String, Holder> byId = new HashMap<>();
+  private final Map<String, Holder> byPerson = new HashMap<>();
+  private final Set<String> addresses = new HashSet<>();
+
+  Likeness(Stream<Holder> members) {
+    members.forEach(this::add);
+  }
+
+  void add(Holder member) {
+    byId.put(Repeats.idKey(member.id()), member);
+    for (String address : addressesOf(member)) {
+      addresses.add(address);
+      byPerson.put(person(member, address), member);
+    }
+  }
+
+  Optional<Holder> withLikeId(String id) {
+    return Optional.ofNullable(byId.get(Repeats.idKey(id)));
+  }
+
+  Optional<Holder> withNameAndAddressOf(Holder other) {
+    for (String address : addresses.isEmpty() ? List.<String>of() : addressesOf(other)) {
+      Holder twin = addresses.contains(address) ? byPerson.get(person(other, address)) : null;
+      if (twin != null) {
+        return Optional.of(twin);
+      }
+    }
+    return Optional.empty();
+  }
+
+  void requireNobodyLike(Holder newcomer) {
+    Optional<Holder> likeId = withLikeId(newcomer.id());
+    Optional<Holder> twin = likeId.or(() -> withNameAndAddressOf(newcomer));
+    if (twin.isPresent()) {
+      throw new IllegalArgumentException(
+          "%s %s the member %s. If she is someone else, add --another-person."
+              .formatted(
+                  DisplayText.quoted(newcomer.id()),
+                  likeId.isPresent() ? "looks like" : "has the name and address of",
+                  DisplayText.quoted(twin.get().id())));
+    }
+  }
+
+  private static List<String> addressesOf(Holder member) {
+    String email = MailAddress.in(member.email()).orElse("").toLowerCase(Locale.ROOT);
+    String street = String.join("", MemberSearch.words(member.details().street()));
+    return Stream.of(email, street).filter(address -> !address.isEmpty()).toList();
+  }
+
+  /** A name's words may come in any order. */
+  private static String person(Holder member, String address) {
+    String[] words = MemberSearch.words(member.name()).toArray(String[]::new);
+    Arrays.sort(words);
+    return address + "\n" + String.join(" ", words);
+  }
+}

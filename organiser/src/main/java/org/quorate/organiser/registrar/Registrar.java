@@ -1,0 +1,225 @@
+package org.quorate.organiser.registrar;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.CredentialSeed;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.KeyFile;
+import org.quorate.election.Progress;
+import org.quorate.election.RollHalves;
+import org.quorate.election.SetUp;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.Credential;
+import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Sha256;
+
+/**
+ * The registrar's two steps: publish the roll, and, once the manifest is signed, issue the codes.
+ *
+ * @param election the election's folder
+ * @param secret the private file that holds the {@link CredentialSeed} between the steps
+ */
+public record Registrar(MemberList list, Path election, Path secret, Progress progress) {
+  /** Rows whose credentials are derived in one call. */
+  private static final int ROWS_AT_ONCE = 1024;
+
+  /**
+   * What {@code roll publish} came to.
+   *
+   * @param next what one of two registrars must do before there can be a roll
+   */
+  public record Published(MemberList.Checked list, Optional<String> next) {}
+
+  /** Makes the secret and the roll. Run again with the same secret, it writes the same roll. */
+  public MemberList.Checked publishRoll() throws IOException {
+    return publishRoll(0).list();
+  }
+
+  /** The same for registrar 1 or 2 of two, or with 0 for the only one. */
+  public Published publishRoll(int number) throws IOException {
+    SetUp setUp = SetUp.open(election, progress);
+    ElectionFolder.requireOutside(election, secret);
+    boolean two = setUp.definition().registrars() == 2;
+    if (two ? number != 1 && number != 2 : number != 0) {
+      throw new IllegalArgumentException(
+          two
+              ? "this election has two registrars, who each run `quorate roll publish` with --registrar 1 or --registrar 2."
+              : "this election has one registrar, so leave out --registrar.");
+    }
+    if (setUp.hasRoll() && !Files.exists(secret)) {
+      throw new IllegalStateException(
+          "%s has a roll already, but there is no secret at %s. Name that roll's secret, or start again from `quorate election define`."
+              .formatted(election, secret));
+    }
+    MemberList.Checked checked = list.check(progress);
+    if (!Files.exists(secret) && checked.members() != setUp.definition().members()) {
+      throw new IllegalArgumentException(
+          "%s has %d members, but the election is defined for %d. Correct the list, or set members in the election file and define it again."
+              .formatted(list.file(), checked.members(), setUp.definition().members()));
+    }
+    if (!Files.exists(secret)) {
+      PublishedIds.beside(secret).write(list, progress);
+      CredentialSeed.generate(setUp.definition(), checked.digest()).write(secret);
+    }
+    CredentialSeed seed = seedFor(setUp);
+    var _ = PublishedIds.beside(secret).rowsOf(list, checked, seed, progress);
+    if (two) {
+      RollHalves halves = new RollHalves(election, setUp.definition(), seed, secret, number);
+      return new Published(checked, halves.publish(setUp, SortedIds.of(list, progress).digest()));
+    }
+    setUp.publishRoll(seed);
+    return new Published(checked, Optional.empty());
+  }
+
+  /**
+   * Writes the mail-merge file, and then puts a {@link Register} in place of the seed. Where the
+   * roll cannot be amended it just erases the seed. Nothing is written unless the manifest is
+   * signed and every code has its key in the manifest's roll. The codes work under that manifest's
+   * id alone.
+   *
+   * @param site the address of the voting page
+   */
+  public MemberList.Checked issueCodes(URI site, Path out) throws IOException {
+    Links.requireSafe(site);
+    ElectionFolder.requireOutside(election, out);
+    if (Files.exists(out) && !CodesFile.isOne(out)) {
+      throw new FileAlreadyExistsException(out.toString());
+    }
+    SetUp setUp = SetUp.open(election, progress);
+    if (!setUp.isFinished()) {
+      throw new IllegalStateException(
+          "codes go out only after the manifest is signed. Run `quorate election assemble` first.");
+    }
+    MemberList.Checked checked = list.checkAgain(progress);
+    CredentialSeed seed = seedFor(setUp);
+    PublishedIds ids = PublishedIds.beside(secret);
+    int[] rows = ids.rowsOf(list, checked, seed, progress);
+    ElectionFolder folder = ElectionFolder.openAndCheck(election, progress);
+    Manifest manifest = folder.manifest();
+    int number = 1;
+    int[] rollOrder;
+    if (manifest.definition().registrars() == 2) {
+      number = RollHalves.numberOf(seed, folder);
+      RollHalves halves = new RollHalves(election, manifest.definition(), seed, secret, number);
+      SortedIds sorted = SortedIds.of(list, progress);
+      halves.checkRoll(folder, sorted.digest());
+      rollOrder = halves.rollOrder(folder);
+      rows = sorted.ranks();
+    } else {
+      setUp.checkRollMatches(seed);
+      rollOrder = seed.rollOrder();
+    }
+    int[] places = Arrays.stream(rows).map(row -> rollOrder[row]).toArray();
+    Path real = secret.toRealPath();
+    boolean amendable = manifest.definition().registrars() > 0;
+    try (SecretDraft file = SecretDraft.open(out);
+        SecretDraft successor = SecretDraft.open(real)) {
+      Links links = new Links(site, manifest.definition().wordings());
+      Details.Columns columns =
+          Details.Columns.of(list.header(), checked.filledColumns(), List.of());
+      boolean two = manifest.definition().registrars() == 2;
+      CodesFile codes = new CodesFile(file.stream(), columns.headings(), links, two ? number : 0);
+      OutputStream register = new BufferedOutputStream(successor.stream());
+      RegisterLines stored = RegisterLines.begin(secret, register, KeyFile.passphraseOf(secret));
+      if (amendable) {
+        Register.writeHead(register, stored, manifest, seed, number, columns.headings());
+      }
+      Issue issue =
+          new Issue(
+              seed,
+              manifest,
+              places,
+              (holder, code) -> {
+                codes.add(holder, code, holder.details().cells());
+                register.write(Register.memberLine(stored, holder));
+              });
+      list.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
+      issue.finish(checked.digest());
+      codes.flush();
+      register.flush();
+      // A run that died after this step left the very same file, and the seed.
+      file.commitAgain();
+      if (amendable) {
+        CredentialSeed.replace(real, successor);
+      } else {
+        CredentialSeed.erase(real);
+      }
+    }
+    Files.deleteIfExists(ids.file());
+    Files.deleteIfExists(RollHalves.noteBeside(secret));
+    return checked;
+  }
+
+  private CredentialSeed seedFor(SetUp setUp) throws IOException {
+    if (!Files.exists(secret)) {
+      throw new IllegalStateException(
+          secret
+              + " does not exist. Name the secret that `quorate roll publish` made, or its backup. If the codes were issued already, it was erased then: use that file of codes.");
+    }
+    if (RegisterLines.isRegister(secret)) {
+      throw new IllegalStateException(
+          "the codes were issued already, and cannot be made again: use that file of codes. For a"
+              + " member who has lost hers, use `quorate roll replace`.");
+    }
+    return CredentialSeed.read(secret, setUp.definition());
+  }
+
+  /** Gives each row of the list the code of its place in the roll. */
+  private static final class Issue {
+    private final CredentialSeed seed;
+    private final Manifest manifest;
+    private final int[] places;
+    private final Output out;
+    private final MessageDigest digest = Sha256.digest();
+    private final List<Holder> waiting = new ArrayList<>();
+    private int written;
+
+    interface Output {
+      void write(Holder holder, String code) throws IOException;
+    }
+
+    Issue(CredentialSeed seed, Manifest manifest, int[] places, Output out) {
+      this.seed = seed;
+      this.manifest = manifest;
+      this.places = places;
+      this.out = out;
+    }
+
+    void add(Holder member) throws IOException {
+      MemberList.addTo(digest, member.id());
+      waiting.add(member);
+      if (waiting.size() == ROWS_AT_ONCE) {
+        write();
+      }
+    }
+
+    /** The list was read a second time, so this checks that it did not change in between. */
+    void finish(byte[] checkedDigest) throws IOException {
+      if (!Arrays.equals(digest.digest(), checkedDigest)) {
+        throw new IllegalStateException("the list changed while it was read. Try again.");
+      }
+      write();
+    }
+
+    private void write() throws IOException {
+      List<Credential> credentials =
+          seed.credentials(Arrays.copyOfRange(places, written, written + waiting.size()));
+      for (int i = 0; i < waiting.size(); i++) {
+        out.write(waiting.get(i).at(places[written + i]), credentials.get(i).code(manifest));
+      }
+      written += waiting.size();
+      waiting.clear();
+    }
+  }
+}

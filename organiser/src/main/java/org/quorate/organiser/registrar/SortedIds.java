@@ -1,0 +1,29 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.quorate.election.Progress;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.tlog.Sha256;
+
+/**
+ * The order that two registrars share, however each one's list is sorted.
+ *
+ * @param ranks for each row of the list, its id's place among the sorted ids
+ */
+record SortedIds(int[] ranks, byte[] digest) {
+  static SortedIds of(MemberList list, Progress progress) throws IOException {
+    List<String> ids = new ArrayList<>();
+    list.forEach("Sorting the ids", progress, member -> ids.add(member.id()));
+    String[] sorted = ids.toArray(String[]::new);
+    Arrays.parallelSort(sorted);
+    MessageDigest digest = Sha256.digest();
+    Arrays.stream(sorted).forEach(id -> MemberList.addTo(digest, id));
+    return new SortedIds(
+        ids.parallelStream().mapToInt(id -> Arrays.binarySearch(sorted, id)).toArray(),
+        digest.digest());
+  }
+}

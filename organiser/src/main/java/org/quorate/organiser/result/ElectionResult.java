@@ -1,0 +1,152 @@
+package org.quorate.organiser.result;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.audit.Audit;
+import org.quorate.audit.AuditReport;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proceedings;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.Progress;
+import org.quorate.election.SafeText;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Definition;
+import org.quorate.protocol.Manifest;
+import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.Wording;
+
+/**
+ * A final result, with the names and texts that make it readable.
+ *
+ * @param language the first of the election's; empty if it names none
+ * @param translations the title in each further language, if there are any
+ * @param closes the closing time in the definition
+ * @param deadline that, or the later one that the authorities signed
+ * @param endedAt the deadline, or the time of the officer's order; null for one of version 1
+ * @param notes how voting ended, any extension and amendments, and who made the codes, in words
+ * @param members how many there were at the close
+ * @param quorum the ballots without which nothing is decided; 0 if there is no such rule
+ * @param closeSize the log's size just after the close entry, at which its root is {@code
+ *     closeRoot}
+ */
+public record ElectionResult(
+    int version,
+    String election,
+    String title,
+    String language,
+    @Nullable Map<String, String> translations,
+    String timeZone,
+    Instant opens,
+    Instant closes,
+    Instant deadline,
+    Proceedings.EndedBy endedBy,
+    @Nullable Instant endedAt,
+    Amendment.Counts amendments,
+    int registrars,
+    List<String> notes,
+    int members,
+    long ballots,
+    int quorum,
+    List<QuestionResult> questions,
+    int threshold,
+    List<Authority> authorities,
+    long closeSize,
+    String closeRoot) {
+  private static final int VERSION = 1;
+
+  /**
+   * An authority's part in the count.
+   *
+   * @param used whether the result was computed from its opening
+   * @param excluded whether it signed a wrong opening
+   * @param evidence the log positions of those wrong openings
+   */
+  public record Authority(
+      int number, String name, boolean used, boolean excluded, List<Long> evidence) {}
+
+  /** Audits the whole record. It throws unless the record is valid and its result is final. */
+  public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
+      throws IOException {
+    Audit audit = new Audit(record).progress(progress);
+    id.ifPresent(audit::election);
+    AuditReport report = audit.run();
+    if (!report.ok()) {
+      throw new IllegalArgumentException("the record fails its audit: " + report.problem());
+    }
+    return of(Objects.requireNonNull(report.manifest()), report.outcome());
+  }
+
+  static ElectionResult of(Manifest manifest, Outcome outcome) {
+    Definition d = manifest.definition();
+    List<Long> yes = outcome.yes();
+    if (yes == null) {
+      throw new IllegalStateException("the record has no result yet: " + awaited(d, outcome));
+    }
+    List<QuestionCount> counts = QuestionCount.all(d, outcome.ballots(), yes);
+    List<Wording> wordings = d.wordings();
+    Proceedings proceedings = Objects.requireNonNull(outcome.proceedings());
+    List<String> notes = new ArrayList<>(proceedings.sentences(d));
+    notes.add(
+        d.registrars() == 2
+            ? "Two registrars each made half of every code."
+            : "One registrar made the codes.");
+    return new ElectionResult(
+        VERSION,
+        manifest.idHex(),
+        d.title(),
+        wordings.getFirst().language(),
+        QuestionResult.translations(wordings, Wording::title),
+        d.zone().getId(),
+        d.opens(),
+        d.closes(),
+        proceedings.deadline(),
+        Objects.requireNonNull(proceedings.endedBy()),
+        proceedings.endedAt(),
+        proceedings.amendments(),
+        Math.max(1, d.registrars()),
+        notes,
+        proceedings.amendments().members(d.members()),
+        outcome.ballots(),
+        d.ballotsForQuorum(),
+        IntStream.range(0, counts.size())
+            .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q)))
+            .toList(),
+        d.threshold(),
+        IntStream.rangeClosed(1, d.authorities().size())
+            .mapToObj(j -> authority(d, outcome, j))
+            .toList(),
+        Objects.requireNonNull(outcome.closeSize()),
+        Objects.requireNonNull(outcome.closeRoot()));
+  }
+
+  private static Authority authority(Definition d, Outcome outcome, int j) {
+    List<Long> evidence =
+        outcome.excluded().stream()
+            .filter(exclusion -> exclusion.authority() == j)
+            .flatMap(exclusion -> exclusion.positions().stream())
+            .toList();
+    return new Authority(
+        j, d.authority(j).name(), outcome.used().contains(j), !evidence.isEmpty(), evidence);
+  }
+
+  private static String awaited(Definition d, Outcome outcome) {
+    if (outcome.state() == Outcome.State.OPEN) {
+      return "it ends before the close. Try again after the close, with an up-to-date record.";
+    }
+    String names =
+        outcome.waitingFor().stream()
+            .map(j -> "authority " + j + " (" + SafeText.spelled(d.authority(j).name()) + ")")
+            .collect(joining(", "));
+    return "it needs %d right openings, and is waiting for %s."
+        .formatted(d.threshold(), names.isEmpty() ? "the excluded authorities" : names);
+  }
+}

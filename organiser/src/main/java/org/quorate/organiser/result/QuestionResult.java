@@ -1,0 +1,98 @@
+package org.quorate.organiser.result;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.QuestionCount.Decision;
+import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.Wording;
+
+/**
+ * One question in the result files. It has either yes, no and a decision, or options.
+ *
+ * @param translations the text in each further language, if there are any
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record QuestionResult(
+    int number,
+    String text,
+    @Nullable Map<String, String> translations,
+    @Nullable Long yes,
+    @Nullable Long no,
+    long abstain,
+    @Nullable Boolean carried,
+    @Nullable Decision decision,
+    @Nullable List<Option> options,
+    @Nullable Integer choose,
+    boolean mayAbstain,
+    Majority majority) {
+
+  /** One of a question's options. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Option(
+      String text,
+      @Nullable Map<String, String> translations,
+      long votes,
+      boolean carried,
+      Decision decision) {}
+
+  /** The result of question q, counting from 0. */
+  static QuestionResult of(int q, List<Wording> wordings, QuestionCount count) {
+    QuestionRule rule = count.rule();
+    List<Option> options = new ArrayList<>();
+    for (String text : rule.options()) {
+      int o = options.size();
+      Decision decision = count.decisions().get(o);
+      Map<String, String> translations = translations(wordings, w -> w.options().get(q).get(o));
+      options.add(
+          new Option(
+              text, translations, count.votes().get(o), decision == Decision.CARRIED, decision));
+    }
+    boolean motion = options.isEmpty();
+    return new QuestionResult(
+        q + 1,
+        wordings.getFirst().questions().get(q),
+        translations(wordings, wording -> wording.questions().get(q)),
+        motion ? count.votes().get(0) : null,
+        motion ? count.votes().get(1) : null,
+        count.abstain(),
+        motion ? count.decisions().getFirst() == Decision.CARRIED : null,
+        motion ? count.decisions().getFirst() : null,
+        motion ? null : options,
+        motion ? null : rule.choose(),
+        rule.abstain(),
+        rule.majority());
+  }
+
+  /** The same figures, in one form for every kind of question. */
+  QuestionCount count(long ballots) {
+    if (options == null || choose == null) {
+      return new QuestionCount(
+          QuestionRule.yesOrNo(mayAbstain, majority),
+          List.of(Objects.requireNonNull(yes), Objects.requireNonNull(no)),
+          ballots - abstain,
+          abstain,
+          List.of(Objects.requireNonNull(decision)));
+    }
+    return new QuestionCount(
+        QuestionRule.among(options.stream().map(Option::text).toList(), choose, majority),
+        options.stream().map(Option::votes).toList(),
+        ballots - abstain,
+        abstain,
+        options.stream().map(Option::decision).toList());
+  }
+
+  static @Nullable Map<String, String> translations(
+      List<Wording> wordings, Function<Wording, String> text) {
+    Map<String, String> all = new LinkedHashMap<>();
+    wordings.stream().skip(1).forEach(wording -> all.put(wording.language(), text.apply(wording)));
+    return all.isEmpty() ? null : all;
+  }
+}

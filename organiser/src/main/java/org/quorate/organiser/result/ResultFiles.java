@@ -1,0 +1,111 @@
+package org.quorate.organiser.result;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.quorate.audit.CountTable;
+import org.quorate.base.Json;
+import org.quorate.base.PendingFile;
+import org.quorate.election.SafeText;
+import org.quorate.organiser.Csv;
+import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.QuestionCount;
+
+/** A result for programs, for spreadsheets, for print and for a terminal. */
+public final class ResultFiles {
+  private ResultFiles() {}
+
+  public static List<Path> write(ElectionResult result, Path dir) throws IOException {
+    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result) + "\n";
+    List<Path> files = new ArrayList<>();
+    files.add(write(dir.resolve("result.json"), json.getBytes(UTF_8)));
+    files.add(write(dir.resolve("result.csv"), csv(result)));
+    files.add(write(dir.resolve("result.html"), page(result, result.language())));
+    Map<String, String> others = Objects.requireNonNullElse(result.translations(), Map.of());
+    for (String language : others.keySet()) {
+      files.add(write(dir.resolve("result." + language + ".html"), page(result, language)));
+    }
+    return files;
+  }
+
+  private static byte[] page(ElectionResult result, String language) throws IOException {
+    return new ResultPage(result, language).text().getBytes(UTF_8);
+  }
+
+  public static String text(ElectionResult result) {
+    List<String> lines = new ArrayList<>();
+    lines.add(result.title());
+    lines.add("Election id " + result.election());
+    lines.addAll(result.notes());
+    lines.add("Turnout " + DisplayText.turnout(result.ballots(), result.members()));
+    if (result.quorum() > 0) {
+      lines.add(DisplayText.quorum(result.ballots(), result.quorum()));
+    }
+    lines.addAll(
+        CountTable.lines(
+            result.questions().stream().map(QuestionResult::text).toList(),
+            result.questions().stream().map(q -> q.count(result.ballots())).toList()));
+    result.authorities().stream()
+        .filter(ElectionResult.Authority::excluded)
+        .forEach(
+            a ->
+                lines.add(
+                    "Excluded for a wrong opening: authority %d (%s)"
+                        .formatted(a.number(), a.name())));
+    return lines.stream().map(SafeText::spelled).collect(joining("\n"));
+  }
+
+  /** A row for each motion and each option. An option's votes stand under yes. */
+  private static byte[] csv(ElectionResult result) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Csv csv =
+        new Csv(
+            bytes,
+            "number",
+            "question",
+            "yes",
+            "no",
+            "ballots",
+            "members",
+            "abstain",
+            "decision",
+            "majority",
+            "option",
+            "ended_by",
+            "ended_at");
+    for (QuestionResult q : result.questions()) {
+      QuestionCount count = q.count(result.ballots());
+      boolean motion = !count.rule().hasOptions();
+      for (int row = 0; row < count.decisions().size(); row++) {
+        csv.row(
+            q.number(),
+            q.text(),
+            count.votes().get(row),
+            motion ? count.votes().get(1) : "",
+            result.ballots(),
+            result.members(),
+            q.abstain(),
+            count.decisions().get(row),
+            q.majority(),
+            motion ? "" : count.rule().options().get(row),
+            result.endedBy().name().toLowerCase(Locale.ROOT),
+            Objects.toString(result.endedAt(), ""));
+      }
+    }
+    csv.flush();
+    return bytes.toByteArray();
+  }
+
+  private static Path write(Path file, byte[] content) throws IOException {
+    PendingFile.replace(file, content);
+    return file;
+  }
+}

@@ -1,0 +1,191 @@
+package org.quorate.organiser.result;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.quorate.election.SafeText.html;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.Proceedings;
+import org.quorate.client.site.HtmlTemplate;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.result.ElectionResult.Authority;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Majority;
+import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.QuestionCount.Decision;
+
+/** The result for members, in one language: one HTML file, with no script and nothing to fetch. */
+final class ResultPage {
+  /** A question with more candidates than this may run over a page's end. */
+  private static final int ROWS_KEPT_TOGETHER = 12;
+
+  private final ElectionResult result;
+  private final String language;
+  private final ResultWords words;
+
+  /** The language is one of the election's. It is empty if the election names none. */
+  ResultPage(ElectionResult result, String language) throws IOException {
+    this.result = result;
+    this.language = language;
+    this.words = new ResultWords(language, ZoneId.of(result.timeZone()));
+  }
+
+  String text() throws IOException {
+    String title = inLanguage(result.title(), result.translations());
+    Map<String, String> slots = new HashMap<>();
+    words.all().forEach((key, text) -> slots.put(key, html(text)));
+    slots.put("title", html(title));
+    slots.put("heading", signed(title));
+    slots.put("account", html(account()));
+    slots.put("turnout", html(turnout()));
+    slots.put("questions", result.questions().stream().map(this::question).collect(joining()));
+    slots.put("authorities", result.authorities().stream().map(this::authority).collect(joining()));
+    slots.put(
+        "declaration", html(words.text("report.declare", Map.of("ballots", result.ballots()))));
+    Map<String, ?> needed =
+        Map.of("threshold", result.threshold(), "authorities", result.authorities().size());
+    slots.put("counting", html(words.text("report.counting", needed)));
+    slots.put(
+        "registrars",
+        html(words.text(result.registrars() == 2 ? "report.registrars" : "report.registrar")));
+    slots.put("election", result.election());
+    slots.put("closeSize", words.number(result.closeSize()));
+    slots.put("closeRoot", html(result.closeRoot()));
+    try (InputStream in = ResultPage.class.getResourceAsStream("result.html")) {
+      return HtmlTemplate.fill(new String(Objects.requireNonNull(in).readAllBytes(), UTF_8), slots);
+    }
+  }
+
+  /** When voting opened, how it ended, and any changes to the roll. */
+  private String account() {
+    List<String> sentences = new ArrayList<>();
+    sentences.add(words.text("report.opened", Map.of("opens", words.opening(result.opens()))));
+    Instant endedAt = result.endedAt();
+    Map<String, String> times =
+        Map.of(
+            "time", words.closing(Objects.requireNonNullElse(endedAt, result.deadline())),
+            "scheduled", words.closing(result.closes()),
+            "closes", words.closing(result.deadline()));
+    boolean extended = result.deadline().isAfter(result.closes());
+    if (result.endedBy() == Proceedings.EndedBy.DEADLINE) {
+      sentences.add(words.text(extended ? "ended.extended" : "ended.scheduled", times));
+    } else {
+      String timed =
+          endedAt != null && endedAt.isBefore(result.deadline()) ? "report.early" : "ended.officer";
+      sentences.add(words.text(endedAt == null ? "ended.officer.untimed" : timed, times));
+      sentences.add(words.text(extended ? "ended.moved" : "ended.due", times));
+    }
+    Amendment.Counts roll = result.amendments();
+    if (!roll.equals(Amendment.Counts.NONE)) {
+      sentences.add(
+          words.text(
+              "report.amended",
+              Map.of(
+                  "replaced", roll.replaced(), "added", roll.added(), "revoked", roll.revoked())));
+    }
+    return String.join(" ", sentences);
+  }
+
+  private String turnout() {
+    String turnout =
+        "%s (%s)."
+            .formatted(
+                words.text(
+                    "status.ballots",
+                    Map.of("ballots", result.ballots(), "members", result.members())),
+                words.share(result.ballots(), result.members(), Majority.MORE_THAN_HALF));
+    String key = result.ballots() >= result.quorum() ? "result.quorate" : "result.inquorate";
+    return result.quorum() == 0
+        ? turnout
+        : turnout + " " + words.text(key, Map.of("quorum", result.quorum()));
+  }
+
+  /** A table, whose head a browser repeats on each page. A name and its votes share a row. */
+  private String question(QuestionResult q) {
+    QuestionCount count = q.count(result.ballots());
+    List<QuestionResult.Option> options = q.options();
+    StringBuilder rows = new StringBuilder();
+    List<String> notes = new ArrayList<>();
+    if (options == null) {
+      rows.append(row(count, 0, html(words.text("questions.yes")), ""));
+      rows.append(row(count, 1, html(words.text("questions.no")), ""));
+    } else {
+      for (int o : count.byVotes()) {
+        String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
+        rows.append(row(count, o, name, decision(count, o)));
+      }
+      notes.add(words.text("result.places", Map.of("choose", count.rule().choose())));
+    }
+    notes.add(words.rule(count.rule()));
+    if (q.mayAbstain()) {
+      notes.add(words.text("result.abstained", Map.of("count", q.abstain())));
+    }
+    return """
+        <section class="%s">
+        <table class="votes">
+        <thead><tr><td colspan="3"><div><h3>%d. %s</h3>%s</div></td></tr></thead>
+        <tbody>
+        %s</tbody>
+        </table>
+        <p class="note">%s</p>
+        </section>
+        """
+        .formatted(
+            count.votes().size() > ROWS_KEPT_TOGETHER ? "question" : "question whole",
+            q.number(),
+            signed(inLanguage(q.text(), q.translations())),
+            options == null ? decision(count, 0) : "",
+            rows,
+            html(String.join(" ", notes)));
+  }
+
+  /** The bar is in SVG, which browsers print even with backgrounds off. */
+  private String row(QuestionCount count, int index, String name, String decision) {
+    long votes = count.votes().get(index);
+    String share =
+        count.voting() == 0 ? "" : words.share(votes, count.voting(), count.rule().majority());
+    return """
+        <tr><th scope="row">%s<svg aria-hidden="true"><rect width="100%%" height="100%%"/><rect class="votes" width="%s%%" height="100%%"/></svg></th>\
+        <td class="figure"><span>%s</span> <span class="note">%s</span></td><td class="decision">%s</td></tr>
+        """
+        .formatted(
+            name, DisplayText.percent(votes, count.voting()), words.number(votes), share, decision);
+  }
+
+  private String decision(QuestionCount count, int index) {
+    boolean won = count.decisions().get(index) == Decision.CARRIED;
+    return "<strong class=\"%s\">%s</strong>"
+        .formatted(won ? "won" : "other", html(words.text("result." + count.decisionWord(index))));
+  }
+
+  private String authority(Authority a) {
+    String part = words.text(a.used() ? "report.used" : "report.unused");
+    if (a.excluded()) {
+      String positions = a.evidence().stream().map(Object::toString).collect(joining(", "));
+      part =
+          words.text("report.excluded", Map.of("positions", positions))
+              + (a.used() ? " " + words.text("report.usedAfterAll") : "");
+    }
+    return "<tr><th scope=\"row\">%d. <bdi>%s</bdi></th><td>%s</td></tr>\n"
+        .formatted(a.number(), html(a.name()), html(part));
+  }
+
+  private String inLanguage(String first, @Nullable Map<String, String> translations) {
+    return translations == null ? first : translations.getOrDefault(language, first);
+  }
+
+  /** A text of the definition, marked with its language and kept to its own direction. */
+  private String signed(String text) {
+    String lang = language.isEmpty() ? "" : " lang=\"" + html(language) + "\"";
+    return "<bdi" + lang + ">" + html(text) + "</bdi>";
+  }
+}
