@@ -3,7 +3,7 @@ package org.quorate.audit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import org.quorate.client.reading.Directory;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;

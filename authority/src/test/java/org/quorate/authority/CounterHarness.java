@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
-import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;

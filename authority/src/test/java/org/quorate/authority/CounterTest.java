@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.counting.Erasure;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.AuthorityStatus;
+import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.AuthorityKeyring;

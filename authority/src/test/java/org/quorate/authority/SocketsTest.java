@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Outcome;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Endpoint;

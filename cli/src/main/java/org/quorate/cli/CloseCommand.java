@@ -3,7 +3,7 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.quorate.client.reading.ClosingOrder;
+import org.quorate.client.orders.ClosingOrder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.net.Network;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.Directory;
+import org.quorate.client.addresses.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
 import org.quorate.organiser.registrar.Amender;

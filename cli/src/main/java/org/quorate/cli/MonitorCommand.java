@@ -16,7 +16,7 @@ import org.quorate.audit.PageWatch;
 import org.quorate.audit.PageWatch.Verdict;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
-import org.quorate.client.reading.Directory;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.quorate.audit.ElectionFiles;
-import org.quorate.client.reading.Directory;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.ElectionFiles;
-import org.quorate.client.reading.Directory;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;

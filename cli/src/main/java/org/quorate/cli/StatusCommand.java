@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.quorate.base.Json;
-import org.quorate.client.reading.Directory;
+import org.quorate.client.addresses.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
 import org.quorate.organiser.ClusterStatus;

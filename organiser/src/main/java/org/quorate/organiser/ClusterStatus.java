@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.LineStatus;
+import org.quorate.client.health.LineStatus;
 import org.quorate.net.Health;
 
 /**

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.quorate.client.reading.LineStatus;
+import org.quorate.client.health.LineStatus;
 import org.quorate.organiser.ClusterStatus.Node;
 import org.quorate.organiser.ClusterStatus.Part;
 import org.quorate.organiser.ClusterStatus.Phase;

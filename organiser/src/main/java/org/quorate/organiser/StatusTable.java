@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.quorate.client.reading.LineStatus;
+import org.quorate.client.health.LineStatus;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.organiser.ClusterStatus.Node;

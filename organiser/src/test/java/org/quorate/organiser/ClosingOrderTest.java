@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.reading.ClosingOrder;
+import org.quorate.client.orders.ClosingOrder;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;

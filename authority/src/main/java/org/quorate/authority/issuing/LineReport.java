@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.quorate.authority.line.Gate;
-import org.quorate.client.reading.LineStatus;
+import org.quorate.client.health.LineStatus;
 import org.quorate.net.Metrics;
 import org.quorate.net.Sockets;
 import org.quorate.protocol.Beat;

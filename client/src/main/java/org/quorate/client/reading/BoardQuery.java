@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.protocol.Definition;

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.net.Network;

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.audit.EvidenceFile;
 import org.quorate.audit.Monitor;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.drill.cluster.Layout;

@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import org.quorate.client.reading.AmendmentPost;
+import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.registrar.Register.Change;

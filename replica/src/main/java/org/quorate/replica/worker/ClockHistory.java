@@ -6,7 +6,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import org.quorate.client.reading.BoardClocks;
+import org.quorate.client.health.BoardClocks;
 
 /** What this machine's clock has read lately, to answer {@link BoardClocks}. Thread-safe. */
 final class ClockHistory {

@@ -1,7 +1,7 @@
 package org.quorate.replica.worker;
 
 import java.time.Instant;
-import org.quorate.client.reading.BoardClocks;
+import org.quorate.client.health.BoardClocks;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;

@@ -17,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.Fatal;
-import org.quorate.client.reading.BallotPoster;
+import org.quorate.client.posting.BallotPoster;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.reading.BoardClocks;
+import org.quorate.client.health.BoardClocks;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.client.reading.ClosingOrder;
+import org.quorate.client.orders.ClosingOrder;
 import org.quorate.client.reading.Outcome;
 import org.quorate.group.SigningKey;
 import org.quorate.lab.drill.LoadClock;

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import org.quorate.client.reading.AmendmentPost;
+import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.protocol.Amendment;
 import org.quorate.protocol.Credential;

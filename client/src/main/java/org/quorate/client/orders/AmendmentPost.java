@@ -1,10 +1,12 @@
-package org.quorate.client.reading;
+package org.quorate.client.orders;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

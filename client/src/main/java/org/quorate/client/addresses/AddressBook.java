@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.addresses;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.posting;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,8 +17,8 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.client.reading.BoardAnswer.Kind;
-import org.quorate.client.reading.BoardLinks.Link;
+import org.quorate.client.posting.BoardAnswer.Kind;
+import org.quorate.client.posting.BoardLinks.Link;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Hold;
 import org.quorate.net.Network;

@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.health;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;

@@ -1,9 +1,11 @@
-package org.quorate.client.reading;
+package org.quorate.client.posting;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.net.Network;
 import org.quorate.net.Response;
 import org.quorate.protocol.Manifest;

@@ -1,6 +1,7 @@
-package org.quorate.client.reading;
+package org.quorate.client.posting;
 
 import java.util.Arrays;
+import org.quorate.client.reading.Proven;
 import org.quorate.net.Response;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.LogEvent;

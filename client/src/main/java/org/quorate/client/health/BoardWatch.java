@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.health;
 
 import java.time.Duration;
 import java.util.List;
@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;

@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.posting;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
-import org.quorate.client.reading.BoardAnswer.Kind;
+import org.quorate.client.posting.BoardAnswer.Kind;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;

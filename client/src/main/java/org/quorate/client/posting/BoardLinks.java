@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.posting;
 
 import java.util.ArrayList;
 import java.util.Comparator;

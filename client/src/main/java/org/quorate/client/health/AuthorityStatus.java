@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.health;
 
 import org.quorate.net.Health;
 

@@ -1,10 +1,11 @@
-package org.quorate.client.reading;
+package org.quorate.client.orders;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.SafeText;
 import org.quorate.group.SigningKey;
 import org.quorate.net.Network;

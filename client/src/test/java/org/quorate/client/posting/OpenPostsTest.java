@@ -1,4 +1,4 @@
-package org.quorate.client.reading;
+package org.quorate.client.posting;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.quorate.client.reading.SimulatedBoard.Conduct;
+import org.quorate.client.posting.SimulatedBoard.Conduct;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Response;
 

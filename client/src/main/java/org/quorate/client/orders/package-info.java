@@ -1,0 +1,2 @@
+/** What the registrar and the officer write to the log: amendments, and the order to close. */
+package org.quorate.client.orders;
