@@ -28,8 +28,6 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF</errorprone>
-    <!-- Sources of another module that this one's tests compile too, such as the lab's elections. -->
-    <test.fixtures>${project.build.testSourceDirectory}</test.fixtures>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -119,17 +117,6 @@
             <arg>-Xlint:all,-classfile,-incubating,-processing,-serial,-try</arg>
           </compilerArgs>
         </configuration>
-        <executions>
-          <execution>
-            <id>default-testCompile</id>
-            <configuration>
-              <compileSourceRoots>
-                <root>${project.build.testSourceDirectory}</root>
-                <root>${test.fixtures}</root>
-              </compileSourceRoots>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -156,6 +143,9 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+            </includes>
             <googleJavaFormat>
               <version>1.36.1</version>
             </googleJavaFormat>
@@ -166,6 +156,52 @@
     </plugins>
   </build>
   <profiles>
+    <!-- A module's fixtures serve its own tests, the tests above it and the lab. They are compiled
+         with the module, but packed apart, so no node has them on its class path. -->
+    <profile>
+      <id>fixtures</id>
+      <activation>
+        <file><exists>${basedir}/src/fixtures/java</exists></file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compileSourceRoots>
+                    <root>${project.build.sourceDirectory}</root>
+                    <root>${project.basedir}/src/fixtures/java</root>
+                  </compileSourceRoots>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-jar</id>
+                <configuration>
+                  <excludes><exclude>org/quorate/lab/**</exclude></excludes>
+                </configuration>
+              </execution>
+              <execution>
+                <id>fixtures</id>
+                <goals><goal>jar</goal></goals>
+                <configuration>
+                  <classifier>fixtures</classifier>
+                  <includes><include>org/quorate/lab/**</include></includes>
+                  <outputDirectory>${project.build.directory}/fixtures</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- On unless -Dquick: formatting, Error Prone on all code, NullAway on the source. -->
     <profile>
       <id>checks</id>

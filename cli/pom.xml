@@ -8,9 +8,6 @@
   </parent>
   <artifactId>quorate-cli</artifactId>
   <description>The quorate command</description>
-  <properties>
-    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
@@ -34,6 +31,20 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-protocol</artifactId>
+      <version>${project.version}</version>
+      <classifier>fixtures</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-election</artifactId>
+      <version>${project.version}</version>
+      <classifier>fixtures</classifier>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

@@ -8,9 +8,6 @@
   </parent>
   <artifactId>quorate-election</artifactId>
   <description>An election's files: keys, definition, roll, tables and manifest</description>
-  <properties>
-    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
@@ -26,6 +23,13 @@
       <groupId>joda-time</groupId>
       <artifactId>joda-time</artifactId>
       <version>2.15.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-protocol</artifactId>
+      <version>${project.version}</version>
+      <classifier>fixtures</classifier>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -8,9 +8,6 @@
   </parent>
   <artifactId>quorate-protocol</artifactId>
   <description>Ballots, the rule of the log and the tally, as pure functions</description>
-  <properties>
-    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture/memory</test.fixtures>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>

@@ -8,9 +8,6 @@
   </parent>
   <artifactId>quorate-replica</artifactId>
   <description>A replica of the board: its workers and its sequencer</description>
-  <properties>
-    <test.fixtures>${maven.multiModuleProjectDirectory}/lab/src/main/java/org/quorate/lab/fixture</test.fixtures>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
@@ -21,6 +18,20 @@
       <groupId>org.quorate</groupId>
       <artifactId>quorate-consensus</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-protocol</artifactId>
+      <version>${project.version}</version>
+      <classifier>fixtures</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-election</artifactId>
+      <version>${project.version}</version>
+      <classifier>fixtures</classifier>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -15,7 +15,7 @@ maven() {
 
 source_checksum() {
   (cd "$home" && shopt -s nullglob &&
-    find pom.xml ./*/pom.xml ./*/src/main web/*/static -type f -exec cksum {} + |
+    find pom.xml ./*/pom.xml ./*/src/main ./*/src/fixtures web/*/static -type f -exec cksum {} + |
     LC_ALL=C sort | cksum | tr ' ' -)
 }
 
@@ -43,13 +43,15 @@ unlock_builds() {
 
 build_into() {
   echo "quorate: building (the first build also downloads libraries)" >&2
-  rm -rf "$home"/cli/target/{lib,quorate-cli-*.jar} "$home"/lab/target/quorate-lab-*.jar "$BUILDS/partial"
+  rm -rf "$home"/cli/target/{lib,quorate-cli-*.jar} "$home"/lab/target/quorate-lab-*.jar \
+    "$home"/*/target/fixtures "$BUILDS/partial"
   maven -q -T1C -Dquick -Dmaven.test.skip=true package >&2 </dev/null ||
     die "the build failed; Maven's messages are above."
   cp -R "$home/cli/target/lib" "$BUILDS/partial"
   cp "$home"/cli/target/quorate-cli-*.jar "$BUILDS/partial"
   mkdir "$BUILDS/partial/lab"
-  cp "$home"/lab/target/quorate-lab-*.jar "$BUILDS/partial/lab"
+  cp "$home"/lab/target/quorate-lab-*.jar "$home"/{protocol,election}/target/fixtures/*.jar \
+    "$BUILDS/partial/lab"
   cp "$home/cli/src/main/classes.list" "$BUILDS/partial"
   mkdir "$BUILDS/partial/cache" # now, since the folder's time of change says which build is newest
   touch "$BUILDS/partial"

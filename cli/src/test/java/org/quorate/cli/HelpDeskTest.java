@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
+import org.quorate.lab.fixture.Cli;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.registrar.Amender;

@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
 import org.quorate.election.AuthorityKeyring;
+import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
 
 class KeysCommandTest {

@@ -45,6 +45,7 @@ class LauncherTest {
         echo noise; echo build >> ../builds; sleep 0.5
         grep -q broken cli/src/main/Main.java && exit 1
         mkdir -p lab/target && touch lab/target/quorate-lab-1.jar
+        for m in protocol election; do mkdir -p $m/target/fixtures && touch $m/target/fixtures/$m.jar; done
         mkdir -p cli/target/lib && cp cli/src/main/Main.java cli/target/quorate-cli-1.jar
         """);
   }

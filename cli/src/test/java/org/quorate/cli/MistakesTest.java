@@ -12,9 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
 import org.quorate.client.site.Site;
 import org.quorate.election.AuthorityKeyring;
+import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
 
 /** Ordinary slips are put right, or are named before they do harm. */

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.inMinutes;
-import static org.quorate.cli.support.Cli.notesOf;
+import static org.quorate.lab.fixture.Cli.notesOf;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
+import org.quorate.lab.fixture.Cli;
 
 /** What the commands tell an organiser and a registrar is true, and comes in time to act on. */
 @Timeout(240)

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
+import org.quorate.lab.fixture.Cli;
 
 /** An auditor's monitor, against a host of the voting page that is honest, dishonest or down. */
 @Timeout(120)

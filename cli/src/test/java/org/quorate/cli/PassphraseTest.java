@@ -17,7 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
+import org.quorate.lab.fixture.Cli;
 
 /** In processes of their own, since the passphrase's file is named by the environment. */
 @Timeout(120)

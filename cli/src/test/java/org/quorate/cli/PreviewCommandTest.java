@@ -3,7 +3,7 @@ package org.quorate.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.quorate.cli.SmallElection.assertHolds;
-import static org.quorate.cli.support.Cli.run;
+import static org.quorate.lab.fixture.Cli.run;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.cli.support.Cli;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.HexFields;
+import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
 
 /** An authority whose keys serve two elections must not ruin one by tidying up after the other. */

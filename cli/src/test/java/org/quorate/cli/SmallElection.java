@@ -1,7 +1,7 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.cli.support.Cli.run;
+import static org.quorate.lab.fixture.Cli.run;
 
 import java.io.IOException;
 import java.nio.file.Files;

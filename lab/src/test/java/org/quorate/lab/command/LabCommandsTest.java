@@ -2,7 +2,7 @@ package org.quorate.lab.command;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.cli.support.Cli.run;
+import static org.quorate.lab.fixture.Cli.run;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.cli.support.Cli.run;
+import static org.quorate.lab.fixture.Cli.run;
 
 import java.io.IOException;
 import java.nio.file.Files;
