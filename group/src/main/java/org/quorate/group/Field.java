@@ -65,6 +65,11 @@ abstract class Field<E> {
    */
   abstract void lookUp(E out, E table, int first, E weights);
 
+  /** As {@link #weigh}, for {@link #lookUpShared}, which may want its weights in another form. */
+  void weighShared(E even, E odd, E digits, int offset) {
+    weigh(even, odd, digits, offset);
+  }
+
   /**
    * As {@link #lookUp}, but every lane chooses from the same eight values. Limb i of value e is at
    * {@code offset + 8 * i + e - 1}.

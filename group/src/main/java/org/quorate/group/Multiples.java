@@ -78,7 +78,7 @@ final class Multiples<E> {
 
   /** Adds to each lane of {@code sum} the multiple named by its digit, from {@code offset} on. */
   void addShared(Extended<E> sum, E table, E digits, int offset) {
-    field.weigh(even, odd, digits, offset);
+    field.weighShared(even, odd, digits, offset);
     field.lookUpShared(edwards.minus, table, X * field.limbs, odd);
     field.lookUpShared(edwards.plus, table, Y * field.limbs, even);
     field.lookUpShared(edwards.scaledT, table, T * field.limbs, odd);

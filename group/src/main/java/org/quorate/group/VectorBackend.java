@@ -90,6 +90,7 @@ final class VectorBackend {
         () -> field.butterfly(out, other, 1, a, a),
         () -> field.weigh(even, odd, backend.one, 0),
         () -> field.lookUp(out, table, 0, even),
+        () -> field.weighShared(even, odd, backend.one, 0),
         () -> field.lookUpShared(out, table, 0, even));
   }
 }

@@ -1,6 +1,7 @@
 package org.quorate.group;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -21,6 +22,14 @@ final class VectorField extends Field<double[]> {
   static final int LIMBS = 6;
 
   static final int SLOTS = LIMBS * LANES;
+
+  /** The entries of a shared table that one permutation chooses from: at most two vectors. */
+  private static final int PART = Math.min(CHOICES, 2 * LANES);
+
+  // AVX2 permutes only 32-bit halves, and entry e has those at 2e - 2 and 2e - 1. Modulo 16, these
+  // are the two halves of the double e * PLACE_STEP + PLACE_ZERO.
+  private static final double PLACE_STEP = 2 + 2 * 0x1p32;
+  private static final double PLACE_ZERO = 0x1p52 + 14 + 15 * 0x1p32;
 
   VectorField() {
     super(LANES, LIMBS);
@@ -173,30 +182,47 @@ final class VectorField extends Field<double[]> {
     c5.intoArray(out, 5 * LANES);
   }
 
+  /** Writes the rows that {@link #lookUpShared} reads: the zero digits, places and factors. */
+  @Override
+  void weighShared(double[] even, double[] odd, double[] digits, int offset) {
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    DoubleVector digit = DoubleVector.fromArray(SPECIES, digits, offset);
+    DoubleVector size = digit.abs();
+    DoubleVector sign = one.blend(one.neg(), digit.compare(VectorOperators.LT, zero));
+    zero.blend(one, size.compare(VectorOperators.EQ, zero)).intoArray(even, 0);
+    zero.intoArray(odd, 0);
+    DoubleVector places =
+        size.fma(
+            DoubleVector.broadcast(SPECIES, PLACE_STEP), DoubleVector.broadcast(SPECIES, PLACE_ZERO));
+    places.intoArray(even, LANES);
+    places.intoArray(odd, LANES);
+    for (int first = 0; first < CHOICES; first += PART) {
+      DoubleVector fromMiddle = size.sub(DoubleVector.broadcast(SPECIES, first + (PART + 1) / 2.0));
+      VectorMask<Double> within =
+          fromMiddle.abs().compare(VectorOperators.LT, DoubleVector.broadcast(SPECIES, PART / 2.0));
+      zero.blend(one, within).intoArray(even, (2 + first / PART) * LANES);
+      zero.blend(sign, within).intoArray(odd, (2 + first / PART) * LANES);
+    }
+  }
+
+  /** It loads every entry, and a permutation of registers then picks each lane's. */
   @Override
   void lookUpShared(double[] out, double[] table, int offset, double[] weights) {
-    DoubleVector c0 = DoubleVector.fromArray(SPECIES, weights, 0);
-    DoubleVector c1 = DoubleVector.zero(SPECIES);
-    DoubleVector c2 = c1;
-    DoubleVector c3 = c1;
-    DoubleVector c4 = c1;
-    DoubleVector c5 = c1;
-    for (int e = 0; e < CHOICES; e++) {
-      DoubleVector weight = DoubleVector.fromArray(SPECIES, weights, (e + 1) * LANES);
-      int at = offset + e;
-      c0 = DoubleVector.broadcast(SPECIES, table[at]).fma(weight, c0);
-      c1 = DoubleVector.broadcast(SPECIES, table[at + CHOICES]).fma(weight, c1);
-      c2 = DoubleVector.broadcast(SPECIES, table[at + 2 * CHOICES]).fma(weight, c2);
-      c3 = DoubleVector.broadcast(SPECIES, table[at + 3 * CHOICES]).fma(weight, c3);
-      c4 = DoubleVector.broadcast(SPECIES, table[at + 4 * CHOICES]).fma(weight, c4);
-      c5 = DoubleVector.broadcast(SPECIES, table[at + 5 * CHOICES]).fma(weight, c5);
+    IntVector places = DoubleVector.fromArray(SPECIES, weights, LANES).reinterpretAsInts();
+    DoubleVector sum = DoubleVector.fromArray(SPECIES, weights, 0);
+    for (int limb = 0; limb < LIMBS; limb++) {
+      for (int first = 0; first < CHOICES; first += PART) {
+        int at = offset + limb * CHOICES + first;
+        IntVector low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
+        IntVector high =
+            DoubleVector.fromArray(SPECIES, table, at + PART - LANES).reinterpretAsInts();
+        DoubleVector factor = DoubleVector.fromArray(SPECIES, weights, (2 + first / PART) * LANES);
+        sum = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, sum);
+      }
+      sum.intoArray(out, limb * LANES);
+      sum = DoubleVector.zero(SPECIES);
     }
-    c0.intoArray(out, 0);
-    c1.intoArray(out, LANES);
-    c2.intoArray(out, 2 * LANES);
-    c3.intoArray(out, 3 * LANES);
-    c4.intoArray(out, 4 * LANES);
-    c5.intoArray(out, 5 * LANES);
   }
 
   @Override
