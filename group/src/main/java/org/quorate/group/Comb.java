@@ -6,11 +6,11 @@ import java.util.List;
 /**
  * Sums over fixed bases, in constant time. Scratch space for one thread.
  *
- * <p>A scalar is 8 rows of 8 digits, or 16 rows of 4 where there are four lanes. A row has a table
- * of 1 to 8 times the base, at the weight of the row's first digit. The lanes take the digits of
- * one row, so they share its table, and every lane is busy even for a single term. That leaves one
- * subtotal per column, with no doubling so far. Then the lanes take one sum each, and combine its
- * columns by Horner's rule.
+ * <p>A scalar's digits are laid out in rows of 8 or 4 columns. A row has a table of small multiples
+ * of the base, at the weight of the row's first digit. The lanes take the digits of one row, so
+ * they share its table, and every lane is busy even for a single term. That leaves one subtotal per
+ * column, with no doubling so far. Then the lanes take one sum each, and combine its columns by
+ * Horner's rule.
  */
 final class Comb<E> {
   /** One term of a sum. */
@@ -33,7 +33,7 @@ final class Comb<E> {
     this.backend = backend;
     field = backend.field;
     columnCount = columnCount(field);
-    rowCount = Multiples.WINDOWS / columnCount;
+    rowCount = rowCount(field);
     edwards = new Edwards<>(backend);
     multiples = new Multiples<>(backend, edwards);
     part = new Extended<>(backend);
@@ -47,17 +47,21 @@ final class Comb<E> {
     return field.lanes == 4 ? 4 : 8;
   }
 
+  private static int rowCount(Field<?> field) {
+    return Math.ceilDiv(Digits.BITS, field.sharedWindow * columnCount(field));
+  }
+
   /** Builds the table of each row. */
   static <E> List<E> tables(Backend<E> backend, Point base) {
     Edwards<long[]> edwards = new Edwards<>(Backend.SCALAR);
     List<Extended<long[]>> entries = new ArrayList<>();
     Extended<long[]> rowBase = base.unpack();
-    int columnCount = columnCount(backend.field);
-    for (int row = 0; row < Multiples.WINDOWS / columnCount; row++) {
+    Field<E> field = backend.field;
+    for (int row = 0; row < rowCount(field); row++) {
       if (row > 0) {
-        edwards.doubleRepeatedly(rowBase, columnCount * Multiples.WINDOW);
+        edwards.doubleRepeatedly(rowBase, columnCount(field) * field.sharedWindow);
       }
-      for (int e = 0; e < Field.CHOICES; e++) {
+      for (int e = 0; e < field.sharedChoices; e++) {
         Extended<long[]> entry = new Extended<>(Backend.SCALAR);
         if (e > 0) {
           entry.set(entries.getLast());
@@ -68,8 +72,8 @@ final class Comb<E> {
     }
     Extended.makeAffine(Backend.SCALAR, entries);
     List<E> tables = new ArrayList<>();
-    for (int first = 0; first < entries.size(); first += Field.CHOICES) {
-      tables.add(Multiples.shared(backend, entries.subList(first, first + Field.CHOICES)));
+    for (int first = 0; first < entries.size(); first += field.sharedChoices) {
+      tables.add(Multiples.shared(backend, entries.subList(first, first + field.sharedChoices)));
     }
     return tables;
   }
@@ -110,8 +114,8 @@ final class Comb<E> {
   private void recode(Digits scalar, int firstColumn) {
     for (int row = 0; row < rowCount; row++) {
       for (int lane = 0; lane < field.lanes; lane++) {
-        int position = (row * columnCount + firstColumn + lane) * Multiples.WINDOW;
-        field.setDigit(digits, row * field.lanes + lane, scalar.at(position, Multiples.WINDOW));
+        int position = (row * columnCount + firstColumn + lane) * field.sharedWindow;
+        field.setDigit(digits, row * field.lanes + lane, scalar.at(position, field.sharedWindow));
       }
     }
   }
@@ -119,7 +123,7 @@ final class Comb<E> {
   private void combineColumns() {
     total.load(columns, columnCount - 1);
     for (int column = columnCount - 2; column >= 0; column--) {
-      edwards.doubleRepeatedly(total, Multiples.WINDOW);
+      edwards.doubleRepeatedly(total, field.sharedWindow);
       part.load(columns, column);
       edwards.add(total, part);
     }

@@ -23,7 +23,15 @@ abstract class Field<E> {
   /** Array slots per lane of an element. Limb i of lane j is at {@code i * lanes + j}. */
   final int limbs;
 
-  Field(int lanes, int limbs) {
+  /** Bits of a scalar that one {@link #lookUpShared} consumes. */
+  final int sharedWindow;
+
+  /** The values that it chooses from. */
+  final int sharedChoices;
+
+  Field(int lanes, int limbs, int sharedWindow) {
+    this.sharedWindow = sharedWindow;
+    this.sharedChoices = 1 << (sharedWindow - 1);
     this.lanes = lanes;
     this.limbs = limbs;
   }
@@ -71,8 +79,8 @@ abstract class Field<E> {
   }
 
   /**
-   * As {@link #lookUp}, but every lane chooses from the same eight values. Limb i of value e is at
-   * {@code offset + 8 * i + e - 1}.
+   * As {@link #lookUp}, but every lane chooses from the same {@link #sharedChoices} values. Limb i
+   * of value e is at {@code offset + sharedChoices * i + e - 1}.
    */
   abstract void lookUpShared(E out, E table, int offset, E weights);
 

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * <p>A table holds the eight X, then the eight Y, then the eight 2dT. Negation changes only the
  * signs of X and T, so it costs nothing in the look-up. A <i>shared</i> table has one P for all
- * lanes, and Z = 1. A <i>lanewise</i> table has another P in each lane, and ends with the eight Z.
+ * lanes, Z = 1, and as many multiples as its back end asks for. A <i>lanewise</i> table has another
+ * P in each lane, and ends with the eight Z.
  */
 final class Multiples<E> {
   /** Bits of a scalar that one look-up consumes. */
@@ -38,19 +39,20 @@ final class Multiples<E> {
     z = field.create();
   }
 
-  /** Returns the shared table of eight affine multiples. */
+  /** Returns the shared table of affine multiples. */
   static <E> E shared(Backend<E> backend, List<Extended<long[]>> multiples) {
     Field<E> field = backend.field;
-    E table = field.allocate(Z * field.limbs);
+    E table = field.allocate(3 * field.sharedChoices * field.limbs);
     E element = field.create();
     long[] scaledT = new long[Limbs.COUNT];
-    for (int e = 0; e < Field.CHOICES; e++) {
+    for (int e = 0; e < field.sharedChoices; e++) {
       Extended<long[]> multiple = multiples.get(e);
       ScalarField.INSTANCE.multiply(scaledT, multiple.t, Backend.SCALAR.twiceD);
       long[][] coordinates = {multiple.x, multiple.y, scaledT};
       for (int i = 0; i < coordinates.length; i++) {
         field.put(element, 0, coordinates[i], 0);
-        field.scatter(table, i * Field.CHOICES * field.limbs + e, Field.CHOICES, element, 0);
+        field.scatter(
+            table, i * field.sharedChoices * field.limbs + e, field.sharedChoices, element, 0);
       }
     }
     return table;
@@ -78,10 +80,11 @@ final class Multiples<E> {
 
   /** Adds to each lane of {@code sum} the multiple named by its digit, from {@code offset} on. */
   void addShared(Extended<E> sum, E table, E digits, int offset) {
+    int coordinate = field.sharedChoices * field.limbs;
     field.weighShared(even, odd, digits, offset);
-    field.lookUpShared(edwards.minus, table, X * field.limbs, odd);
-    field.lookUpShared(edwards.plus, table, Y * field.limbs, even);
-    field.lookUpShared(edwards.scaledT, table, T * field.limbs, odd);
+    field.lookUpShared(edwards.minus, table, 0, odd);
+    field.lookUpShared(edwards.plus, table, coordinate, even);
+    field.lookUpShared(edwards.scaledT, table, 2 * coordinate, odd);
     field.butterfly(edwards.plus, edwards.minus, 1, edwards.plus, edwards.minus);
     edwards.addAffine(sum);
   }

@@ -19,7 +19,7 @@ final class ScalarField extends Field<long[]> {
   private static final int RIGHT = 4;
 
   private ScalarField() {
-    super(1, Limbs.COUNT);
+    super(1, Limbs.COUNT, Multiples.WINDOW);
   }
 
   @Override

@@ -80,7 +80,7 @@ final class VectorBackend {
     E a = backend.d;
     E out = field.create();
     E other = field.create();
-    E table = field.createTable(Field.CHOICES);
+    E table = field.createTable(field.sharedChoices);
     E even = field.createWeights();
     E odd = field.createWeights();
     return List.of(

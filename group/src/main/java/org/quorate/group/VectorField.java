@@ -23,16 +23,19 @@ final class VectorField extends Field<double[]> {
 
   static final int SLOTS = LIMBS * LANES;
 
-  /** The entries of a shared table that one permutation chooses from: at most two vectors. */
-  private static final int PART = Math.min(CHOICES, 2 * LANES);
+  private static final int SHARED_WINDOW = 5;
+  private static final int SHARED_CHOICES = 1 << (SHARED_WINDOW - 1);
 
-  // AVX2 permutes only 32-bit halves, and entry e has those at 2e - 2 and 2e - 1. Modulo 16, these
+  /** The entries of a shared table that one permutation chooses from: two vectors. */
+  private static final int PART = 2 * LANES;
+
+  // AVX2 permutes only 32-bit halves, and entry e has those at 2e - 2 and 2e - 1. Modulo 32, these
   // are the two halves of the double e * PLACE_STEP + PLACE_ZERO.
   private static final double PLACE_STEP = 2 + 2 * 0x1p32;
-  private static final double PLACE_ZERO = 0x1p52 + 14 + 15 * 0x1p32;
+  private static final double PLACE_ZERO = 0x1p52 + 30 + 31 * 0x1p32;
 
   VectorField() {
-    super(LANES, LIMBS);
+    super(LANES, LIMBS, SHARED_WINDOW);
   }
 
   @Override
@@ -194,10 +197,11 @@ final class VectorField extends Field<double[]> {
     zero.intoArray(odd, 0);
     DoubleVector places =
         size.fma(
-            DoubleVector.broadcast(SPECIES, PLACE_STEP), DoubleVector.broadcast(SPECIES, PLACE_ZERO));
+            DoubleVector.broadcast(SPECIES, PLACE_STEP),
+            DoubleVector.broadcast(SPECIES, PLACE_ZERO));
     places.intoArray(even, LANES);
     places.intoArray(odd, LANES);
-    for (int first = 0; first < CHOICES; first += PART) {
+    for (int first = 0; first < SHARED_CHOICES; first += PART) {
       DoubleVector fromMiddle = size.sub(DoubleVector.broadcast(SPECIES, first + (PART + 1) / 2.0));
       VectorMask<Double> within =
           fromMiddle.abs().compare(VectorOperators.LT, DoubleVector.broadcast(SPECIES, PART / 2.0));
@@ -212,11 +216,10 @@ final class VectorField extends Field<double[]> {
     IntVector places = DoubleVector.fromArray(SPECIES, weights, LANES).reinterpretAsInts();
     DoubleVector sum = DoubleVector.fromArray(SPECIES, weights, 0);
     for (int limb = 0; limb < LIMBS; limb++) {
-      for (int first = 0; first < CHOICES; first += PART) {
-        int at = offset + limb * CHOICES + first;
+      for (int first = 0; first < SHARED_CHOICES; first += PART) {
+        int at = offset + limb * SHARED_CHOICES + first;
         IntVector low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
-        IntVector high =
-            DoubleVector.fromArray(SPECIES, table, at + PART - LANES).reinterpretAsInts();
+        IntVector high = DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts();
         DoubleVector factor = DoubleVector.fromArray(SPECIES, weights, (2 + first / PART) * LANES);
         sum = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, sum);
       }

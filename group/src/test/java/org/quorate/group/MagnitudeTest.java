@@ -37,7 +37,7 @@ class MagnitudeTest {
     int largest;
 
     Magnitudes() {
-      super(1, 1);
+      super(1, 1, Multiples.WINDOW);
     }
 
     private void set(int[] out, int magnitude) {
