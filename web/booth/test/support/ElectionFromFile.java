@@ -1,8 +1,8 @@
 import java.nio.file.Path;
 import java.util.List;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.ElectionFile;
-import org.quorate.organiser.PagePreview;
+import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.electionfile.PagePreview;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Languages;
 import org.quorate.protocol.Wording;

@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.MemberList;
-import org.quorate.organiser.Registrar;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.Registrar;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Term;
 
