@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import org.quorate.base.RecentMedian;
 import org.quorate.consensus.Vote.Kind;
 
 /**
@@ -11,6 +12,8 @@ import org.quorate.consensus.Vote.Kind;
  * time-out is for the votes on such a block, which are not the leader's doing.
  */
 final class Pacemaker {
+  private static final int LEAST_SAMPLES = 9;
+
   /**
    * The time-out is at least this many times the usual wait from a proposal to its notarization.
    * That wait is one message delay, and a round takes three.
@@ -36,8 +39,8 @@ final class Pacemaker {
   private final Timing timing;
   private final PeerStatuses peers;
   private final Leaders leaders;
-  private final Median proposalWait;
-  private final Median voteWait;
+  private final RecentMedian proposalWait;
+  private final RecentMedian voteWait;
   private long lastNotarizedAt = -Timing.NEVER;
   private long committedAt = -Timing.NEVER;
   private int timeoutsSinceCommit;
@@ -50,8 +53,10 @@ final class Pacemaker {
     this.timing = timing;
     this.peers = peers;
     leaders = new Leaders(members, timing, peers);
-    proposalWait = new Median(members, timing.timeoutMs() / PATIENCE_FACTOR);
-    voteWait = new Median(members, 0);
+    // With a sample for each leader, f slow ones cannot move a median.
+    int samples = Math.max(LEAST_SAMPLES, members.size());
+    proposalWait = new RecentMedian(samples, timing.timeoutMs() / PATIENCE_FACTOR);
+    voteWait = new RecentMedian(samples, 0);
   }
 
   /** Doubles after every f + 1 time-outs without a commit, since f may be the leaders' fault. */
@@ -69,7 +74,7 @@ final class Pacemaker {
   }
 
   /** A wait beyond this is worth passing a replica over for, though not giving a round up. */
-  private long tardy(Median usual) {
+  private long tardy(RecentMedian usual) {
     return Math.max(timing.paceMs(), TARDY_FACTOR * usual.value());
   }
 

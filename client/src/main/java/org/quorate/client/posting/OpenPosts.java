@@ -17,6 +17,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.base.RunningMedian;
 import org.quorate.client.posting.BoardAnswer.Kind;
 import org.quorate.client.posting.BoardLinks.Link;
 import org.quorate.net.Endpoint;
@@ -93,8 +94,8 @@ final class OpenPosts {
   /** What is to be done outside the lock. */
   private final Queue<Runnable> effects = new ArrayDeque<>();
 
-  /** A running median of the wait for a receipt, which a minority of replicas cannot move far. */
-  private double usualMs = 100;
+  /** The usual wait for a receipt. */
+  private final RunningMedian usualMs = new RunningMedian(100, 17 / 16.0, MOST_USUAL_MS);
 
   private long knownSize;
 
@@ -148,7 +149,7 @@ final class OpenPosts {
   }
 
   private long marginMs() {
-    return Math.max(LEAST_MARGIN_MS, (long) usualMs / 2);
+    return Math.max(LEAST_MARGIN_MS, (long) usualMs.value() / 2);
   }
 
   private void wake(Post post, long now) {
@@ -190,12 +191,13 @@ final class OpenPosts {
     looking = false;
     for (Copy copy : List.copyOf(watched)) {
       long waited = now - copy.sentAt();
-      boolean overtaken = copy.sentAt() < overtakenBefore && waited > usualMs + 2 * marginMs();
+      boolean overtaken =
+          copy.sentAt() < overtakenBefore && waited > usualMs.value() + 2 * marginMs();
       if (overtaken) {
         links.bench(copy.link(), copy.sentAt(), now);
       }
       // So that trying a doubtful link costs its member no more than one usual wait or two.
-      if (overtaken || (copy.trial() && waited > usualMs + marginMs())) {
+      if (overtaken || (copy.trial() && waited > usualMs.value() + marginMs())) {
         watched.remove(copy);
         waiting.add(copy.post());
       }
@@ -206,7 +208,7 @@ final class OpenPosts {
   }
 
   private void rescue(long now) {
-    long pause = Math.max(LEAST_RESCUE_MS, (long) (3 * usualMs));
+    long pause = Math.max(LEAST_RESCUE_MS, (long) (3 * usualMs.value()));
     if (now >= nextRescueAt && !awake.isEmpty() && now - awake.getFirst().lastSentAt >= pause) {
       Post post = awake.getFirst();
       awake.addLast(post);
@@ -263,8 +265,7 @@ final class OpenPosts {
     // The proof of an old entry comes at once even from a stalled board, and shows nothing.
     if (answer.position() >= copy.knownSize()) {
       newestServed = Math.max(newestServed, copy.sentAt());
-      double step = now - copy.sentAt() > usualMs ? 17 / 16.0 : 16 / 17.0;
-      usualMs = Math.clamp(usualMs * step, 1, MOST_USUAL_MS);
+      usualMs.add(now - copy.sentAt());
     }
     knownSize = Math.max(knownSize, answer.headSize());
     for (Copy beaten : post.copies) {

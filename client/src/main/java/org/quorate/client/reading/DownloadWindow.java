@@ -1,14 +1,12 @@
 package org.quorate.client.reading;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.quorate.base.RecentMedian;
 
 /**
  * How many bundles to fetch at once, so that each takes about a second. A long fast link then has
@@ -28,9 +26,8 @@ public final class DownloadWindow {
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition room = lock.newCondition();
-  private final Duration[] latest = new Duration[9];
+  private final RecentMedian latestNanos = new RecentMedian(9);
   private final Queue<Long> waiting = new PriorityQueue<>();
-  private int samples;
   private int size = LEAST;
   private int running;
 
@@ -45,7 +42,7 @@ public final class DownloadWindow {
       Duration took = Duration.ofNanos(System.nanoTime() - began);
       lock.lock();
       try {
-        latest[samples++ % latest.length] = took;
+        latestNanos.add(took.toNanos());
         size = Math.clamp(size + (took.compareTo(AIM) < 0 ? 1L : -1L), LEAST, MOST);
       } finally {
         lock.unlock();
@@ -85,8 +82,9 @@ public final class DownloadWindow {
   Optional<Duration> usual() {
     lock.lock();
     try {
-      List<Duration> sorted = Arrays.stream(latest).filter(Objects::nonNull).sorted().toList();
-      return sorted.isEmpty() ? Optional.empty() : Optional.of(sorted.get(sorted.size() / 2));
+      return latestNanos.isEmpty()
+          ? Optional.empty()
+          : Optional.of(Duration.ofNanos(latestNanos.value()));
     } finally {
       lock.unlock();
     }

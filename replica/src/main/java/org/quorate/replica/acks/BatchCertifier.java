@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.RunningMedian;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
@@ -128,8 +129,8 @@ public final class BatchCertifier<B> {
   private List<Certificate> certificates = new ArrayList<>();
   private OptionalLong certifiedInMs = OptionalLong.empty();
 
-  /** A running median of the wait for a certificate. */
-  private double usualMs = 50;
+  /** The usual wait for a certificate. */
+  private final RunningMedian usualMs = new RunningMedian(50, 1.125, MOST_PATIENCE_MS);
 
   /** Takes how many workers each replica has, replica 1 first. */
   public BatchCertifier(int self, List<Integer> workerCounts, AckChecker checker) {
@@ -154,7 +155,7 @@ public final class BatchCertifier<B> {
   }
 
   public double usualMs() {
-    return usualMs;
+    return usualMs.value();
   }
 
   /** Starts on a batch whose entries this worker has verified. */
@@ -180,7 +181,8 @@ public final class BatchCertifier<B> {
     boolean signed = signature != null && signature.length == Signatures.BYTES;
     if (!signed || now - ask.sentAt > patience()) {
       blame(ask, now);
-    } else if (ask.verify && now - ask.sentAt > Math.max(LEAST_PATIENCE_MS / 2, 2 * usualMs)) {
+    } else if (ask.verify
+        && now - ask.sentAt > Math.max(LEAST_PATIENCE_MS / 2, 2 * usualMs.value())) {
       record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
     } else if (ask.verify) {
       record(ask.replica, ask.worker).verifiedPromptly(now);
@@ -237,7 +239,7 @@ public final class BatchCertifier<B> {
   }
 
   private long patience() {
-    return Math.clamp((long) (LATE_FACTOR * usualMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+    return Math.clamp((long) (LATE_FACTOR * usualMs.value()), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
   }
 
   /** Asks whoever is needed beside those who have answered, or may still answer in time. */
@@ -367,8 +369,9 @@ public final class BatchCertifier<B> {
       }
     }
     if (allValid) {
-      double step = now - flight.startedAt > usualMs ? 1.125 : 1 / 1.125;
-      usualMs = flight.ballots ? Math.clamp(usualMs * step, 1, MOST_PATIENCE_MS) : usualMs;
+      if (flight.ballots) {
+        usualMs.add(now - flight.startedAt);
+      }
       certifiedInMs = OptionalLong.of(now - flight.startedAt);
       flight.certificate = certificate;
       flight.asks.clear();
