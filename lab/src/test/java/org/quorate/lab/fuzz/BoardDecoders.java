@@ -1,0 +1,154 @@
+package org.quorate.lab.fuzz;
+
+import static org.quorate.lab.fuzz.Decoders.text;
+import static org.quorate.lab.fuzz.Decoders.utf8;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.quorate.client.posting.LookUps;
+import org.quorate.client.reading.Proven;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Fetch;
+import org.quorate.consensus.History;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.ReplicaSignature;
+import org.quorate.consensus.Status;
+import org.quorate.consensus.Vote;
+import org.quorate.protocol.Amendment;
+import org.quorate.protocol.Close;
+import org.quorate.replica.sequencer.Ack;
+import org.quorate.replica.sequencer.BatchHeader;
+import org.quorate.replica.sequencer.Certificate;
+import org.quorate.replica.sequencer.Envelope;
+import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.HeadVote;
+import org.quorate.replica.sequencer.Item;
+import org.quorate.replica.sequencer.Payload;
+import org.quorate.replica.sequencer.StretchMessage;
+import org.quorate.replica.worker.Batch;
+import org.quorate.tlog.Ed25519SecretKey;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Frontier;
+import org.quorate.tlog.HeadSignature;
+import org.quorate.tlog.HeadSigner;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.MerkleTree;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.ReplicaKeys;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
+
+/** The decoders of the log's formats and of the replicas' messages. */
+final class BoardDecoders extends Samples {
+  BoardDecoders() {
+    log();
+    board();
+  }
+
+  private void log() {
+    List<Ed25519SecretKey> keys =
+        Stream.generate(() -> Ed25519SecretKey.fromSeed(noise(32))).limit(2).toList();
+    Policy policy =
+        Policy.of(
+            "example",
+            List.of(new ReplicaKeys(keys.get(0).verifyingKey(), keys.get(1).verifyingKey())));
+    HeadSigner signer = new HeadSigner(policy, 1, keys.get(0), keys.get(1));
+    Function<TreeHead, SignedHead> sign =
+        head -> policy.assemble(head, List.of(signer.sign(head, 1)));
+    MerkleTree tree = MerkleTree.inMemory();
+    Frontier frontier = new Frontier();
+    for (int i = 0; i < 7; i++) {
+      tree.append(Merkle.leaf(new byte[i]));
+      frontier.append(tree.leaf(i));
+    }
+    SignedHead head = sign.apply(tree.head(7));
+    byte[] receipt = new Receipt(2, tree.inclusion(2, 7), head).encode();
+    byte[] evidence =
+        ForkEvidence.between(sign.apply(new TreeHead(3, tree.leaf(0))), head, tree)
+            .withContext(noise(9))
+            .encode();
+    add("policy", policy.encode(), Policy::parse);
+    add("checkpoint", head.note(), policy::verify);
+    add("receipt", receipt, input -> Receipt.verify(input, tree.leaf(2), policy));
+    add(
+        "proven",
+        new Proven(new byte[2], receipt).encode(),
+        input -> Proven.decode(input).verify(policy));
+    add("evidence", evidence, input -> ForkEvidence.verify(input, policy));
+    add("evidence-context", evidence, ForkEvidence::context);
+    canonical(
+        "head-signature",
+        signer.sign(tree.head(7), 1),
+        HeadSignature::encode,
+        HeadSignature::decode);
+    canonical("frontier", frontier, Frontier::encode, Frontier::decode);
+    canonical(
+        "bundle",
+        List.of(noise(3), noise(9)),
+        EntryBundle::encode,
+        input -> EntryBundle.decode(input, 2));
+    add("tile", utf8("tile/0/x001/234.p/5"), input -> Tile.parse(text(input)).end());
+  }
+
+  private void board() {
+    Batch batch =
+        Batch.of(
+            1,
+            2,
+            List.of(
+                ballot,
+                new Close.Version1(null).encode(manifest),
+                new Amendment(1, 6).encode(List.of(noise(64)))));
+    Certificate certificate =
+        new Certificate(batch.header(), List.of(new Ack(1, noise(64)), new Ack(3, noise(64))));
+    BlockId parent = new BlockId(2, batch.digest());
+    Block block = new Block(3, parent, noise(20));
+    QuorumCertificate finalization =
+        new QuorumCertificate(
+            Vote.Kind.FINALIZE, block.id(), List.of(new ReplicaSignature(1, noise(64))));
+    List<Message> messages =
+        List.of(
+            block,
+            finalization,
+            new Vote(Vote.Kind.NOTARIZE, parent, noise(64)),
+            new Status(1, 2, 3, 2, 0, 1, true),
+            new Fetch(1, parent),
+            new History(List.of(block), finalization));
+    Feed.Entry entry = new Feed.Entry(new Item(Item.Kind.EXTENSION, 1, 7, noise(32)), 0);
+    canonical(
+        "batch",
+        batch,
+        each -> Batch.of(each.header().origin(), each.header().lane(), each.entries()).encode(),
+        Batch::decode);
+    canonical("header", batch.header(), BatchHeader::encode, BatchHeader::decode);
+    add("certificate", certificate.encode(), Certificate::decode);
+    add("payload", Payload.encode(List.of(certificate)), Payload::decode);
+    add(
+        "envelope",
+        new Envelope(List.of(certificate), messages, List.of(new HeadVote(4, noise(139), true)))
+            .encode(),
+        Envelope::decode);
+    add("look-ups", LookUps.encode(List.of(7, 4_200_000)), LookUps::decode);
+    add(
+        "stretch-message",
+        new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),
+        StretchMessage::decode);
+    add(
+        "feed",
+        new Feed(
+                1,
+                List.of(new Feed.Batch(batch.digest(), 1, 2, List.of(entry))),
+                2,
+                2,
+                noise(9),
+                true)
+            .encode(),
+        Feed::decode);
+  }
+}
