@@ -21,6 +21,9 @@ public final class CastingLimits {
    */
   public static final int PATIENT_ROUND_TRIPS = 4;
 
+  /** Her patience is also a quarter of the time that she has waited, up to this. */
+  public static final int MOST_PATIENCE = 3_000;
+
   /** The longest round trip that she allows for. */
   public static final int LONGEST_ROUND_TRIP = 1_000;
 
@@ -51,6 +54,9 @@ public final class CastingLimits {
   /** An authority is silent when all its servers are this far behind. */
   public static final int SILENT = 600;
 
+  /** The same, at most, while members wait as long at the sealer's own gate. */
+  public static final int SILENT_IN_A_LINE = 2_500;
+
   /** How long a sealer waits for others to agree that an authority is silent. */
   public static final int AGREEMENT = 500;
 
@@ -60,10 +66,13 @@ public final class CastingLimits {
   static {
     Require.that(FIRST_BEAT + TICK < LEAST_PATIENCE, "a first beat must come within her patience");
     Require.that(
-        2 * LONGEST_BEAT_GAP + LEAST_PATIENCE < GIVE_UP, "she must probe before she gives up");
+        2 * LONGEST_BEAT_GAP + MOST_PATIENCE < GIVE_UP, "she must probe before she gives up");
     Require.that(
         LATE + SILENT + AGREEMENT < Math.min(PROBE_STALLED, QUOTE_SLACK),
         "a sealer must settle who is silent before she doubts it");
+    Require.that(
+        LATE + SILENT_IN_A_LINE + AGREEMENT < QUOTE_SLACK,
+        "a busy sealer must settle who is silent before its quote breaks");
     Require.that(
         2 * PEER_PROBE_EVERY + TICK < AGREEMENT, "reports must arrive while a sealer waits");
   }

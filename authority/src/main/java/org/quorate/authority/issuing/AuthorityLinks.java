@@ -42,7 +42,7 @@ final class AuthorityLinks {
   /**
    * Some masks that a member wants.
    *
-   * @param deliver gets the notes, and the wanted authorities that her session is to go without
+   * @param deliver gets the notes, and those left out, as in {@link Relay.Effects#deliver}
    */
   record Wish(
       MaskJob job,
@@ -103,10 +103,11 @@ final class AuthorityLinks {
 
   /** Call it every {@link CastingLimits#TICK}. */
   void tick() {
+    long lineWait = work.askGate(gate -> gate.longestWait(uptime.getAsLong()));
     change(
         () -> {
           readBook();
-          relay.tick(uptime.getAsLong());
+          relay.tick(lineWait, uptime.getAsLong());
         });
   }
 
@@ -141,9 +142,9 @@ final class AuthorityLinks {
             others,
             false,
             nobody,
-            (notes, _) -> {
+            (notes, withheld) -> {
               nobody.answer(Response.ok(new byte[0]));
-              var _ = work.add(Lane.AHEAD, new Job.Chore(() -> judge(order, notes)));
+              var _ = work.add(Lane.AHEAD, new Job.Chore(() -> judge(order, notes, withheld)));
             });
     synchronized (this) {
       trial = wish;
@@ -151,7 +152,8 @@ final class AuthorityLinks {
     order(List.of(wish));
   }
 
-  private void judge(TrialOrder order, SortedMap<Integer, byte[]> notes) {
+  private void judge(TrialOrder order, SortedMap<Integer, byte[]> notes, List<Integer> withheld) {
+    change(() -> withheld.forEach(j -> detector.gaveBadMask(j, uptime.getAsLong())));
     notes.forEach(
         (j, note) -> {
           if (!order.isGood(j, note)) {

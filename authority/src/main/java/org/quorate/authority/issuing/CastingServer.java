@@ -100,7 +100,7 @@ public final class CastingServer implements AutoCloseable {
     forgeries = new RateLimit(FORGERIES_PER_SECOND, FORGERY_BURST, nanos);
     pins = self.definition().authorities().stream().map(peer -> Pin.of(peer.pin())).toList();
     Gate<Entrant> gate = new Gate<>(capacity.threads, capacity.places, new Random());
-    work = new WorkLoop(self.parameters().authorities(), gate);
+    work = new WorkLoop(self.parameters().authorities(), gate, uptime);
     peers = new AuthorityLinks(self, address, network, work, uptime);
     door = new Doorway(self, hours, work, uptime, metrics);
     report = new LineReport(work, peers, uptime, metrics);
@@ -284,13 +284,14 @@ public final class CastingServer implements AutoCloseable {
       waiting.answer(NOT_HERS);
       return;
     }
-    work.tellGate(Gate::posting);
+    long since = uptime.getAsLong();
+    work.tellGate(gate -> gate.posting(since));
     waiting.tell(() -> work.askGate(gate -> gate.beatForPost(uptime.getAsLong())));
     CompletableFuture<Response> verdict = board.poster().apply(ballot.member(), http.body());
     Futures.then(
         verdict,
         (reply, _) -> {
-          work.tellGate(gate -> gate.posted(reply != null, uptime.getAsLong()));
+          work.tellGate(gate -> gate.posted(since, reply != null, uptime.getAsLong()));
           waiting.answer(reply == null ? CastingSteps.FULL : reply.thenClose());
         });
     waiting.hold.onLeave(() -> verdict.cancel(false));

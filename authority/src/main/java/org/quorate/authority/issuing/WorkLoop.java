@@ -7,6 +7,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.quorate.authority.line.Gate;
 import org.quorate.authority.line.Rounds;
 import org.quorate.authority.line.Rounds.Lane;
@@ -15,6 +16,7 @@ import org.quorate.authority.line.Rounds.Lane;
 final class WorkLoop implements AutoCloseable {
   private final Rounds<Job> rounds;
   private final Gate<Entrant> gate;
+  private final LongSupplier uptime;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition due = lock.newCondition();
 
@@ -23,7 +25,8 @@ final class WorkLoop implements AutoCloseable {
 
   private boolean closed;
 
-  WorkLoop(int authorities, Gate<Entrant> gate) {
+  WorkLoop(int authorities, Gate<Entrant> gate, LongSupplier uptime) {
+    this.uptime = uptime;
     this.rounds = new Rounds<>(authorities);
     this.gate = gate;
   }
@@ -99,7 +102,7 @@ final class WorkLoop implements AutoCloseable {
   }
 
   private long dueAt() {
-    return rounds.dueAt(gate.admissible(Rounds.OPENS));
+    return rounds.dueAt(gate.admissible(Rounds.OPENS, uptime.getAsLong()));
   }
 
   private void run(Consumer<List<Job>> round) {

@@ -4,6 +4,7 @@ import static org.quorate.protocol.CastingLimits.AGREEMENT;
 import static org.quorate.protocol.CastingLimits.LATE;
 import static org.quorate.protocol.CastingLimits.PEER_PROBE_EVERY;
 import static org.quorate.protocol.CastingLimits.SILENT;
+import static org.quorate.protocol.CastingLimits.SILENT_IN_A_LINE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,6 +78,9 @@ public final class Detector<S> {
   /** The authorities that a ballot needs have all answered a frame sent at this time or later. */
   private long settled = -FAR;
 
+  /** How far behind a server is silent. */
+  private int silent = SILENT;
+
   private volatile List<Integer> reported = List.of();
 
   /** {@code needed} is how many authorities' masks a ballot takes. */
@@ -135,9 +139,9 @@ public final class Detector<S> {
     PeerLink<S> best = own;
     for (int i = 0, from = random.nextInt(count); i < count && isLate(best); i++) {
       PeerLink<S> other = party.links.get((from + i) % count);
-      best = !isLate(other) || (behind(best) > SILENT && behind(other) <= SILENT) ? other : best;
+      best = !isLate(other) || (behind(best) > silent && behind(other) <= silent) ? other : best;
     }
-    return behind(best) > SILENT ? null : best;
+    return behind(best) > silent ? null : best;
   }
 
   /** The servers that are due an empty frame, so that their lateness is always known. */
@@ -150,7 +154,7 @@ public final class Detector<S> {
         boolean watched = looksFurther || party.cell.contains(link);
         boolean owes =
             !link.unanswered.isEmpty()
-                && (link.failed || now - link.unanswered.getFirst() > SILENT);
+                && (link.failed || now - link.unanswered.getFirst() > silent);
         long every = party.cell.contains(link) || !link.failed ? PEER_PROBE_EVERY : RETRY_EVERY;
         if ((watched || link.failed) && !owes && idle >= every) {
           due.add(link);
@@ -180,8 +184,12 @@ public final class Detector<S> {
     link.failed = link.authority != self;
   }
 
-  /** Brings its verdicts up to date. */
-  void judge(long now) {
+  /**
+   * Brings its verdicts up to date. A busy server waits for others as long as members wait for it,
+   * since the others are busy too.
+   */
+  void judge(long lineWait, long now) {
+    silent = Math.clamp(lineWait, SILENT, SILENT_IN_A_LINE);
     long[] answered = parties.stream().mapToLong(party -> party.answered).toArray();
     Arrays.sort(answered);
     // Its own answers count only as far as they go: a busy sealer must not blame the others.
@@ -190,8 +198,8 @@ public final class Detector<S> {
     for (int j = 1; j <= parties.size(); j++) {
       Party party = party(j);
       party.behind = j == self ? 0 : party.links.stream().mapToLong(this::behind).min().orElse(FAR);
-      party.silentSince = party.behind > SILENT ? Math.min(party.silentSince, now) : FAR;
-      if (party.behind > (now < party.reportedUntil ? SILENT / 2 : SILENT)) {
+      party.silentSince = party.behind > silent ? Math.min(party.silentSince, now) : FAR;
+      if (party.behind > (now < party.reportedUntil ? silent / 2 : silent)) {
         party.reportedUntil = now + RECOVERY;
       }
       if (now < party.reportedUntil || now < party.badUntil) {
@@ -217,7 +225,7 @@ public final class Detector<S> {
   /** Whether new notes from t authorities would name it. */
   boolean isAgreedSilent(int authority) {
     return parties.stream()
-            .filter(party -> party.behind <= SILENT && party.names.contains(authority))
+            .filter(party -> party.behind <= silent && party.names.contains(authority))
             .count()
         >= threshold;
   }

@@ -1,7 +1,8 @@
 package org.quorate.authority.line;
 
+import static org.quorate.protocol.CastingLimits.AGREEMENT;
 import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
-import static org.quorate.protocol.CastingLimits.PROBE_STALLED;
+import static org.quorate.protocol.CastingLimits.SILENT_IN_A_LINE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +10,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +32,19 @@ public final class Gate<T> {
   /** Ballots that may await their receipts, for each core. */
   private static final int POSTING_PER_CORE = 128;
 
+  /** A ballot is no sign of a slow board once one that was posted this much later is answered. */
+  private static final int OVERTAKEN = 2_000;
+
+  /** However many ballots await receipts, one member is let in this often, to try the board. */
+  private static final int TRY_BOARD_EVERY = 2_000;
+
   /** Members who have waited this long are a line. A shorter wait is only a batch gathering. */
   private static final int LINE_AFTER = 250;
 
   /** The line is counted off this often, for quotes. */
   private static final int COUNT_EVERY = 500;
 
-  /** The shortest time that anyone is sent away for, since her return costs a handshake. */
+  /** About the shortest time that anyone is sent away for, since her return costs a handshake. */
   private static final int SHORTEST_ABSENCE = 5_000;
 
   /** A member's place in the line. */
@@ -57,6 +66,9 @@ public final class Gate<T> {
   /** When each of those who were sent away is due back. */
   private final PriorityQueue<Long> away = new PriorityQueue<>();
 
+  /** How many of the ballots that await receipts were posted at each time. */
+  private final TreeMap<Long, Integer> posts = new TreeMap<>();
+
   private final Pace admissions = new Pace();
   private final Pace receipts = new Pace();
   private long[] tickets = {};
@@ -65,6 +77,7 @@ public final class Gate<T> {
   private Cause outOfHours = Cause.LATE;
   private int opening;
   private int posting;
+  private long admittedAt = Long.MIN_VALUE / 2;
 
   /** {@code places} is how many members its sockets can hold. */
   public Gate(int cores, int places, RandomGenerator random) {
@@ -117,8 +130,11 @@ public final class Gate<T> {
   }
 
   /** How many it would let in now, counting no further than {@code most}. */
-  public int admissible(int most) {
-    int room = posting < maxPosting ? Math.min(most, maxOpening - opening) : 0;
+  public int admissible(int most, long now) {
+    int room = Math.min(most, maxOpening - opening);
+    if (posting >= maxPosting) {
+      room = Math.min(room, now - admittedAt >= TRY_BOARD_EVERY ? 1 : 0);
+    }
     int count = 0;
     for (Spot<T> spot : line) {
       if (count >= room || spot.ticket >= admitsBefore) {
@@ -132,12 +148,14 @@ public final class Gate<T> {
   /** Lets some in. The caller owes one call of {@link #masked} for each. */
   public List<T> admit(int most, long now) {
     List<T> admitted = new ArrayList<>();
-    for (int left = admissible(most); left > 0; left--) {
+    for (int left = admissible(most, now); left > 0; left--) {
       admitted.add(line.first().open);
       leave(line.first());
     }
     opening += admitted.size();
-    admissions.moved(admitted.size(), now);
+    admittedAt = admitted.isEmpty() ? admittedAt : now;
+    // A try of the board is not the line moving.
+    admissions.moved(posting < maxPosting ? admitted.size() : 0, now);
     return admitted;
   }
 
@@ -147,12 +165,25 @@ public final class Gate<T> {
   }
 
   /** A ballot is on its way to the board. The caller owes one call of {@link #posted}. */
-  public void posting() {
+  public void posting(long now) {
     posting++;
+    posts.merge(now, 1, Integer::sum);
   }
 
-  public void posted(boolean answered, long now) {
-    posting--;
+  /**
+   * The ballot that was posted at {@code since} has its answer, or its member has left. Those that
+   * it has overtaken stop counting, or ballots that the board will never take would shut the gate.
+   */
+  public void posted(long since, boolean answered, long now) {
+    if (posts.containsKey(since)) {
+      posting--;
+      posts.compute(since, (_, count) -> count == 1 ? null : count - 1);
+    }
+    if (answered) {
+      SortedMap<Long, Integer> overtaken = posts.headMap(since - OVERTAKEN);
+      overtaken.values().forEach(count -> posting -= count);
+      overtaken.clear();
+    }
     receipts.moved(answered ? 1 : 0, now);
   }
 
@@ -180,14 +211,16 @@ public final class Gate<T> {
 
   /** What to tell a member who has no ticket yet. */
   public Beat beatAtBack(long now) {
-    return admitsBefore != Long.MAX_VALUE && admissible(1) == 0 && opening == 0
+    return admitsBefore != Long.MAX_VALUE && admissible(1, now) == 0 && opening == 0
         ? new Beat(outOfHours, Beat.NOT_MOVING)
         : behind((long) line.size() + away(now), now);
   }
 
   /** What to tell a member who was let in this long ago, and whose masks have not all come. */
   public static Beat beatForMasks(long waited) {
-    return waited < PROBE_STALLED ? Beat.WORKING : new Beat(Cause.AUTHORITIES, Beat.NOT_MOVING);
+    return waited < SILENT_IN_A_LINE + AGREEMENT
+        ? Beat.WORKING
+        : new Beat(Cause.AUTHORITIES, Beat.NOT_MOVING);
   }
 
   /** What to tell a member whose ballot awaits its receipt. */
@@ -227,14 +260,14 @@ public final class Gate<T> {
 
   /**
    * She is due back when half of those held and all who are away will have been served. So members
-   * return about as fast as they are let in, and the line never runs dry.
+   * return about as fast as they are let in, and the line never runs dry. A line that has stalled
+   * is taken to stay so for as long again.
    */
   private Beat sendAway(Spot<T> spot, long now) {
     int turn = admissions.quote(line.size() / 2L + away(now), now);
-    int absence = Math.max(SHORTEST_ABSENCE, turn);
-    if (turn == Beat.NOT_MOVING || turn >= LONGEST_ABSENCE) {
-      absence = random.nextInt(LONGEST_ABSENCE * 3 / 4, LONGEST_ABSENCE);
-    }
+    long due = turn == Beat.NOT_MOVING ? longestWait(now) : turn;
+    int absence = Math.clamp(due, SHORTEST_ABSENCE, LONGEST_ABSENCE);
+    absence -= random.nextInt(absence / 4);
     Beat wait = spot.ticket >= admitsBefore ? beat(spot.ticket, now) : beatAtBack(now);
     away.add(now + absence);
     return new Beat(wait.cause(), wait.quote(), absence);

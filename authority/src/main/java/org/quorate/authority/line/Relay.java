@@ -27,7 +27,10 @@ public final class Relay<S, J> {
     /** An order for a session has enough masks for a ballot, or has ended. Once for each. */
     void masked();
 
-    /** {@code leftOut} are wanted authorities that the session is to go without. */
+    /**
+     * {@code leftOut} are wanted authorities that the session is to go without. In an order for no
+     * session, they are those that answered with no note.
+     */
     void deliver(J job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut);
   }
 
@@ -177,9 +180,13 @@ public final class Relay<S, J> {
     move(frame);
   }
 
-  /** Judges the servers, moves late frames to others that are not late, and probes. */
-  public void tick(long now) {
-    detector.judge(now);
+  /**
+   * Judges the servers, moves late frames to others that are not late, and probes.
+   *
+   * @param lineWait how long members now wait at this server's gate
+   */
+  public void tick(long lineWait, long now) {
+    detector.judge(lineWait, now);
     for (Frame<S, J> frame : frames) {
       if (!frame.moved && detector.isLate(frame.link) && !detector.isLate(frame.link.authority)) {
         move(frame);
@@ -235,9 +242,11 @@ public final class Relay<S, J> {
       return true;
     }
     for (int j : order.wanted) {
-      if (order.answered.get(j)
-          && mayLeaveOut(order, j, leftOut)
-          && detector.givesBadMasks(j, now)) {
+      boolean spoiled =
+          order.forSession
+              ? mayLeaveOut(order, j, leftOut) && detector.givesBadMasks(j, now)
+              : !order.notes.containsKey(j);
+      if (order.answered.get(j) && spoiled) {
         leftOut.add(j);
         order.notes.remove(j);
       }

@@ -64,7 +64,8 @@ public final class Ask {
     heardAt = now;
     beats++;
     Beat believed = isHeld() ? beat : Beat.WORKING;
-    moving = believed.isMoving();
+    // The gate keeps posts from queueing, so one that waits is stalled, whatever its quote.
+    moving = believed.isMoving() && !(question instanceof Post);
     servedAt = moving ? now + believed.quote() : NEVER;
     if (moving) {
       brokenAt = Math.min(brokenAt, now + 2L * believed.quote() + QUOTE_SLACK);

@@ -56,6 +56,7 @@ public final class BallotMaker extends Errand<Sitting> {
     }
     answers = chosen;
     cast = pressed;
+    standing.waits(world.now());
     for (Sitting place : List.copyOf(places)) {
       if (place.committed != null && !Arrays.equals(place.committed, chosen)) {
         // She never responds for other answers than she committed to.
@@ -139,7 +140,9 @@ public final class BallotMaker extends Errand<Sitting> {
         open(place, place.standby);
       }
       case Answer.SealerLied _ -> {
-        lyingSealers.add(place.peer.number());
+        if (lyingSealers.add(place.peer.number())) {
+          standing.refund(world.now());
+        }
         leave(place);
       }
       default -> failed(place, ask, answer);
@@ -209,6 +212,8 @@ public final class BallotMaker extends Errand<Sitting> {
       case COMMIT -> {
         if (cast) {
           ask(place, place.peer, new Ask.Respond(place.session));
+        } else {
+          standing.rests();
         }
       }
     }

@@ -28,7 +28,8 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** The older first. */
   final List<P> places = new ArrayList<>(2);
 
-  private final int patience;
+  private final int leastPatience;
+  private int patience;
   private long wakeAt = NEVER;
   private boolean ended;
 
@@ -38,7 +39,8 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
     this.standing = standing;
     this.member = member;
     int roundTrip = Math.min(world.roundTrip(), LONGEST_ROUND_TRIP);
-    patience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+    leastPatience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+    patience = leastPatience;
   }
 
   /** How many of the nodes that she tries are sure to include an honest one. */
@@ -58,7 +60,7 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** Call it to begin, and then as {@link World#wakeAt} asks. */
   public final void wake() {
     long now = world.now();
-    boolean overslept = wakeAt != NEVER && now - wakeAt > patience;
+    boolean overslept = wakeAt != NEVER && now - wakeAt > leastPatience;
     wakeAt = NEVER;
     for (P place : List.copyOf(places)) {
       Ask ask = place.ask;
@@ -84,6 +86,7 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** The request is on the wire. */
   public final void sent(Ask ask) {
     ask.sent(world.now());
+    patience = standing.patience(leastPatience, world.now());
     proceed();
   }
 

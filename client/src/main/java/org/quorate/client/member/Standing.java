@@ -3,18 +3,20 @@ package org.quorate.client.member;
 import static org.quorate.protocol.CastingLimits.FIRST_CONNECTION_GAP;
 import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_PROBE_GAP;
+import static org.quorate.protocol.CastingLimits.MOST_PATIENCE;
 import static org.quorate.protocol.CastingLimits.PROBE_MOVING;
 import static org.quorate.protocol.CastingLimits.PROBE_STALLED;
 
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ticket;
 
-/** What a member keeps through a reload: her ticket, and her budget of connections. */
+/** What a member keeps through a reload: her ticket, her budget, and how long she has waited. */
 public final class Standing {
   private @Nullable Ticket ticket;
   private int connections;
   private long notBefore;
   private int probeGap = PROBE_STALLED;
+  private long waitingSince = Ask.NEVER;
 
   synchronized @Nullable Ticket ticket() {
     return ticket;
@@ -26,6 +28,22 @@ public final class Standing {
         || (offered.time() < ticket.time() ? world.isHers(offered) : !world.isHers(ticket))) {
       ticket = offered;
     }
+  }
+
+  /** She is waiting for her session or her receipt, if she was not already. */
+  synchronized void waits(long now) {
+    waitingSince = Math.min(waitingSince, now);
+  }
+
+  /** All is ready, and she has yet to press Cast. */
+  synchronized void rests() {
+    waitingSince = Ask.NEVER;
+  }
+
+  /** The longer she has waited, the less another node could gain her, and the more she may lose. */
+  synchronized int patience(int least, long now) {
+    long waited = waitingSince == Ask.NEVER ? 0 : now - waitingSince;
+    return (int) Math.max(least, Math.min(waited / 4, MOST_PATIENCE));
   }
 
   /** The earliest time for her next connection. */

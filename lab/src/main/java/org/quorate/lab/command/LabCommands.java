@@ -10,6 +10,7 @@ public final class LabCommands implements MoreCommands {
     return List.of(
         DemoCommand.class,
         DrillCommand.class,
+        CrowdCommand.class,
         BenchCommand.class,
         CoercionCommand.class,
         SecrecyCommand.class);

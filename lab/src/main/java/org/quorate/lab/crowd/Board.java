@@ -1,0 +1,60 @@
+package org.quorate.lab.crowd;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Verdict;
+
+/** A model of the board: one queue, with a capacity and a latency. It never lies. */
+final class Board {
+  static final byte[] NO_BYTES = {};
+  static final Answer RECEIPT = new Answer.Settled(new Verdict.Receipt(0, NO_BYTES, NO_BYTES));
+  static final Answer VOTED = new Answer.Settled(new Verdict.AlreadyVoted(0, NO_BYTES, NO_BYTES));
+  static final Answer CLOSED = new Answer.Refused(new Verdict.Closed(0));
+
+  private record Post(Call call, Consumer<Answer> then) {}
+
+  private final Crowd crowd;
+  private final Queue<Post> queue = new ArrayDeque<>();
+  private double credit;
+
+  /** The members whose ballots are in the log. */
+  final BitSet counted = new BitSet();
+
+  boolean hasQuorum = true;
+  boolean closed;
+
+  Board(Crowd crowd) {
+    this.crowd = crowd;
+  }
+
+  /** The post is dropped if the server learns that she has left before its turn comes. */
+  void post(Call call, Consumer<Answer> then) {
+    if (!call.voter().isSpare()) {
+      queue.add(new Post(call, then));
+    }
+  }
+
+  /** Call it each millisecond. */
+  void step() {
+    double each = crowd.setting.boardRate / 1_000.0;
+    credit = Math.min(credit, 1) + each;
+    while (hasQuorum && credit >= 1 && !queue.isEmpty()) {
+      Post post = queue.remove();
+      if (post.call.left) {
+        continue;
+      }
+      int member = post.call.voter().member;
+      if (!closed && !counted.get(member)) {
+        credit--;
+        counted.set(member);
+      }
+      Answer answer = counted.get(member) ? RECEIPT : CLOSED;
+      int least = crowd.setting.boardLatency;
+      long latency = least + Math.round(crowd.random.nextExponential() * least / 4);
+      crowd.time.after(latency, () -> post.then.accept(answer));
+    }
+  }
+}

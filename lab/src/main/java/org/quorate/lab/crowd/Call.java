@@ -1,0 +1,51 @@
+package org.quorate.lab.crowd;
+
+import java.util.function.Supplier;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Ask;
+import org.quorate.client.member.Held;
+import org.quorate.protocol.Beat;
+
+/** A member's request at a server, from its arrival to its answer. */
+final class Call implements Held.Waiter {
+  static final Answer FAILED = new Answer.Failed();
+
+  final Connection connection;
+  final Ask ask;
+
+  /** Whether the server knows that she has left. */
+  boolean left;
+
+  /** Whether she has, which only the counts may look at. */
+  boolean unwanted;
+
+  boolean answered;
+  Supplier<Beat> news = () -> Beat.WORKING;
+  Runnable onLeave = () -> {};
+
+  Call(Connection connection, Ask ask) {
+    this.connection = connection;
+    this.ask = ask;
+  }
+
+  Voter voter() {
+    return connection.voter;
+  }
+
+  void answer(Answer answer) {
+    connection.port.answer(this, answer, false);
+  }
+
+  void answerAndClose(Answer answer) {
+    connection.port.answer(this, answer, true);
+  }
+
+  @Override
+  public boolean beat() {
+    if (answered || left) {
+      return false;
+    }
+    connection.port.beat(this, news.get());
+    return true;
+  }
+}

@@ -1,0 +1,42 @@
+package org.quorate.lab.crowd;
+
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.member.Peer;
+
+/** A member's connection. Each end learns of the other's doings a link's delay later. */
+final class Connection {
+  final Voter voter;
+  final Peer peer;
+  final Port port;
+
+  /** When her hello reached the server's kernel. */
+  int knockedAt;
+
+  /** How often the kernel's full queue has dropped it. */
+  int resends;
+
+  boolean accepted;
+
+  /** Whether she closed it before it was accepted. */
+  boolean abandoned;
+
+  /** Whether the server has paid for its handshake. */
+  boolean admitted;
+
+  boolean closedByServer;
+
+  /** The request that the server holds on it. */
+  @Nullable Call serving;
+
+  /** Whether she has had the server's half of the handshake. */
+  boolean up;
+
+  /** The request that she awaits on it. */
+  @Nullable Call awaited;
+
+  Connection(Voter voter, Peer peer, Port port) {
+    this.voter = voter;
+    this.peer = peer;
+    this.port = port;
+  }
+}

@@ -1,0 +1,202 @@
+package org.quorate.lab.crowd;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.quorate.client.member.Peer;
+import org.quorate.client.member.World;
+
+/** One run: the servers, the board and the members, and the faults that can be done to them. */
+final class Crowd {
+  static final World.Sizes SIZES = new World.Sizes(7, 4, 3, 10, 3);
+
+  final Setting setting;
+  final Timeline time = new Timeline();
+  final Counts counts = new Counts();
+  final RandomGenerator random;
+  final Board board = new Board(this);
+  final List<Voter.Story> stories = new ArrayList<>();
+
+  private final List<List<Server>> servers = new ArrayList<>();
+  private final List<List<Worker>> workers = new ArrayList<>();
+  private final List<Machine> machines = new ArrayList<>();
+  private final Map<Integer, Integer> added = new HashMap<>();
+  private final Map<Integer, Lie> lies = new HashMap<>();
+  private final BitSet troubled = new BitSet();
+  private int present;
+
+  /** When the board took its close entry. */
+  int closedAt = Setting.NEVER;
+
+  private Crowd(Setting setting) {
+    this.setting = setting;
+    random = new SplittableRandom(setting.seed);
+  }
+
+  static Outcome run(Setting setting) {
+    Crowd crowd = new Crowd(setting);
+    crowd.start();
+    crowd.play();
+    return new Outcome(crowd);
+  }
+
+  int now() {
+    return time.now();
+  }
+
+  long votingEnds() {
+    return (long) setting.deadline + setting.grace;
+  }
+
+  boolean has(Variant variant) {
+    return setting.variants.contains(variant);
+  }
+
+  Server server(Peer peer) {
+    return servers.get(peer.number() - 1).get(peer.index());
+  }
+
+  Port port(Peer peer) {
+    return peer.isAuthority()
+        ? server(peer).port
+        : workers.get(peer.number() - 1).get(peer.index()).port;
+  }
+
+  /** How many servers an authority has listed. */
+  int listed(int authority) {
+    return setting.servers + added.getOrDefault(authority, 0);
+  }
+
+  /** The version of the list of addresses. */
+  int book() {
+    return added.size();
+  }
+
+  Lie lie(int authority) {
+    return lies.getOrDefault(authority, Lie.NONE);
+  }
+
+  boolean isHealthy(int authority) {
+    return !troubled.get(authority);
+  }
+
+  /** Microseconds of the table that the authorities' servers have worked. */
+  double work() {
+    return machines.stream().mapToDouble(machine -> machine.used).sum();
+  }
+
+  void left() {
+    present--;
+  }
+
+  void kill(int authority) {
+    troubled.set(authority);
+    servers.get(authority - 1).forEach(server -> server.port.kill());
+  }
+
+  /** Its servers start again, cold. */
+  void restart(int authority) {
+    kill(authority);
+    servers.get(authority - 1).replaceAll(old -> cold(old.self));
+  }
+
+  /** It lists as many servers again, which start cold. */
+  void doubleServers(int authority) {
+    int had = listed(authority);
+    added.merge(authority, had, Integer::sum);
+    for (int i = had; i < 2 * had; i++) {
+      servers.get(authority - 1).add(cold(Peer.server(authority, i)));
+    }
+    servers.forEach(all -> all.forEach(server -> server.links.readBook()));
+  }
+
+  /** Changes each of an authority's machines. That counts as its fault. */
+  void harm(int authority, Consumer<Machine> change) {
+    troubled.set(authority);
+    servers.get(authority - 1).forEach(server -> change.accept(server.machine));
+  }
+
+  void harmReplica(int replica, Consumer<Machine> change) {
+    workers.get(replica - 1).forEach(worker -> change.accept(worker.port.machine));
+  }
+
+  /** Changes every server's machine, in a way that is nobody's fault. */
+  void vary(Consumer<Machine> change) {
+    machines.forEach(change);
+  }
+
+  void tell(int authority, Lie lie) {
+    troubled.set(authority);
+    lies.put(authority, lie);
+  }
+
+  void close() {
+    board.closed = true;
+    closedAt = now();
+  }
+
+  private Server cold(Peer peer) {
+    Server server = warm(peer);
+    server.machine.startCold();
+    return server;
+  }
+
+  private Server warm(Peer peer) {
+    Server server = new Server(this, peer);
+    machines.add(server.machine);
+    return server;
+  }
+
+  private void start() {
+    for (int j = 1; j <= SIZES.authorities(); j++) {
+      servers.add(new ArrayList<>());
+      for (int i = 0; i < setting.servers; i++) {
+        servers.getLast().add(warm(Peer.server(j, i)));
+      }
+    }
+    for (int r = 1; r <= SIZES.replicas(); r++) {
+      workers.add(IntStream.range(0, setting.workers).mapToObj(_ -> new Worker(this)).toList());
+    }
+    setting.events.forEach(event -> time.after(event.at(), () -> event.action().accept(this)));
+  }
+
+  private void play() {
+    double due = 0;
+    for (Setting.Phase phase : setting.phases) {
+      for (int ms = 0; ms < phase.length(); ms++) {
+        due += (phase.from() + (phase.to() - phase.from()) * ms / phase.length()) / 1_000;
+        for (; due > 0; due -= random.nextExponential()) {
+          arrive();
+        }
+        step();
+      }
+    }
+    for (int left = setting.patience; left > 0 && present > 0; left--) {
+      step();
+    }
+  }
+
+  private void step() {
+    if (now() == votingEnds()) {
+      close();
+    }
+    board.step();
+    time.step();
+  }
+
+  private void arrive() {
+    Voter.Story story = new Voter.Story();
+    story.castAt = now() + (int) (setting.reading * random.nextDouble(0.5, 1.5));
+    story.reviewAt = Math.max(now(), story.castAt - setting.review);
+    story.spare = random.nextDouble() < setting.spareShare;
+    present += story.spare ? 0 : 1;
+    stories.add(story);
+    new Voter(this, stories.size() - 1, story).arrive();
+  }
+}

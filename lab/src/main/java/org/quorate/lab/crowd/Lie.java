@@ -1,0 +1,34 @@
+package org.quorate.lab.crowd;
+
+/** What a dishonest authority does. */
+enum Lie {
+  NONE,
+  /** Every mask of its is wrong. */
+  BAD_MASKS,
+  /** One mask in ten is wrong, so that trials take a while to notice. */
+  SOME_BAD_MASKS,
+  /** It answers frames on time, with no notes in them. */
+  EMPTY_NOTES,
+  /** It never answers the frames of one honest authority, and each liar picks another. */
+  SHUNS_ONE,
+  /** It answers frames just before it would be called silent. */
+  JUST_IN_TIME,
+  /** Its notes and greetings name three honest authorities. */
+  FALSE_REPORTS,
+  /** As a sealer or a helper, it keeps back three honest authorities' notes. */
+  DROPS_NOTES,
+  /** As a sealer, it fixes three honest authorities' slots as standby. */
+  FORCES_STANDBY,
+  /** Its seals are wrong. */
+  BAD_SEALS,
+  /** It holds opens for ever, and always quotes a wait of ten minutes. */
+  HOLDS_OPENS,
+  /** It holds opens for ever, and always says that her turn has come. */
+  TEASES_OPENS,
+  /** It beats for ever at the commit. */
+  HOLDS_COMMITS,
+  /** It beats for ever at the respond. */
+  HOLDS_RESPONDS,
+  /** It holds posts for ever, and always quotes a wait of ten minutes. */
+  HOLDS_POSTS
+}

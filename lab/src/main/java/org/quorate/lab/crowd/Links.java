@@ -1,0 +1,252 @@
+package org.quorate.lab.crowd;
+
+import static org.quorate.protocol.CastingLimits.GIVE_UP;
+import static org.quorate.protocol.CastingLimits.SILENT;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.line.Detector;
+import org.quorate.authority.line.Relay;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Ask;
+import org.quorate.client.member.Peer;
+import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.protocol.RelayFrame;
+
+/**
+ * A server's relay and detector, over links to the other servers. A job is a member's request, or
+ * nothing for a trial. A note is two bytes: whether its mask is good, and a bit for each name.
+ */
+final class Links implements Relay.Effects<Peer, Optional<Call>> {
+  private static final int AUTHORITIES = Crowd.SIZES.authorities();
+  private static final List<Integer> ALL = IntStream.rangeClosed(1, AUTHORITIES).boxed().toList();
+
+  /** Whom liars pick on. The liars are the last authorities. */
+  private static final List<Integer> VICTIMS = List.of(1, 2, 3);
+
+  /** A frame at the server that is to issue its masks. Its reply is null if it is refused. */
+  record Masks(int jobs, BooleanSupplier isGivenUp, Consumer<RelayFrame.@Nullable Reply> reply)
+      implements Server.Job {}
+
+  final Machine.Strand loop;
+
+  private final Crowd crowd;
+  private final Server server;
+  private final int self;
+  private final Detector<Peer> detector;
+  private final Relay<Peer, Optional<Call>> relay;
+
+  /** Its unanswered frames, oldest first. */
+  private final LinkedHashSet<Trip> trips = new LinkedHashSet<>();
+
+  private boolean trying;
+
+  private final class Trip {
+    final Relay.Frame<Peer, Optional<Call>> frame;
+    final Server to;
+    final int sentAt = crowd.now();
+    boolean ended;
+
+    Trip(Relay.Frame<Peer, Optional<Call>> frame, Server to) {
+      this.frame = frame;
+      this.to = to;
+    }
+  }
+
+  Links(Crowd crowd, Server server) {
+    this.crowd = crowd;
+    this.server = server;
+    self = server.self.number();
+    loop =
+        crowd.has(Variant.SHARES_LOOPS)
+            ? server.port.loops
+            : server.machine.strand(Math.max(1, server.machine.cores / 2));
+    int threshold = Crowd.SIZES.threshold();
+    int needed = AUTHORITIES - Crowd.SIZES.maxStandby();
+    detector = new Detector<>(self, AUTHORITIES, threshold, needed, crowd.random);
+    relay = new Relay<>(detector, AUTHORITIES, threshold, needed, this);
+    readBook();
+  }
+
+  void readBook() {
+    for (int j : ALL) {
+      detector.setServers(
+          j,
+          j == self
+              ? List.of(server.self)
+              : IntStream.range(0, crowd.listed(j)).mapToObj(i -> Peer.server(j, i)).toList());
+    }
+    detector.standAt(server.self.index(), crowd.listed(self));
+  }
+
+  /** The authorities that its notes and greetings name. */
+  List<Integer> named() {
+    return server.lie() == Lie.FALSE_REPORTS ? VICTIMS : detector.reported();
+  }
+
+  void tick() {
+    for (Trip trip : List.copyOf(trips)) {
+      if (trip.to.machine.dead || crowd.now() - trip.sentAt > GIVE_UP) {
+        end(trip, null);
+      }
+    }
+    relay.tick(server.gate.longestWait(crowd.now()), crowd.now());
+  }
+
+  List<Call> drain() {
+    trying = false;
+    return relay.drain().stream().flatMap(Optional::stream).toList();
+  }
+
+  /** Orders the masks of these opens or fetches. */
+  void order(List<Call> calls) {
+    for (Call call : calls) {
+      Ask.Question question = call.ask.question;
+      List<Integer> wanted = ALL.stream().filter(j -> wants(question, j)).toList();
+      var order = relay.place(Optional.of(call), wanted, question instanceof Ask.Open);
+      call.onLeave = () -> relay.cancel(order);
+      if (call.left) {
+        call.onLeave.run();
+      }
+    }
+    if (!calls.isEmpty()) {
+      relay.flush(crowd.now());
+    }
+  }
+
+  void startTrial() {
+    if (!trying) {
+      trying = true;
+      var _ = relay.place(Optional.empty(), ALL.stream().filter(j -> j != self).toList(), false);
+      relay.flush(crowd.now());
+    }
+  }
+
+  void issue(Masks frame) {
+    List<Integer> named = named();
+    byte names = (byte) named.stream().mapToInt(j -> 1 << (j - 1)).sum();
+    byte[] good = {1, names};
+    byte[] bad = {0, names};
+    List<byte[]> notes = new ArrayList<>();
+    for (int i = 0; i < frame.jobs; i++) {
+      notes.add(
+          switch (server.lie()) {
+            case BAD_MASKS -> bad;
+            case SOME_BAD_MASKS -> crowd.random.nextInt(10) == 0 ? bad : good;
+            case EMPTY_NOTES -> Board.NO_BYTES;
+            default -> good;
+          });
+    }
+    frame.reply.accept(new RelayFrame.Reply(named, notes));
+  }
+
+  @Override
+  public void send(Relay.Frame<Peer, Optional<Call>> frame) {
+    Server to = frame.link.authority == self ? server : crowd.server(frame.link.server);
+    Trip trip = new Trip(frame, to);
+    trips.add(trip);
+    int jobs = frame.jobs().size();
+    if (to.equals(server)) {
+      crowd.time.after(0, () -> queue(to, new Masks(jobs, () -> false, reply -> end(trip, reply))));
+      return;
+    }
+    crowd.counts.add(Count.FRAMES, 1);
+    int cost = (Costs.FRAME + jobs * Costs.CARRY) / 2;
+    if (to.lie() == Lie.SHUNS_ONE && self == AUTHORITIES + 1 - to.self.number()) {
+      return;
+    }
+    Consumer<RelayFrame.@Nullable Reply> back =
+        reply ->
+            crowd.time.after(
+                to.lie() == Lie.JUST_IN_TIME ? SILENT - 100 : 0,
+                () -> carry(to, server, cost, () -> end(trip, reply)));
+    carry(server, to, cost, () -> queue(to, new Masks(jobs, () -> trip.ended, back)));
+  }
+
+  @Override
+  public void masked() {
+    server.gate.masked();
+    server.work();
+  }
+
+  @Override
+  public void deliver(Optional<Call> job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut) {
+    Map<Integer, List<Integer>> reports = new HashMap<>();
+    Set<Integer> liars = new HashSet<>();
+    notes.forEach(
+        (j, note) -> {
+          if (note[0] == 0) {
+            liars.add(j);
+          } else {
+            reports.put(j, names(note[1]));
+          }
+        });
+    if (job.isEmpty()) {
+      trying = false;
+      liars.addAll(leftOut);
+      crowd.time.after(0, () -> liars.forEach(j -> detector.gaveBadMask(j, crowd.now())));
+      return;
+    }
+    Set<Integer> standby = new HashSet<>();
+    if (job.get().ask.question instanceof Ask.Open open) {
+      standby.addAll(leftOut);
+      standby.addAll(open.without());
+    }
+    if (server.lie() == Lie.DROPS_NOTES || server.lie() == Lie.FORCES_STANDBY) {
+      VICTIMS.forEach(reports::remove);
+      standby.addAll(server.lie() == Lie.FORCES_STANDBY ? VICTIMS : List.of());
+    }
+    job.get().answer(new Answer.Masks(reports, liars, standby));
+  }
+
+  private static List<Integer> names(byte bits) {
+    return bits == 0
+        ? List.of()
+        : BitSet.valueOf(new byte[] {bits}).stream().map(bit -> bit + 1).boxed().toList();
+  }
+
+  private static boolean wants(Ask.Question question, int authority) {
+    return question instanceof Ask.Open open
+        ? !open.without().contains(authority)
+        : ((Ask.Fetch) question).wanted().contains(authority);
+  }
+
+  private void carry(Server from, Server to, int cost, Runnable arrival) {
+    from.links.loop.run(
+        cost,
+        () ->
+            crowd.time.after(
+                crowd.setting.siteDelay + from.machine.lag,
+                () -> to.links.loop.run(cost, arrival)));
+  }
+
+  private void queue(Server to, Masks frame) {
+    if (!to.addFrame(self, frame)) {
+      frame.reply.accept(null);
+    }
+  }
+
+  private void end(Trip trip, RelayFrame.@Nullable Reply reply) {
+    if (!trips.remove(trip)) {
+      return;
+    }
+    trip.ended = true;
+    if (reply == null) {
+      relay.failed(trip.frame);
+    } else {
+      relay.answered(trip.frame, reply, crowd.now());
+    }
+  }
+}

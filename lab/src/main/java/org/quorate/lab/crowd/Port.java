@@ -1,0 +1,254 @@
+package org.quorate.lab.crowd;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Held;
+import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.protocol.Beat;
+
+/** A model of a process's public port: the transport's rules for handshakes and for sockets. */
+final class Port {
+  private static final double SHARE = 0.5;
+  private static final double CROWDED_SHARE = 0.25;
+  private static final int PERIOD = 10;
+  private static final int LONGEST_WAIT = 3_000;
+  private static final int BACKLOG = 8_192;
+
+  /** When her kernel first tries again, if the server's has no room. The gaps double. */
+  private static final long RESEND = 1_000;
+
+  /**
+   * With {@link Variant#KERNEL_SHEDS}: the kernel's queue for each core, and the share in a line.
+   */
+  private static final int SHORT_BACKLOG = 128;
+
+  private static final double PACED_SHARE = 1.0 / 6;
+
+  final Machine machine;
+  final Machine.Strand loops;
+  final Held held = new Held();
+
+  private final Crowd crowd;
+  private final Consumer<Call> handler;
+  private final BooleanSupplier crowded;
+  private final int limit;
+  private final boolean kernelSheds;
+  private final Machine.Strand acceptor;
+  private final Queue<Connection> backlog = new ArrayDeque<>();
+
+  /** Each has the oldest first. */
+  private final LinkedHashSet<Connection> knocking = new LinkedHashSet<>();
+
+  private final LinkedHashSet<Connection> idle = new LinkedHashSet<>();
+  private final LinkedHashSet<Connection> all = new LinkedHashSet<>();
+  private int open;
+  private double credit;
+  private boolean earning;
+  private boolean accepting;
+
+  Port(Crowd crowd, Machine machine, Consumer<Call> handler, BooleanSupplier crowded) {
+    this.crowd = crowd;
+    this.machine = machine;
+    this.handler = handler;
+    this.crowded = crowded;
+    limit = crowd.setting.sockets;
+    kernelSheds = crowd.has(Variant.KERNEL_SHEDS);
+    loops = machine.strand(machine.cores);
+    acceptor = machine.strand(1);
+    credit = saved();
+  }
+
+  boolean isShort() {
+    return open >= limit * 0.9;
+  }
+
+  /** Her hello has reached the kernel. */
+  void knock(Connection connection) {
+    if (machine.dead) {
+      connection.voter.lost(connection, false);
+      return;
+    }
+    all.add(connection);
+    if (backlog.size() < (kernelSheds ? SHORT_BACKLOG * machine.cores : BACKLOG)) {
+      connection.knockedAt = crowd.now();
+      backlog.add(connection);
+      acceptNext();
+    } else {
+      crowd.counts.add(Count.DROPPED, 1);
+      crowd.time.after(RESEND << connection.resends++, () -> knockAgain(connection));
+    }
+  }
+
+  private void knockAgain(Connection connection) {
+    if (connection.awaited == null) {
+      all.remove(connection);
+    } else {
+      knock(connection);
+    }
+  }
+
+  private void acceptNext() {
+    if (accepting || backlog.isEmpty() || (kernelSheds && credit <= 0)) {
+      return;
+    }
+    accepting = true;
+    if (kernelSheds) {
+      spend(Costs.ACCEPT + Costs.HANDSHAKE);
+    }
+    acceptor.run(
+        Costs.ACCEPT / 2,
+        () -> {
+          Connection connection = backlog.remove();
+          loops.run(Costs.ACCEPT / 2, () -> accept(connection));
+          accepting = false;
+          acceptNext();
+        });
+  }
+
+  void request(Call call) {
+    Connection connection = call.connection;
+    idle.remove(connection);
+    loops.run(
+        Costs.REQUEST / 2,
+        () -> {
+          if (!connection.closedByServer) {
+            connection.serving = call;
+            handler.accept(call);
+            if (!call.answered) {
+              held.add(call, crowd.now());
+            }
+          }
+        });
+  }
+
+  /** She has closed her end. */
+  void hangUp(Connection connection) {
+    if (connection.accepted) {
+      loops.run(0, () -> close(connection));
+    } else {
+      connection.abandoned = true;
+    }
+  }
+
+  void answer(Call call, Answer answer, boolean thenClose) {
+    if (call.answered || call.left) {
+      return;
+    }
+    call.answered = true;
+    Connection connection = call.connection;
+    loops.run(
+        Costs.REQUEST / 2,
+        () -> {
+          connection.serving = null;
+          send(() -> connection.voter.landed(call, answer, thenClose));
+          if (thenClose) {
+            close(connection);
+          } else if (!connection.closedByServer) {
+            idle.add(connection);
+          }
+        });
+  }
+
+  void beat(Call call, Beat beat) {
+    crowd.counts.add(Count.BEATS, 1);
+    loops.run(Costs.BEAT, () -> send(() -> call.voter().heard(call, beat)));
+  }
+
+  /** The process ends, and the kernel resets its connections. */
+  void kill() {
+    machine.dead = true;
+    List.copyOf(all).forEach(connection -> cut(connection, false));
+  }
+
+  private void accept(Connection connection) {
+    connection.accepted = true;
+    if (connection.abandoned || crowd.now() - connection.knockedAt > LONGEST_WAIT) {
+      shed(connection);
+      return;
+    }
+    knocking.add(connection);
+    if (knocking.size() > limit - open + limit / 16) {
+      shed(knocking.getFirst());
+    }
+    shakeHands();
+  }
+
+  private void shakeHands() {
+    boolean paid = kernelSheds || crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
+    while (!knocking.isEmpty() && (paid || credit > 0)) {
+      Connection connection = knocking.removeLast();
+      if (open >= limit) {
+        shed(connection);
+        continue;
+      }
+      spend(paid ? 0 : Costs.HANDSHAKE);
+      open++;
+      connection.admitted = true;
+      crowd.counts.add(Count.HANDSHAKES, 1);
+      loops.run(Costs.HANDSHAKE, () -> send(() -> connection.voter.connected(connection)));
+      if (open >= limit * 0.95 && !idle.isEmpty()) {
+        cut(idle.getFirst(), true);
+      }
+    }
+  }
+
+  private void spend(int cpu) {
+    credit -= cpu;
+    if (!earning && (credit < saved() / 2 || !knocking.isEmpty())) {
+      earning = true;
+      crowd.time.after(PERIOD, () -> loops.run(0, this::earn));
+    }
+  }
+
+  private void earn() {
+    earning = false;
+    double share = !crowded.getAsBoolean() ? SHARE : kernelSheds ? PACED_SHARE : CROWDED_SHARE;
+    credit = Math.min(saved(), credit + share * PERIOD * machine.cores * machine.pace());
+    while (!knocking.isEmpty() && crowd.now() - knocking.getFirst().knockedAt > LONGEST_WAIT) {
+      shed(knocking.getFirst());
+    }
+    shakeHands();
+    acceptNext();
+    spend(0);
+  }
+
+  private double saved() {
+    return PERIOD * 1_000.0 * machine.cores;
+  }
+
+  private void shed(Connection connection) {
+    crowd.counts.add(Count.SHED, 1);
+    cut(connection, false);
+  }
+
+  private void cut(Connection connection, boolean politely) {
+    close(connection);
+    send(() -> connection.voter.lost(connection, politely));
+  }
+
+  private void close(Connection connection) {
+    if (connection.closedByServer) {
+      return;
+    }
+    connection.closedByServer = true;
+    open -= connection.admitted ? 1 : 0;
+    all.remove(connection);
+    idle.remove(connection);
+    knocking.remove(connection);
+    loops.run(Costs.CLOSE, () -> {});
+    Call call = connection.serving;
+    if (call != null && !call.answered && !machine.dead) {
+      call.left = true;
+      call.onLeave.run();
+    }
+  }
+
+  private void send(Runnable arrival) {
+    crowd.time.after(crowd.setting.voterDelay + machine.lag, arrival);
+  }
+}

@@ -1,0 +1,201 @@
+package org.quorate.lab.crowd;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.quorate.client.member.Peer;
+
+/** The named runs. Loads are shares of capacity, so each also runs on a small cluster. */
+public final class Scenarios {
+  /** The planned peak, 9,000 a second, as a share of the full cluster's capacity. */
+  private static final double PEAK = 9_000 / new Setting().capacity();
+
+  private static final Map<String, Consumer<Setting>> ALL = new LinkedHashMap<>();
+
+  static {
+    ALL.put("evening", Scenarios::evening);
+    ALL.put("far", s -> far(steady(s, PEAK)));
+    ALL.put("steady-85", s -> steady(s, 0.85));
+    ALL.put("killed", s -> three(s, Crowd::kill, Crowd::restart));
+    ALL.put("paused", s -> three(s, harm(m -> m.pauses++), harm(m -> m.pauses--)));
+    for (int lag : new int[] {50, 100, 250, 500, 2_000}) {
+      ALL.put("slow-" + lag, s -> three(s, harm(m -> m.lag = lag), harm(m -> m.lag = 0)));
+    }
+    ALL.put("starved", s -> three(s, harm(m -> m.speed = 0.1), harm(m -> m.speed = 1)));
+    for (Lie lie : Lie.values()) {
+      if (lie != Lie.NONE) {
+        String name = "lie-" + lie.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        ALL.put(name, s -> three(s, (c, j) -> c.tell(j, lie), (c, j) -> c.tell(j, Lie.NONE)));
+      }
+    }
+    for (int times : new int[] {3, 10, 60}) {
+      ALL.put("burst-" + times, s -> burst(s, times, times > 10 ? 5 : 30));
+    }
+    ALL.put("burst-reading", s -> burst(s, 3, 30).reading = 25_000);
+    ALL.put("million", s -> outage(s, 115, PEAK, c -> c.board.hasQuorum ^= true));
+    ALL.put("unequal", s -> burst(s, 2, 30).at(0, Scenarios::makeUnequal));
+    ALL.put("stalls", s -> burst(s, 2, 30).at(0, Scenarios::stall));
+    ALL.put("late-devices", s -> burst(s, 1.5, 30).deviceLag = 400);
+    ALL.put("doubling", s -> burst(s, 3, 30).at(20, crowd -> crowd.doubleServers(1)));
+    ALL.put("no-quorum-15", s -> outage(s, 15, PEAK, c -> c.board.hasQuorum ^= true));
+    ALL.put("no-quorum-600", s -> outage(s, 600, PEAK / 5, c -> c.board.hasQuorum ^= true));
+    ALL.put("four-down-15", s -> outage(s, 15, PEAK, Scenarios::toggleFour));
+    ALL.put("four-down-600", s -> outage(s, 600, PEAK / 5, Scenarios::toggleFour));
+    ALL.put("cold-start", Scenarios::coldStart);
+    ALL.put("close-in-backlog", s -> burst(s, 3, 30).at(35, Crowd::close));
+    ALL.put("deadline-in-backlog", Scenarios::deadline);
+    ALL.put("spares", s -> steady(s, PEAK).spareShare = 0.05);
+    for (int servers : new int[] {8, 64}) {
+      ALL.put("machines-" + servers, s -> machines(s, servers));
+    }
+    ALL.put("machines-one-slow", s -> machines(s, 64).at(0, Scenarios::slowOne));
+  }
+
+  private Scenarios() {}
+
+  public static List<String> names() {
+    return List.copyOf(ALL.keySet());
+  }
+
+  /** Runs one, and gives its report's lines. */
+  public static List<String> report(String name, boolean small, long seed, Set<Variant> variants) {
+    Setting setting = setting(name, small ? new Setting().small() : new Setting());
+    setting.seed = seed;
+    setting.variants.addAll(variants);
+    return Crowd.run(setting).report();
+  }
+
+  static Setting setting(String name, Setting cluster) {
+    Consumer<Setting> scenario = ALL.get(name);
+    if (scenario == null) {
+      throw new IllegalArgumentException(
+          "there is no scenario " + name + "; these are: " + String.join(", ", names()));
+    }
+    scenario.accept(cluster);
+    return cluster;
+  }
+
+  private static void evening(Setting s) {
+    double peak = PEAK * s.capacity();
+    s.phases.add(new Setting.Phase(50_000, peak / 18, peak));
+    s.arrive(215, peak).window("healthy", 60, 120).at(260, Crowd::close);
+    fault(s, "killed", 120, 135, c -> c.kill(7), c -> c.restart(7));
+    fault(s, "paused", 190, 210, c -> c.harm(5, m -> m.pauses++), c -> c.harm(5, m -> m.pauses--));
+  }
+
+  private static Setting steady(Setting s, double load) {
+    return s.arrive(70, load * s.capacity()).window("steady", 40, 70);
+  }
+
+  private static void far(Setting s) {
+    s.voterDelay = 30;
+    s.siteDelay = 30;
+    // A post's way to a replica and back, and three steps of consensus.
+    s.boardLatency += 5 * s.siteDelay;
+  }
+
+  private static ObjIntConsumer<Crowd> harm(Consumer<Machine> change) {
+    return (crowd, authority) -> {
+      crowd.harm(authority, change);
+      crowd.harmReplica(authority, change);
+    };
+  }
+
+  /** Three authorities begin to misbehave at the peak, and later stop. */
+  private static void three(Setting s, ObjIntConsumer<Crowd> begin, ObjIntConsumer<Crowd> end) {
+    s.reading = 10_000;
+    s.arrive(75, PEAK * s.capacity()).window("healthy", 12, 18);
+    fault(
+        s,
+        "fault",
+        20,
+        55,
+        crowd -> IntStream.of(5, 6, 7).forEach(j -> begin.accept(crowd, j)),
+        crowd -> IntStream.of(5, 6, 7).forEach(j -> end.accept(crowd, j)));
+  }
+
+  private static void fault(
+      Setting s, String name, int from, int to, Consumer<Crowd> begin, Consumer<Crowd> end) {
+    s.at(from, begin)
+        .at(to, end)
+        .window(name + ", first 5 s", from, from + 5)
+        .window(name, from + 5, to)
+        .window(name + " over, first 5 s", to, to + 5)
+        .window(name + " over", to + 5, to + 20);
+  }
+
+  /** Members who press Cast as they arrive. A fifth of them reload every 20 s. */
+  static Setting burst(Setting s, double load, int seconds) {
+    s.reading = 0;
+    s.reloadShare = 0.2;
+    return s.arrive(seconds, load * s.capacity()).window("all", 0, 1_000);
+  }
+
+  private static void outage(Setting s, int seconds, double load, Consumer<Crowd> toggle) {
+    s.reloadShare = 0.2;
+    s.servesFrom = (40 + seconds) * 1_000;
+    s.arrive(60 + seconds, load * s.capacity())
+        .at(40, toggle)
+        .at(40 + seconds, toggle)
+        .window("outage", 40, 40 + seconds)
+        .window("after it", 40 + seconds, 60 + seconds);
+  }
+
+  private static void toggleFour(Crowd crowd) {
+    IntStream.of(4, 5, 6, 7).forEach(j -> crowd.harm(j, machine -> machine.pauses ^= 1));
+  }
+
+  private static void coldStart(Setting s) {
+    steady(s, PEAK).at(40, crowd -> IntStream.rangeClosed(1, 7).forEach(crowd::restart));
+    s.window("a second later", 41, 70);
+  }
+
+  private static void deadline(Setting s) {
+    s.deadline = 25_000;
+    s.grace = 30_000;
+    burst(s, 3, 30);
+  }
+
+  /** One-core machines, as busy as 448 of them are at 30,000 a second. */
+  private static Setting machines(Setting s, int servers) {
+    s.servers = servers;
+    s.workers = Math.max(1, servers / 4);
+    s.cores = 1;
+    s.boardRate = 40_000;
+    s.reading = 10_000;
+    return s.arrive(30, 30_000.0 * servers / 64).window("steady", 15, 30);
+  }
+
+  private static void slowOne(Crowd crowd) {
+    crowd.port(Peer.server(1, 0)).machine.speed = 0.1;
+  }
+
+  /** Speeds differ by up to a factor of three. */
+  static void makeUnequal(Crowd crowd) {
+    crowd.vary(machine -> machine.speed = crowd.random.nextDouble(0.5, 1.5));
+  }
+
+  /** Each server stops for a second, about every ten. */
+  static void stall(Crowd crowd) {
+    crowd.vary(machine -> stallLater(crowd, machine));
+  }
+
+  private static void stallLater(Crowd crowd, Machine machine) {
+    crowd.time.after(
+        crowd.random.nextInt(18_000),
+        () -> {
+          machine.pauses++;
+          crowd.time.after(
+              1_000,
+              () -> {
+                machine.pauses--;
+                stallLater(crowd, machine);
+              });
+        });
+  }
+}

@@ -1,0 +1,308 @@
+package org.quorate.lab.crowd;
+
+import static org.quorate.protocol.CastingLimits.TICK;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.quorate.authority.line.Gate;
+import org.quorate.authority.line.Rounds;
+import org.quorate.authority.line.Rounds.Lane;
+import org.quorate.client.member.Answer;
+import org.quorate.client.member.Ask;
+import org.quorate.client.member.Peer;
+import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.Ticket;
+
+/** One life of an authority's server. It drives the gate and the rounds as the real one does. */
+final class Server {
+  private static final int CHORES_EVERY = 1_000;
+  private static final Beat TEN_MINUTES = new Beat(Beat.Cause.CROWD, 600_000);
+
+  /** Work for its arithmetic threads. */
+  sealed interface Job permits Signed, Links.Masks {}
+
+  private record Signed(Call call) implements Job {}
+
+  final Peer self;
+  final Machine machine;
+  final Port port;
+  final Links links;
+  final Gate<Call> gate;
+
+  private final Crowd crowd;
+  private final Rounds<Job> rounds;
+  private final Machine.Strand timer;
+  private final Queue<Machine.Strand> idleThreads = new ArrayDeque<>();
+  private long watchedUntil = Long.MAX_VALUE;
+  private long stamps;
+  private boolean knowsClose;
+
+  Server(Crowd crowd, Peer self) {
+    this.crowd = crowd;
+    this.self = self;
+    Setting setting = crowd.setting;
+    machine = new Machine(crowd, setting.cores);
+    gate = new Gate<>(setting.cores, setting.sockets * 3 / 4, crowd.random);
+    rounds = new Rounds<>(Crowd.SIZES.authorities());
+    port = new Port(crowd, machine, this::serve, this::hasLine);
+    links = new Links(crowd, this);
+    timer = machine.strand(1);
+    for (int i = 0; i < setting.cores; i++) {
+      idleThreads.add(machine.strand(1));
+    }
+    repeat(TICK, crowd.random.nextInt(TICK), this::tick);
+    repeat(CHORES_EVERY, crowd.random.nextInt(CHORES_EVERY), this::doChores);
+  }
+
+  Lie lie() {
+    return crowd.lie(self.number());
+  }
+
+  boolean addFrame(int sender, Links.Masks frame) {
+    boolean added = rounds.addFrame(sender, frame, frame.jobs());
+    work();
+    return added;
+  }
+
+  /** Starts the rounds that are due, on the threads that are idle. */
+  void work() {
+    while (!idleThreads.isEmpty()) {
+      long at = rounds.dueAt(gate.admissible(Rounds.OPENS, crowd.now()));
+      if (at > crowd.now()) {
+        if (at < watchedUntil) {
+          watchedUntil = at;
+          crowd.time.after(at - crowd.now(), () -> timer.run(0, this::watch));
+        }
+        return;
+      }
+      round(idleThreads.remove());
+    }
+  }
+
+  private void watch() {
+    watchedUntil = Long.MAX_VALUE;
+    work();
+  }
+
+  private boolean hasLine() {
+    return gate.hasLine(crowd.now());
+  }
+
+  private void repeat(int every, int first, Runnable task) {
+    crowd.time.after(
+        first,
+        () ->
+            timer.run(
+                Costs.TICK,
+                () -> {
+                  task.run();
+                  repeat(every, every, task);
+                }));
+  }
+
+  private void tick() {
+    if (knowsClose) {
+      gate.drain().forEach(call -> call.answerAndClose(Board.CLOSED));
+      links.drain().forEach(call -> call.answerAndClose(Board.CLOSED));
+    }
+    long admitsBefore =
+        crowd.now() < crowd.setting.deadline
+            ? Long.MAX_VALUE
+            : crowd.now() < crowd.votingEnds() ? crowd.setting.deadline : Long.MIN_VALUE;
+    gate.admitBefore(admitsBefore, Beat.Cause.LATE);
+    links.tick();
+    port.held.tick(crowd.now());
+    work();
+  }
+
+  private void doChores() {
+    knowsClose = crowd.board.closed;
+    if (!crowd.has(Variant.NO_TRIALS)) {
+      links.startTrial();
+    }
+  }
+
+  private void serve(Call call) {
+    Ask.Question question = call.ask.question;
+    if (holdsForEver(call)) {
+      return;
+    }
+    if (question instanceof Ask.Hello(boolean lookUp)) {
+      greet(call, lookUp);
+    } else if (question instanceof Ask.Post) {
+      post(call);
+    } else if (knowsClose) {
+      call.answerAndClose(Board.CLOSED);
+    } else if (!isServed(call) || !rounds.add(lane(question), new Signed(call))) {
+      call.answer(Call.FAILED);
+    } else {
+      work();
+    }
+  }
+
+  private boolean isServed(Call call) {
+    boolean inHours = crowd.now() < crowd.votingEnds();
+    return switch (call.ask.question) {
+      case Ask.Commit commit -> inHours && call.voter().hasSession(commit.session(), this);
+      case Ask.Respond(int session) -> inHours && call.voter().hasSession(session, this);
+      case Ask.Fetch _ -> inHours;
+      default -> true;
+    };
+  }
+
+  private boolean holdsForEver(Call call) {
+    Ask.Question question = call.ask.question;
+    boolean holds =
+        switch (lie()) {
+          case HOLDS_OPENS, TEASES_OPENS -> question instanceof Ask.Open;
+          case HOLDS_COMMITS -> question instanceof Ask.Commit;
+          case HOLDS_RESPONDS -> question instanceof Ask.Respond;
+          case HOLDS_POSTS -> question instanceof Ask.Post;
+          default -> false;
+        };
+    if (holds && lie() != Lie.TEASES_OPENS) {
+      call.news = () -> TEN_MINUTES;
+    }
+    return holds;
+  }
+
+  private Lane lane(Ask.Question question) {
+    boolean ahead =
+        question instanceof Ask.Open open
+            ? open.ahead()
+            : question instanceof Ask.Commit commit && commit.ahead();
+    if (ahead && !crowd.has(Variant.NO_AHEAD_GATHER)) {
+      return Lane.AHEAD;
+    }
+    return question instanceof Ask.Open ? Lane.ARRIVING : Lane.STARTED;
+  }
+
+  private void greet(Call call, boolean reading) {
+    Answer greeting =
+        new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.named());
+    Runnable reply =
+        () -> {
+          if (knowsClose) {
+            call.answerAndClose(Board.CLOSED);
+          } else {
+            port.answer(call, greeting, reading && port.isShort());
+          }
+        };
+    if (knowsClose || (reading && !hasLine())) {
+      port.loops.run(
+          Costs.TICKET + Costs.BOARD, () -> crowd.time.after(2L * crowd.setting.siteDelay, reply));
+    } else {
+      port.loops.run(Costs.TICKET, reply);
+    }
+  }
+
+  private void post(Call call) {
+    int since = crowd.now();
+    gate.posting(since);
+    call.news = () -> gate.beatForPost(crowd.now());
+    call.onLeave = () -> posted(since, false);
+    crowd.board.post(
+        call,
+        answer ->
+            links.loop.run(
+                Costs.BOARD,
+                () -> {
+                  if (!call.left) {
+                    posted(since, true);
+                    call.answerAndClose(answer);
+                  }
+                }));
+  }
+
+  private void posted(int since, boolean answered) {
+    gate.posted(since, answered, crowd.now());
+    work();
+  }
+
+  private void round(Machine.Strand thread) {
+    List<Call> calls = new ArrayList<>();
+    List<Links.Masks> frames = new ArrayList<>();
+    int cost = Costs.ROUND;
+    for (Job job : rounds.take(crowd.now())) {
+      if (job instanceof Links.Masks frame && !frame.isGivenUp().getAsBoolean()) {
+        frames.add(frame);
+      } else if (job instanceof Signed(Call call) && !call.left) {
+        calls.add(call);
+        cost += Costs.SIGNATURE + cost(call.ask.question);
+      }
+    }
+    thread.run(
+        cost,
+        () -> {
+          calls.forEach(this::take);
+          List<Call> admitted = gate.admit(Rounds.OPENS, crowd.now());
+          admitted.forEach(this::letIn);
+          thread.run(
+              admitted.size() * Costs.SESSION, () -> orderAndIssue(thread, admitted, frames));
+        });
+  }
+
+  private void orderAndIssue(Machine.Strand thread, List<Call> admitted, List<Links.Masks> frames) {
+    links.order(admitted);
+    int masks = frames.stream().mapToInt(Links.Masks::jobs).sum();
+    crowd.counts.add(Count.MASKS, masks);
+    thread.run(
+        masks * Costs.MASK,
+        () -> {
+          frames.forEach(links::issue);
+          idleThreads.add(thread);
+          work();
+        });
+  }
+
+  private static int cost(Ask.Question question) {
+    return switch (question) {
+      case Ask.Commit _ -> Costs.COMMIT;
+      case Ask.Respond _ -> Costs.RESPOND;
+      default -> 0;
+    };
+  }
+
+  private void take(Call call) {
+    switch (call.ask.question) {
+      case Ask.Open open -> enter(call, open);
+      case Ask.Fetch _ -> links.order(List.of(call));
+      case Ask.Commit _ -> call.answer(new Answer.Committed());
+      default ->
+          call.answer(
+              lie() == Lie.BAD_SEALS ? new Answer.SealerLied() : new Answer.Sealed(Board.NO_BYTES));
+    }
+  }
+
+  private void enter(Call call, Ask.Open open) {
+    if (call.left) {
+      return;
+    }
+    int now = crowd.now();
+    Ticket ticket = open.ticket();
+    long time = ticket != null && gate.needsTickets(now) ? ticket.time() : now;
+    Gate.Spot<Call> spot = new Gate.Spot<>(call.voter().member, ++stamps, time, now, call);
+    call.news = () -> gate.beat(time, crowd.now());
+    call.onLeave = () -> gate.leave(spot);
+    for (Gate.Displaced<Call> out : gate.enter(spot, now)) {
+      Beat comeBack = out.comeBack();
+      if (comeBack == null) {
+        out.open().answer(Call.FAILED);
+      } else {
+        crowd.counts.add(Count.COME_BACKS, 1);
+        out.open().answerAndClose(new Answer.ComeBack(comeBack));
+      }
+    }
+  }
+
+  private void letIn(Call call) {
+    int since = crowd.now();
+    call.news = () -> Gate.beatForMasks(crowd.now() - since);
+    crowd.counts.add(Count.OPENS, 1);
+    crowd.counts.add(Count.DEAD_OPENS, call.unwanted ? 1 : 0);
+    call.voter().opened(((Ask.Open) call.ask.question).session(), this);
+  }
+}

@@ -1,0 +1,25 @@
+package org.quorate.lab.crowd;
+
+/** A departure from the product, made in the simulator's own parts. */
+public enum Variant {
+  /** She opens her session as she arrives, and not at review. */
+  OPENS_ON_ARRIVAL,
+  /** Sealers place no trial orders. */
+  NO_TRIALS,
+  /** Work for members who have not pressed Cast is not gathered for longer. */
+  NO_AHEAD_GATHER,
+  /** A server accepts only when it can pay for a handshake, and its kernel drops the excess. */
+  KERNEL_SHEDS,
+  /** A bug: after two seconds of waiting she starts afresh, with a new budget. */
+  NO_BUDGET,
+  /** A bug: a server does every handshake, at once. */
+  PAYS_FOR_EVERY_HANDSHAKE,
+  /** A bug: when her post is slow, she posts to every replica. */
+  HEDGES_POSTS,
+  /** A bug: a request that she cancels never reaches the wire. */
+  NEVER_CANCELS,
+  /** A bug: frames share event loops with strangers. */
+  SHARES_LOOPS,
+  /** A bug: with a slot on standby, she orders all masks again at Cast. */
+  ORDERS_AGAIN
+}
