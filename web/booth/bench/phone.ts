@@ -88,9 +88,10 @@ async function run(member: number, { workerToo, reviewing }: (typeof CASES)[numb
   await answer(page, (q) => q % 3 === 0);
   const reviewed = performance.now();
   await sleep(1000 * reviewing);
-  const posted = page.waitForEvent("requestfinished", (sent) => sent.url().endsWith("/ballots"));
   const receipt = await cast(page);
-  const post = (await posted).timing().responseEnd;
+  const post = await page.evaluate<number>(
+    `performance.getEntriesByType("resource").find(({ name }) => name.endsWith("/ballots")).duration`,
+  );
   const commit = (await committed) - reviewed;
   const connections = link.connections.filter((to) => to !== host).length;
   const questions = await page.evaluate<number>("shown");

@@ -137,6 +137,8 @@ test("she gets through a proxy that holds back her beats", async () => {
   const page = await newDevice(browser, { ignoreHTTPSErrors: true });
   const tickets = watchTickets(page);
   const types: (string | undefined)[] = [];
+  // Or she could be served there as soon as it wakes, with no beats to hold back.
+  await page.route(`https://${cluster.addresses.get("authority-2")}/**`, (route) => route.abort());
   await page.route("**/open", async (route) => {
     const response = await route.fetch({ timeout: 0 }).catch(() => undefined);
     if (response === undefined) return;

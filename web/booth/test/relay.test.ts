@@ -149,10 +149,7 @@ test("a member who types her code uses the connection that told her the hours", 
   devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
     if (url.startsWith("https:") && !url.endsWith("/checkpoint")) connections.add(connectionId);
   });
-  await Promise.all([
-    page.waitForEvent("requestfinished", (r) => r.url().endsWith("/hello/0")),
-    page.goto(cluster.site),
-  ]);
+  await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
   await page.getByLabel("Voting code").fill(at(cluster.codes, lastMember++));
   await press(page, "Continue");
   await answer(page, () => true);

@@ -49,7 +49,7 @@ export class Client {
   private visit: Visit | undefined;
   private maker: BallotMaker | undefined;
   private made: Made | undefined;
-  /** The server that last told the hours, to which the page may still be connected. */
+  /** The server that was last asked for the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
   /** Her sealer, once it has failed to tell them. */
   private silent: Peer | undefined;
@@ -89,15 +89,16 @@ export class Client {
     const other = server(any, random(authorityOf(manifest, any).servers.length));
     const peer = hers && hers !== this.silent ? hers : other;
     const [address, member] = [addressOf(manifest, peer), visit?.member ?? 0];
+    this.connected = peer;
     const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
     const answer = new ReplyJudge(board, member).judge("hello", reply);
     if (answer.kind === "greeted") {
-      this.connected = peer;
       if (hers) visit?.greeted(answer.ticket.time);
       return board.closes > deadline;
     }
     // Without a look-up, a server tells of her ballot or her code only after the close.
     if (answer.kind === "settled" || answer.kind === "refused") return true;
+    this.connected = undefined;
     if (peer === hers) this.silent = hers;
     return undefined;
   }
