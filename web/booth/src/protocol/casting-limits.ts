@@ -4,6 +4,7 @@ export const FIRST_BEAT = 100;
 export const LONGEST_BEAT_GAP = 2_000;
 export const LEAST_PATIENCE = 300;
 export const PATIENT_ROUND_TRIPS = 4;
+export const MOST_PATIENCE = 3_000;
 export const LONGEST_ROUND_TRIP = 1_000;
 export const GIVE_UP = 8_000;
 export const FIRST_CONNECTION_GAP = 2_000;

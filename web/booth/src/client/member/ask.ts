@@ -64,7 +64,8 @@ export class Ask {
     this.heardAt = now;
     this.beats++;
     const quote = this.isHeld ? beat.quote : 0;
-    this.isMoving = quote !== NOT_MOVING;
+    // The gate keeps posts from queueing, so one that waits is stalled, whatever its quote.
+    this.isMoving = quote !== NOT_MOVING && this.question.kind !== "post";
     this.servedAt = this.isMoving ? now + quote : NEVER;
     if (this.isMoving) this.brokenAt = Math.min(this.brokenAt, now + 2 * quote + QUOTE_SLACK);
   }

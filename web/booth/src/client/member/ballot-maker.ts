@@ -56,6 +56,7 @@ export class BallotMaker extends Errand<Sitting> {
     if (this.isCast) return;
     this.answers = chosen;
     this.isCast = pressed;
+    this.standing.waits(this.world.now());
     for (const place of this.places) {
       if (place.committed?.some((bit, i) => bit !== chosen[i])) {
         // She never responds for other answers than she committed to.
@@ -132,6 +133,7 @@ export class BallotMaker extends Errand<Sitting> {
       for (const j of answer.liars) this.maskLiars.add(j);
       this.open(place, place.standby);
     } else if (answer.kind === "sealer-lied") {
+      if (!this.lyingSealers.has(place.peer.number)) this.standing.refund(this.world.now());
       this.lyingSealers.add(place.peer.number);
       this.leave(place);
     } else {
@@ -189,6 +191,8 @@ export class BallotMaker extends Errand<Sitting> {
       this.ask(place, peer, { kind: "commit", session, answers, ahead: !isCast });
     } else if (stage === Stage.commit && isCast) {
       this.ask(place, peer, { kind: "respond", session });
+    } else if (stage === Stage.commit) {
+      this.standing.rests();
     }
   }
 

@@ -22,7 +22,7 @@ export class Place {
   constructor(readonly peer: Peer) {}
 }
 
-/** The silence after which she tries another node as well. */
+/** The least silence after which she tries another node as well. */
 export const patienceOn = (roundTrip: number) =>
   Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * Math.min(roundTrip, LONGEST_ROUND_TRIP));
 
@@ -42,7 +42,7 @@ export abstract class Errand<P extends Place = Place> {
   protected readonly sizes: Sizes;
   /** The older first. */
   protected places: P[] = [];
-  private readonly patience: number;
+  private patience: number;
   private wakeAt = NEVER;
   private ended = false;
 
@@ -72,7 +72,7 @@ export abstract class Errand<P extends Place = Place> {
   /** Call it to begin, and then as World.wakeAt asks. */
   wake(): void {
     const now = this.world.now();
-    const overslept = now - this.wakeAt > this.patience;
+    const overslept = now - this.wakeAt > patienceOn(this.world.roundTrip);
     this.wakeAt = NEVER;
     for (const place of this.places) {
       const { ask } = place;
@@ -94,6 +94,7 @@ export abstract class Errand<P extends Place = Place> {
   /** The request is on the wire. */
   sent(ask: Ask): void {
     ask.sent(this.world.now());
+    this.patience = this.standing.patience(patienceOn(this.world.roundTrip), this.world.now());
     this.proceed();
   }
 

@@ -2,6 +2,7 @@ import {
   FIRST_CONNECTION_GAP,
   LONGEST_ABSENCE,
   LONGEST_PROBE_GAP,
+  MOST_PATIENCE,
   PROBE_MOVING,
   PROBE_STALLED,
 } from "../../protocol/casting-limits.ts";
@@ -14,11 +15,12 @@ export interface Kept {
   readonly connections: number;
   readonly notBefore: number;
   readonly probeGap: number;
+  readonly waitingSince?: number;
 }
 
 const FRESH: Kept = { connections: 0, notBefore: 0, probeGap: PROBE_STALLED };
 
-/** What a member keeps through a reload: her ticket, and her budget of connections. */
+/** What a member keeps through a reload: her ticket, her budget, and how long she has waited. */
 export class Standing {
   /** `keep` hears of every change. */
   constructor(
@@ -36,6 +38,22 @@ export class Standing {
     if (!ticket || (offered.time < ticket.time ? world.isHers(offered) : !world.isHers(ticket))) {
       this.change({ ticket: offered });
     }
+  }
+
+  /** She is waiting for her session or her receipt, if she was not already. */
+  waits(now: number): void {
+    this.change({ waitingSince: Math.min(this.kept.waitingSince ?? now, now) });
+  }
+
+  /** All is ready, and she has yet to press Cast. */
+  rests(): void {
+    this.change({ waitingSince: undefined });
+  }
+
+  /** The longer she has waited, the less another node could gain her, and the more she may lose. */
+  patience(least: number, now: number): number {
+    const waited = now - (this.kept.waitingSince ?? now);
+    return Math.max(least, Math.min(Math.floor(waited / 4), MOST_PATIENCE));
   }
 
   /** The earliest time for her next connection. */
