@@ -33,6 +33,9 @@ public final class CastingLimits {
   /** After her first few connections, the gaps between them double from this. */
   public static final int FIRST_CONNECTION_GAP = 2_000;
 
+  /** The least time that she stays away when told to come back, since that costs a handshake. */
+  public static final int SHORTEST_ABSENCE = 4_000;
+
   /** She is never without a connection for longer, so she hears of the close within a minute. */
   public static final int LONGEST_ABSENCE = 50_000;
 

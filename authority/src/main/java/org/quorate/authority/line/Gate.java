@@ -1,6 +1,7 @@
 package org.quorate.authority.line;
 
 import static org.quorate.protocol.CastingLimits.AGREEMENT;
+import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.SILENT_IN_A_LINE;
 
@@ -43,9 +44,6 @@ public final class Gate<T> {
 
   /** The line is counted off this often, for quotes. */
   private static final int COUNT_EVERY = 500;
-
-  /** About the shortest time that anyone is sent away for, since her return costs a handshake. */
-  private static final int SHORTEST_ABSENCE = 5_000;
 
   /** A member's place in the line. */
   public record Spot<T>(int member, long stamp, long ticket, long since, T open) {}
@@ -267,7 +265,7 @@ public final class Gate<T> {
     int turn = admissions.quote(line.size() / 2L + away(now), now);
     long due = turn == Beat.NOT_MOVING ? longestWait(now) : turn;
     int absence = Math.clamp(due, SHORTEST_ABSENCE, LONGEST_ABSENCE);
-    absence -= random.nextInt(absence / 4);
+    absence = Math.max(SHORTEST_ABSENCE, absence - random.nextInt(absence / 4));
     Beat wait = spot.ticket >= admitsBefore ? beat(spot.ticket, now) : beatAtBack(now);
     away.add(now + absence);
     return new Beat(wait.cause(), wait.quote(), absence);

@@ -7,18 +7,18 @@ import java.util.Queue;
 
 /**
  * The order of a server's work. Each round takes a fixed share from each lane, and lets a few
- * members through the {@link Gate}. Every other authority's share is four times those few, so a
- * server keeps up with peers that are up to four times as fast, and slows down only its own line. A
+ * members through the {@link Gate}. Every other authority's share is eight times those few, so a
+ * server keeps up with peers that let in eight times as many, and slows down only its own line. A
  * peer that floods it gets no more than its share.
  *
  * @param <J> a request or a frame
  */
 public final class Rounds<J> {
   /** Members let in for each round. */
-  public static final int OPENS = 24;
+  public static final int OPENS = 12;
 
   /** Requests, or masks, that a round takes from a lane. */
-  private static final int SHARE = 4 * OPENS;
+  private static final int SHARE = 8 * OPENS;
 
   /** Forgeries are checked one by one, at several times the cost. */
   private static final int SUSPECTS_SHARE = 2;

@@ -5,6 +5,7 @@ import static org.quorate.protocol.CastingLimits.LEAST_PATIENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_ROUND_TRIP;
 import static org.quorate.protocol.CastingLimits.PATIENT_ROUND_TRIPS;
+import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -108,10 +109,10 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
     if (place == null) {
       return;
     }
-    if (answer instanceof Answer.ComeBack(Beat beat) && ask.isHeld()) {
+    if (answer instanceof Answer.ComeBack(Beat beat) && ask.question instanceof Ask.Open) {
       hold(place, ask, beat);
       ask.landed();
-      place.returnAt = world.now() + Math.clamp(beat.returnIn(), patience, LONGEST_ABSENCE);
+      place.returnAt = world.now() + Math.clamp(beat.returnIn(), SHORTEST_ABSENCE, LONGEST_ABSENCE);
     } else {
       finish(place, ask, answer);
     }

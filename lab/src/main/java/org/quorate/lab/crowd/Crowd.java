@@ -34,6 +34,9 @@ final class Crowd {
   /** When the board took its close entry. */
   int closedAt = Setting.NEVER;
 
+  /** When a server that was added first let a member in. */
+  int addedInUseAt = Setting.NEVER;
+
   private Crowd(Setting setting) {
     this.setting = setting;
     random = new SplittableRandom(setting.seed);

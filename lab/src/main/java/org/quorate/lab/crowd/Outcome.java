@@ -161,6 +161,9 @@ final class Outcome {
     if (crowd.closedAt != Setting.NEVER) {
       lines.add(String.format(Locale.ROOT, "The board closed at %.1f s.", crowd.closedAt / 1e3));
     }
+    if (crowd.addedInUseAt != Setting.NEVER) {
+      lines.add("An added server first let a member in at " + crowd.addedInUseAt + " ms.");
+    }
     for (Setting.Window window : crowd.setting.windows) {
       String name = window.name();
       lines.add(

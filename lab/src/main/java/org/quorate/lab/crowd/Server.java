@@ -182,7 +182,7 @@ final class Server {
 
   private void greet(Call call, boolean reading) {
     Answer greeting =
-        new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.named());
+        new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.avoided());
     Runnable reply =
         () -> {
           if (knowsClose) {
@@ -301,6 +301,9 @@ final class Server {
   private void letIn(Call call) {
     int since = crowd.now();
     call.news = () -> Gate.beatForMasks(crowd.now() - since);
+    if (self.index() >= crowd.setting.servers) {
+      crowd.addedInUseAt = Math.min(crowd.addedInUseAt, since);
+    }
     crowd.counts.add(Count.OPENS, 1);
     crowd.counts.add(Count.DEAD_OPENS, call.unwanted ? 1 : 0);
     call.voter().opened(((Ask.Open) call.ask.question).session(), this);
