@@ -82,7 +82,6 @@ public final class Detector<S> {
   private int silent = SILENT;
 
   private volatile List<Integer> reported = List.of();
-  private volatile List<Integer> avoided = List.of();
 
   /** {@code needed} is how many authorities' masks a ballot takes. */
   public Detector(int self, int authorities, int threshold, int needed, RandomGenerator random) {
@@ -124,11 +123,6 @@ public final class Detector<S> {
   /** The authorities that this server's notes name, in order. Thread-safe. */
   public List<Integer> reported() {
     return reported;
-  }
-
-  /** Whom its greetings name: those, and its own authority if t others name that. Thread-safe. */
-  public List<Integer> avoided() {
-    return avoided;
   }
 
   /** That authority's mask failed a trial. */
@@ -213,10 +207,6 @@ public final class Detector<S> {
       }
     }
     reported = List.copyOf(names);
-    if (isAgreedSilent(self)) {
-      names.add(self);
-    }
-    avoided = names.stream().sorted().toList();
   }
 
   boolean isLate(PeerLink<S> link) {

@@ -1,8 +1,8 @@
 package org.quorate.authority.line;
 
 import static org.quorate.protocol.CastingLimits.AGREEMENT;
-import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.SILENT_IN_A_LINE;
 
 import java.util.ArrayList;

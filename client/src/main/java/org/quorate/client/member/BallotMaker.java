@@ -31,9 +31,6 @@ public final class BallotMaker extends Errand<Sitting> {
   /** The sealers that she has tried since one last greeted her. */
   private int unanswered;
 
-  /** The greetings in which a sealer has named itself. She heeds only the first few. */
-  private int strugglers;
-
   /** She tries the authorities in {@code silent} last. */
   public BallotMaker(World world, Standing standing, int member, Collection<Integer> silent) {
     super(world, standing, member);
@@ -186,8 +183,6 @@ public final class BallotMaker extends Errand<Sitting> {
       // She has just learnt of more servers, and hers is among the others.
       leave(place);
       sealers.putFirst(sealer);
-    } else if (greeting.silent().contains(sealer) && strugglers++ < sizes.maxStandby()) {
-      leave(place);
     } else {
       reach(place, Stage.GREETING);
     }

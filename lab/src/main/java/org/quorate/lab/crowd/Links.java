@@ -91,9 +91,9 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
     detector.standAt(server.self.index(), crowd.listed(self));
   }
 
-  /** The authorities that its greetings name. */
-  List<Integer> avoided() {
-    return server.lie() == Lie.FALSE_REPORTS ? VICTIMS : detector.avoided();
+  /** The authorities that its notes and greetings name. */
+  List<Integer> named() {
+    return server.lie() == Lie.FALSE_REPORTS ? VICTIMS : detector.reported();
   }
 
   void tick() {
@@ -135,7 +135,7 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
   }
 
   void issue(Masks frame) {
-    List<Integer> named = server.lie() == Lie.FALSE_REPORTS ? VICTIMS : detector.reported();
+    List<Integer> named = named();
     byte names = (byte) named.stream().mapToInt(j -> 1 << (j - 1)).sum();
     byte[] good = {1, names};
     byte[] bad = {0, names};

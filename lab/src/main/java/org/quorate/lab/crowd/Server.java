@@ -182,7 +182,7 @@ final class Server {
 
   private void greet(Call call, boolean reading) {
     Answer greeting =
-        new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.avoided());
+        new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.named());
     Runnable reply =
         () -> {
           if (knowsClose) {
