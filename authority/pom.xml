@@ -28,5 +28,10 @@
       <classifier>fixtures</classifier>
       <scope>test</scope>
     </dependency>
+  <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

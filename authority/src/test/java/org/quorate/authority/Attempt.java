@@ -2,97 +2,107 @@ package org.quorate.authority;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Entropy;
+import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.CastingRequest;
 import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Manifest;
 import org.quorate.protocol.MaskNote;
 import org.quorate.protocol.MaskOrder;
+import org.quorate.protocol.MemberKey;
 import org.quorate.protocol.OpenRequest;
 import org.quorate.protocol.Parameters;
+import org.quorate.protocol.StandbyProofs;
 import org.quorate.protocol.Step;
+import org.quorate.protocol.Ticket;
 import org.quorate.protocol.UnwrapKey;
 import org.quorate.protocol.Voter;
 import org.quorate.protocol.VoterSession;
 
 /** One casting session from the voter's side, a message at a time. */
 public final class Attempt {
-  /** Posts to an authority. */
-  public interface Wire {
-    Response post(int authority, String path, byte[] body);
-  }
-
   private static final AtomicLong STAMPS = new AtomicLong();
+
+  public final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
 
   private final Voter voter;
   private final VoterSession session;
-  private final Wire wire;
+  private final Function<Request, Response> sealer;
   private final Parameters parameters;
 
-  public Attempt(Fixture fixture, int member, int sealer, Wire wire) {
-    this.voter = new Voter(fixture.manifest);
-    this.session = voter.begin(fixture.key(member), sealer);
-    this.wire = wire;
-    this.parameters = fixture.manifest.parameters();
+  public Attempt(
+      Manifest manifest, MemberKey member, int number, Function<Request, Response> sealer) {
+    this.voter = new Voter(manifest);
+    this.session = voter.begin(member, number);
+    this.sealer = sealer;
+    this.parameters = manifest.parameters();
+  }
+
+  /** An open that wants every mask, and has no ticket. */
+  public byte[] openRequest() {
+    return openRequest(order(IntStream.rangeClosed(1, 7).boxed().toList()), null);
   }
 
   /** Each open has a later stamp than all before it. */
-  public byte[] openRequest() {
-    return openRequest(OpenRequest.plain(STAMPS.incrementAndGet(), session.sealer()));
+  public byte[] openRequest(MaskOrder order, @Nullable Ticket ticket) {
+    return only(voter.open(in(new OpenRequest(STAMPS.incrementAndGet(), order, ticket))));
   }
 
-  public byte[] openRequest(OpenRequest request) {
-    return only(voter.open(in(request)));
+  public MaskOrder order(List<Integer> wanted) {
+    return new MaskOrder(wanted, key.wrapKey());
   }
 
   /** Sends a request to the sealer, which must accept it. */
   public byte[] ask(String path, byte[] request) {
-    return accepted(wire.post(session.sealer(), path, request));
+    Response response = sealer.apply(Request.post(path, request));
+    assertEquals(200, response.status(), response::text);
+    return response.body();
   }
 
-  /** Takes the reply to her open, and makes a mask request for every authority. */
-  public List<byte[]> maskRequests(byte[] opened) {
-    var _ =
-        only(
-            voter.takeOpen(
-                in(Delivery.decode(parameters, CastingRequest.Step.OPEN, opened).openReply())));
-    return List.copyOf(only(voter.requestMasks(in(MaskOrder.plain(session.missing())))).values());
-  }
-
-  /** The note in the reply to a plain mask request. */
-  public static MaskNote noteIn(Parameters parameters, byte[] reply) {
-    Delivery delivery = Delivery.decode(parameters, CastingRequest.Step.MASK, reply);
-    return MaskNote.decode(parameters, delivery.notes().firstEntry().getValue());
-  }
-
-  /** Gathers every mask directly, and makes the commit. */
-  public byte[] commitRequest(byte[] opened) {
-    Map<Integer, byte[]> masks = new HashMap<>();
-    for (byte[] request : maskRequests(opened)) {
-      int authority = masks.size() + 1;
-      masks.put(
-          authority, noteIn(parameters, accepted(wire.post(authority, "/mask", request))).mask());
-    }
-    return commitRequest(masks);
-  }
-
-  /** Takes the reply to an open that ordered wrapped masks, and gives the notes that open. */
-  public Map<Integer, MaskNote> unwrap(UnwrapKey key, byte[] opened) {
+  /** Takes the reply to her open, and gives the notes that open. */
+  public Map<Integer, MaskNote> takeOpen(byte[] opened) {
     Delivery delivery = Delivery.decode(parameters, CastingRequest.Step.OPEN, opened);
     var _ = only(voter.takeOpen(in(delivery.openReply())));
-    Map<Integer, MaskNote> notes = new TreeMap<>();
-    only(voter.unwrap(in(new Voter.Wrapped(key, delivery.notes()))))
-        .forEach((j, note) -> notes.put(j, MaskNote.decode(parameters, note)));
-    return notes;
+    return unwrap(delivery);
   }
 
-  public byte[] commitRequest(Map<Integer, byte[]> masks) {
+  public byte[] fetchRequest(int helper, List<Integer> wanted) {
+    return only(voter.requestMasks(in(Map.of(helper, order(wanted))))).values().iterator().next();
+  }
+
+  public Map<Integer, MaskNote> takeFetched(byte[] reply) {
+    return unwrap(Delivery.decode(parameters, CastingRequest.Step.MASK, reply));
+  }
+
+  /** Fills these authorities' slots from their tables. */
+  public void goWithout(StandbyProofs proofs) {
+    session.wantStandby(
+        proofs.items().stream().map(StandbyProofs.Item::authority).collect(Collectors.toSet()));
+    var _ = only(voter.takeStandby(in(proofs.encode())));
+  }
+
+  public byte[] commitRequest(byte[] opened) {
+    return commitRequest(takeOpen(opened));
+  }
+
+  /** Member i answers with the low bits of i. */
+  public byte[] commitRequest(Map<Integer, MaskNote> notes) {
+    Map<Integer, byte[]> masks = new HashMap<>();
+    notes.forEach((j, note) -> masks.put(j, note.mask()));
     assertEquals(List.of(), only(voter.takeMasks(in(masks))));
-    return only(voter.commit(in(Fixture.answers(session.member()))));
+    boolean[] answers = Fixture.answers(session.member());
+    return only(voter.commit(in(Arrays.copyOf(answers, parameters.layout().answers()))));
   }
 
   public byte[] respondRequest(byte[] commitReply) {
@@ -105,7 +115,18 @@ public final class Attempt {
   }
 
   public byte[] finishFrom(byte[] openReply) {
-    return finish(ask("/respond", respondRequest(ask("/commit", commitRequest(openReply)))));
+    return finishWith(takeOpen(openReply));
+  }
+
+  public byte[] finishWith(Map<Integer, MaskNote> notes) {
+    return finish(ask("/respond", respondRequest(ask("/commit", commitRequest(notes)))));
+  }
+
+  private Map<Integer, MaskNote> unwrap(Delivery delivery) {
+    Map<Integer, MaskNote> notes = new TreeMap<>();
+    only(voter.unwrap(in(new Voter.Wrapped(key, delivery.notes()))))
+        .forEach((j, note) -> notes.put(j, MaskNote.decode(parameters, note)));
+    return notes;
   }
 
   private <T> List<Voter.In<T>> in(T value) {
@@ -114,10 +135,5 @@ public final class Attempt {
 
   private static <T> T only(List<Step<T>> steps) {
     return steps.getFirst().value();
-  }
-
-  private static byte[] accepted(Response response) {
-    assertEquals(200, response.status(), response::text);
-    return response.body();
   }
 }

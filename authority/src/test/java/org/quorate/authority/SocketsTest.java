@@ -1,11 +1,14 @@
 package org.quorate.authority;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,6 +25,7 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Outcome;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Hold;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
@@ -55,12 +59,7 @@ class SocketsTest {
 
   @Test
   void membersCastAndTheOfficersCloseLeadsToTheResult() throws IOException {
-    MockBoard board = new MockBoard(fixture.election);
-    for (int replica = 1; replica <= 4; replica++) {
-      String address = Endpoints.worker(fixture.definition, replica, 0).address();
-      var tls = fixture.election.replicaKeys(replica).tls();
-      keep(client.listen(ListenOptions.open(address, tls, 4096), board));
-    }
+    MockBoard board = serveBoard();
     for (int authority = 1; authority <= 6; authority++) {
       start(config(authority, "all"));
     }
@@ -91,6 +90,33 @@ class SocketsTest {
   }
 
   @Test
+  void aLineShowsInHealthAndTheLogWhileTheServerStaysUpAndLeavingCrossesTheWire()
+      throws IOException {
+    serveBoard();
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream usual = System.err;
+    keep(() -> System.setErr(usual));
+    System.setErr(new PrintStream(log, true, UTF_8));
+    clock.now = Fixture.OPENS.minusSeconds(60);
+    start(config(1, "data"));
+    Endpoint server = Endpoints.server(fixture.definition, 1, 0);
+    eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
+
+    Hold hold = new Hold();
+    var _ =
+        client.send(
+            server, Request.post("/open", attempt(3, 1).openRequest()).withHold(hold), TIMEOUT);
+    eventually("the log line", () -> log.toString(UTF_8).contains("outside the voting hours"));
+    Response health = send(server, Request.get("/health"));
+    assertEquals(200, health.status());
+    assertTrue(health.text().startsWith("ok\n1 member"), health.text());
+    assertTrue(send(server, Request.get("/metrics")).text().contains("quorate_line_waiting 1"));
+
+    hold.leave();
+    eventually("no line", () -> send(server, Request.get("/health")).text().equals("ok\n"));
+  }
+
+  @Test
   void aShardAnswersOnlyItsOwnAuthority() throws IOException {
     String address = ports.nextAddress();
     Network own = start(config(1, "shard").withPart(new AuthorityPart.Shard(address)));
@@ -109,19 +135,29 @@ class SocketsTest {
     assertThrows(IOException.class, () -> start(config(1, "data")));
     Endpoint server = Endpoints.server(fixture.definition, 1, 0);
     assertEquals(413, send(server, Request.post("/mask", new byte[20_000])).status());
-    assertEquals(200, send(server, Request.get("/ready")).status());
+    assertEquals(200, send(server, Request.get("/hello/0")).status());
+  }
+
+  private MockBoard serveBoard() {
+    MockBoard board = new MockBoard(fixture.election);
+    for (int replica = 1; replica <= 4; replica++) {
+      String address = Endpoints.worker(fixture.definition, replica, 0).address();
+      var tls = fixture.election.replicaKeys(replica).tls();
+      keep(client.listen(ListenOptions.open(address, tls, 4096), board));
+    }
+    return board;
   }
 
   private Attempt attempt(int member, int sealer) {
     return new Attempt(
-        fixture,
-        member,
+        fixture.manifest,
+        fixture.key(member),
         sealer,
-        (to, path, body) -> {
+        request -> {
           // A session belongs to no connection, so each request gets a new one.
           try (Network own = client.withOwnConnections()) {
-            Endpoint server = Endpoints.server(fixture.definition, to, member);
-            return own.send(server, Request.post(path, body), TIMEOUT).join();
+            Endpoint server = Endpoints.server(fixture.definition, sealer, member);
+            return own.send(server, request, TIMEOUT).join();
           }
         });
   }

@@ -17,11 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.casting.TestElection;
 import org.quorate.protocol.Manifest;
 
 class SiteTest {
-  private final Manifest manifest = TestElection.SHARED.manifest;
+  private final Manifest manifest = SampleManifest.make();
 
   @Test
   void everyPagePinsTheIdAndMayReachOnlyTheNodes(@TempDir Path folder) throws IOException {

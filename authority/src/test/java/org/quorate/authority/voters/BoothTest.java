@@ -1,0 +1,253 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.authority.voters.Cluster.Call;
+import org.quorate.client.casting.Prepared;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Observer.Delay;
+import org.quorate.client.member.Verdict;
+import org.quorate.group.Scalar;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Delivery;
+import org.quorate.protocol.Entry;
+import org.quorate.protocol.MaskJob;
+import org.quorate.protocol.SealReply;
+import org.quorate.protocol.Slot;
+import org.quorate.protocol.StandbyProofs;
+
+/** Voters in a booth against faulty authorities. */
+class BoothTest extends ClientFixture {
+  enum Fault {
+    DEAD,
+    STALLS,
+    STALLS_AT_COMMIT,
+    GARBAGE,
+    BAD_MASK_AND_WRONG_K,
+    SPOILED_SEAL,
+    SAYS_CLOSED,
+    SAYS_BUSY_FOR_A_DAY,
+    FORGETS_SESSIONS,
+    CALLS_OPENS_STALE
+  }
+
+  /** Each of 35 members meets another three as her sealers, helpers and givers of masks. */
+  @ParameterizedTest
+  @EnumSource
+  void castsWithAnyThreeFaultyAuthorities(Fault fault) {
+    List<Set<Integer>> triples = new ArrayList<>();
+    for (int a = 1; a <= 7; a++) {
+      for (int b = a + 1; b <= 7; b++) {
+        for (int c = b + 1; c <= 7; c++) {
+          triples.add(Set.of(a, b, c));
+        }
+      }
+    }
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/relay")) {
+            return cluster.giveNotes(
+                call,
+                List.of(),
+                job -> note(fault, call.node(), job, call.isTo(triples.get(job.member()))));
+          }
+          return call.toAuthority() && call.isTo(triples.get(memberOf(call)))
+              ? misbehave(fault, call, honest)
+              : honest.get();
+        };
+    IntStream.range(0, triples.size())
+        .mapToObj(this::vote)
+        .toList()
+        .forEach(vote -> assertInstanceOf(Verdict.Receipt.class, vote.join()));
+    assertEquals(35, cluster.board.ballots());
+    assertEquals(35, cluster.distinctBallots());
+    assertEquals(0, count("clear_slots"));
+  }
+
+  @Test
+  void oneMembersTroubleIsNotHeldAgainstAnAuthorityByAnother() {
+    cluster.conduct = Cluster.without(Set.of(1, 4, 7));
+    assertEquals(Set.of(1, 4, 7), slots(cast(0).ballot(), Slot.Kind.STANDBY));
+    cluster.conduct = Cluster.HONEST;
+    cluster.awaitSilent(Set.of());
+    assertAllFresh(cast(1).ballot());
+  }
+
+  @Test
+  void theGreetingsHintSparesVotersTheWaitForAPausedAuthority() {
+    cluster.conduct = (call, honest) -> call.isTo(Set.of(3)) ? Cluster.silent() : honest.get();
+    cluster.awaitSilent(Set.of(3));
+    for (int member = 0; member < 20; member++) {
+      assertEquals(Set.of(3), slots(cast(member).ballot(), Slot.Kind.STANDBY));
+    }
+    assertTrue(hers().filter(call -> call.isTo(Set.of(3))).count() <= 1);
+  }
+
+  @Test
+  void anAuthorityThatAnswersOnlyItsPeersStillGivesItsMask() {
+    cluster.conduct =
+        (call, honest) ->
+            call.isTo(Set.of(3)) && call.from() == 0 ? Cluster.silent() : honest.get();
+    assertAllFresh(receipt(arriveAt(3, 0)));
+  }
+
+  @Test
+  void slownessOnAllHerLinksPutsNobodyOnStandby() {
+    cluster.conduct =
+        (call, honest) -> {
+          long millis = call.from() == 0 && call.toAuthority() ? 750 + 100L * call.node() : 0;
+          return honest
+              .get()
+              .thenApplyAsync(
+                  reply -> reply,
+                  millis == 0
+                      ? Runnable::run
+                      : CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
+        };
+    assertAllFresh(cast(0).ballot());
+  }
+
+  @Test
+  void aSlowSealersLateReplyIsStillUsed() {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    cluster.conduct =
+        (call, honest) ->
+            !call.is("/open")
+                ? honest.get()
+                : call.node() == 1 ? release.thenCompose(_ -> honest.get()) : Cluster.silent();
+    var verdict = arriveAt(1, 0).cast(Parties.answers());
+    eventually("three more opens", () -> hers("/open").size() >= 4);
+    release.complete(true);
+    assertInstanceOf(Verdict.Receipt.class, verdict.join());
+    assertEquals(1, hers("/open").stream().filter(call -> call.node() == 1).count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Parties.WRONG_ENTRY, Parties.UNDECODABLE_ENTRY})
+  void aWrongTableEntryLeadsToAClearSlot(int member) {
+    cluster.conduct = Cluster.without(Set.of(2, 3));
+    byte[] ballot = cast(member).ballot();
+    assertEquals(Set.of(2), slots(ballot, Slot.Kind.CLEAR));
+    assertEquals(Set.of(3), slots(ballot, Slot.Kind.STANDBY));
+  }
+
+  @Test
+  void anotherMembersTableEntryMakesNoSlotClear() {
+    byte[] others =
+        new StandbyProofs(0, parties.folder.standbyProofs(1, Set.of(3)).items()).encode();
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/open") && call.node() == 1
+                ? meddle(honest, real -> new Delivery(real.openReply(), real.notes(), others))
+                : Cluster.without(Set.of(3)).answer(call, honest);
+    cluster.awaitSilent(Set.of(3));
+    byte[] ballot = receipt(arriveAt(1, 0, Duration.ofMillis(250), Observer.NONE));
+    assertEquals(Set.of(3), slots(ballot, Slot.Kind.STANDBY));
+    assertEquals(1, count("lies_caught"));
+  }
+
+  @Test
+  void waitsOutTheLossOfFourAuthorities() {
+    cluster.conduct = Cluster.without(Set.of(1, 2, 3, 4));
+    CompletableFuture<Delay> told = new CompletableFuture<>();
+    var prepared =
+        arriveAt(5, 0, Duration.ZERO, (delay, _) -> told.complete(delay)).seal(Parties.answers());
+    assertEquals(Delay.TOO_FEW_AUTHORITIES, told.join());
+    assertFalse(prepared.isDone());
+    cluster.conduct = Cluster.without(Set.of(1, 2, 3));
+    assertInstanceOf(Prepared.Ballot.class, prepared.join());
+  }
+
+  @Test
+  void theCloseIsProvenPastSilentSealersAndHerBallotIsStillFound() {
+    long position = cast(0).position();
+    cluster.board.close();
+    cluster.doChores();
+    for (int j : Parties.ALL) {
+      eventually(
+          "the close", () -> cluster.handle(j, Request.get("/hello/1")).join().status() == 410);
+    }
+    cluster.conduct =
+        (call, honest) -> call.isTo(Set.of(1, 2, 3)) ? Cluster.silent() : honest.get();
+    assertEquals(new Verdict.Closed(position + 1), vote(1).join());
+    assertEquals(position, assertInstanceOf(Verdict.AlreadyVoted.class, vote(0).join()).position());
+  }
+
+  @Test
+  void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone() {
+    cluster.board.close();
+    cluster.conduct =
+        (call, honest) ->
+            !call.toAuthority()
+                ? honest.get()
+                : call.node() <= 3 ? Response.text(410, "closed").now() : Cluster.dead();
+    assertEquals(new Verdict.Closed(1), vote(2).join());
+  }
+
+  @Test
+  void refusesTheWrongNumberOfAnswersBeforeSendingAnything() {
+    assertThrows(
+        IllegalArgumentException.class, () -> client.vote(parties.credential(0), new boolean[2]));
+    assertEquals(0, hers().count());
+  }
+
+  private byte[] note(Fault fault, int authority, MaskJob job, boolean faulty) {
+    return switch (faulty ? fault : Fault.FORGETS_SESSIONS) {
+      case DEAD, STALLS, SAYS_CLOSED, SAYS_BUSY_FOR_A_DAY -> new byte[0];
+      case GARBAGE -> new byte[] {1, 2, 3};
+      case BAD_MASK_AND_WRONG_K -> parties.note(authority, job, List.of(), Parties::spoiled);
+      default -> parties.note(authority, job, List.of(), mask -> mask);
+    };
+  }
+
+  private CompletableFuture<Response> misbehave(
+      Fault fault, Call call, Supplier<CompletableFuture<Response>> honest) {
+    return switch (fault) {
+      case DEAD -> Cluster.dead();
+      case STALLS -> Cluster.silent();
+      case STALLS_AT_COMMIT -> call.is("/commit") ? Cluster.silent() : honest.get();
+      case GARBAGE -> Response.ok(new byte[] {1, 2, 3}).now();
+      case BAD_MASK_AND_WRONG_K ->
+          call.is("/commit")
+              ? Response.ok(new CommitReply.Mismatch(Scalar.ONE).encode()).now()
+              : honest.get();
+      case SPOILED_SEAL -> call.is("/respond") ? honest.get().thenApply(this::spoil) : honest.get();
+      case SAYS_CLOSED -> Response.text(410, "closed").now();
+      case SAYS_BUSY_FOR_A_DAY -> Response.busy(Duration.ofDays(1)).now();
+      case FORGETS_SESSIONS ->
+          call.is("/commit") ? Response.text(404, "expired").now() : honest.get();
+      case CALLS_OPENS_STALE -> call.is("/open") ? Response.text(409, "stale").now() : honest.get();
+    };
+  }
+
+  private Response spoil(Response honest) {
+    SealReply r = SealReply.decode(parameters, honest.body());
+    Scalar u = r.u().add(Scalar.ONE);
+    return Response.ok(new SealReply(r.responses(), u, r.tau(), r.delta(), r.seal()).encode());
+  }
+
+  private int memberOf(Call call) {
+    return call.is("/hello/")
+        ? Integer.parseInt(call.request().path().split("/", -1)[2])
+        : call.is("/ballots") ? Entry.member(call.request().body()) : decode(call).member();
+  }
+}

@@ -1,0 +1,225 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.authority.voters.Cluster.Call;
+import org.quorate.client.casting.Prepared;
+import org.quorate.client.casting.Visit;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Observer.Delay;
+import org.quorate.client.member.Verdict;
+import org.quorate.lab.fixture.memory.Coalition;
+import org.quorate.net.Hold;
+import org.quorate.net.Network;
+import org.quorate.net.Response;
+import org.quorate.protocol.AuthoritySecrets;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.CastingLimits;
+import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.Slot;
+import org.quorate.protocol.Ticket;
+
+/** A member at home: what she sends at which moment, and what she does when her sealer fails. */
+class HomeTest extends ClientFixture {
+  @Test
+  void sheSendsFiveRequestsToOneServerAndTwoFollowCast() {
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    visit.greeted().join();
+    assertEquals(List.of("/hello/0/look-up"), paths());
+    visit.review(Parties.answers()).join();
+    assertEquals(List.of("/hello/0/look-up", "/ahead/open", "/ahead/commit"), paths());
+
+    assertAllFresh(receipt(visit));
+    assertEquals(List.of("/respond", "/ballots"), paths().subList(3, paths().size()));
+    assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+  }
+
+  @Test
+  void answersChangedAfterTheCommitGetANewSessionAndTheOldOneNoResponse() {
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    visit.review(new boolean[] {false, false, false}).join();
+    byte[] first = decode(hers("/commit").getFirst()).session();
+
+    assertArrayEquals(Parties.answers(), read(receipt(visit)));
+    assertEquals(1, hers("/respond").size());
+    assertFalse(Arrays.equals(first, decode(hers("/respond").getFirst()).session()));
+    assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+  }
+
+  @Test
+  void nothingIsRespondedOrPostedOrUsedUpUnlessSheCasts() {
+    Visit visit = arriveAt(1, 0);
+    visit.review(Parties.answers()).join();
+    visit.leave();
+    assertTrue(hers().noneMatch(call -> call.is("/respond") || call.is("/ballots")));
+    cast(0);
+  }
+
+  @Test
+  void herEarlierBallotEndsTheVisitButOnlyWithItsProof() {
+    byte[] others = cluster.board.proven((int) cast(1).position(), 5).encode();
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/members/")
+                ? Response.ok(new byte[9]).now()
+                : call.is("/hello/") && call.node() == 1
+                    ? Response.bytes(409, others).now()
+                    : honest.get();
+    Visit lied = arriveAt(1, 0);
+    lied.greeted().join();
+    receipt(lied);
+
+    cluster.conduct = Cluster.HONEST;
+    var refused = assertInstanceOf(Prepared.Refused.class, arriveAt(1, 0).prepared().join());
+    assertInstanceOf(Verdict.AlreadyVoted.class, refused.verdict());
+  }
+
+  @Test
+  void sheGetsPastThreeSilentSealers() {
+    Set<Integer> silent = ConcurrentHashMap.newKeySet();
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/hello/") && silent.size() < 3) {
+            silent.add(call.node());
+          }
+          return call.isTo(silent) ? Cluster.silent() : honest.get();
+        };
+    assertEquals(silent, slots(receipt(arriveAt(1, 0)), Slot.Kind.STANDBY));
+    assertTrue(
+        hers().filter(call -> call.isTo(silent)).allMatch(call -> call.request().hold().hasLeft()));
+  }
+
+  @Test
+  void aSealerThatStallsAfterHerReviewIsReplacedAtCastWithItsTicket() {
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    visit.review(Parties.answers()).join();
+    cluster.clock.now = Parties.CLOSES;
+    cluster.conduct =
+        (call, honest) -> call.is("/respond") && call.node() == 1 ? Cluster.silent() : honest.get();
+    receipt(visit);
+
+    Call open = hers("/open").getLast();
+    assertNotEquals(1, open.node());
+    Ticket ticket = Objects.requireNonNull(OpenRequest.of(parameters, decode(open)).ticket());
+    assertEquals(1, ticket.authority());
+    assertEquals(1, cluster.distinctBallots());
+  }
+
+  @Test
+  void authoritiesThatReturnWhileSheReadsGiveFreshSlots() {
+    cluster.conduct = Cluster.without(Set.of(2, 4, 6));
+    cluster.awaitSilent(Set.of(2, 4, 6));
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    visit.greeted().join();
+    cluster.conduct = Cluster.without(Set.of(4));
+    cluster.awaitSilent(Set.of(4));
+    assertEquals(Set.of(4), slots(receipt(visit), Slot.Kind.STANDBY));
+  }
+
+  @Test
+  void aHeldMemberIsToldWhyAndHoldsTwoPlacesAtMost() {
+    cluster.clock.now = Parties.OPENS.minusSeconds(1);
+    CompletableFuture<Delay> told = new CompletableFuture<>();
+    var verdict =
+        arriveAt(1, 0, Duration.ZERO, (delay, _) -> told.complete(delay)).cast(Parties.answers());
+    assertEquals(Delay.AUTHORITIES_SAY_EARLY, told.join());
+    eventually("her probe", () -> hers("/open").size() > 1);
+    eventually(
+        "her keeping one place",
+        () -> hers("/open").stream().filter(call -> !call.request().hold().hasLeft()).count() == 1);
+    cluster.clock.now = Parties.OPENS;
+    assertInstanceOf(Verdict.Receipt.class, verdict.join());
+  }
+
+  @Test
+  void aMemberWhoIsSentAwayComesBackWithTheSameOpen() {
+    Response away = Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.CROWD, 9000, 5000).encode());
+    cluster.conduct =
+        (call, honest) -> call.is("/open") && hers("/open").size() == 1 ? away.now() : honest.get();
+    receipt(arriveAt(1, 0, PATIENT, Observer.NONE));
+    List<Call> opens = hers("/open");
+    assertEquals(2, opens.size());
+    assertArrayEquals(opens.getFirst().request().body(), opens.getLast().request().body());
+    assertEquals(1, count("come_backs"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/hello/", "/open", "/commit", "/respond", "/ballots"})
+  void aSealerThatBeatsForEverIsLeft(String step) {
+    Network timers = cluster.from(0);
+    cluster.conduct =
+        (call, honest) -> {
+          if (!call.is(step) || !call.isTo(Set.of(1))) {
+            return honest.get();
+          }
+          beat(timers, call.request().hold());
+          return Cluster.silent();
+        };
+    receipt(arriveAt(1, 0));
+    assertEquals(1, cluster.distinctBallots());
+  }
+
+  @Test
+  void inVersionOneSheLooksHerselfUpAgainBeforePostingStandbySlots(@TempDir Path folder)
+      throws IOException {
+    Parties old = new Parties(folder, 1);
+    try (Cluster nodes = new Cluster(old, capacity());
+        VotingClient devices = new VotingClient(old.manifest, nodes.from(0), 1)) {
+      nodes.conduct = Cluster.without(Set.of(1, 2, 3));
+      nodes.runClock();
+      Prepared second = devices.prepare(old.credential(0), new boolean[3]).join();
+      Verdict phone = devices.vote(old.credential(0), Parties.answers()).join();
+      byte[] first = assertInstanceOf(Verdict.Receipt.class, phone).ballot();
+
+      byte[] saved = assertInstanceOf(Prepared.Ballot.class, second).bytes();
+      assertInstanceOf(Verdict.AlreadyVoted.class, devices.post(0, second).join());
+      assertInstanceOf(Verdict.AlreadyVoted.class, devices.post(0, saved, 1).join());
+      assertEquals(1, nodes.distinctBallots(), "the second ballot never left her device");
+      assertInstanceOf(Verdict.Receipt.class, devices.post(0, first, 1).join());
+    }
+  }
+
+  private static void beat(Network timers, Hold hold) {
+    if (!hold.hasLeft()) {
+      hold.beat(new Beat(Beat.Cause.CROWD, Beat.NOT_MOVING).encode());
+      timers.after(Duration.ofMillis(CastingLimits.FIRST_BEAT), () -> beat(timers, hold));
+    }
+  }
+
+  private List<String> paths() {
+    return hers().map(call -> call.request().path()).toList();
+  }
+
+  /** What all the authorities together read in a ballot. */
+  private boolean[] read(byte[] ballot) {
+    var verified = new BallotVerifier(parties.manifest, parties.folder).verify(List.of(ballot));
+    Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
+    Parties.ALL.forEach(j -> secrets.put(j, parties.secrets(j)));
+    return new Coalition(parties.manifest, secrets, verified.getFirst().value())
+        .read()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,314 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quorate.authority.Attempt;
+import org.quorate.authority.issuing.CastingServer;
+import org.quorate.group.Point;
+import org.quorate.net.Caller;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.FirstMove;
+import org.quorate.protocol.MaskNote;
+import org.quorate.protocol.MaskOrder;
+import org.quorate.protocol.MaskReply;
+import org.quorate.protocol.Slot;
+import org.quorate.protocol.StandbyProofs;
+
+/** A session's rules, with time in the test's hands. Authority 1 is the sealer. */
+class SessionTest extends ClusterFixture {
+  private static final int CAPACITY = 16;
+  private static final int SESSIONS_PER_MEMBER = 4;
+  private static final int REQUEST_BURST = 40;
+
+  @Override
+  CastingServer.Capacity capacity() {
+    return new CastingServer.Capacity(4, CAPACITY, 1000);
+  }
+
+  @Test
+  void aSessionYieldsAValidBallotLeavesNothingBehindAndBuysOnePost() {
+    Attempt voter = attempt(3);
+    byte[] opened = voter.ask("/ahead/open", voter.openRequest());
+    byte[] committed = voter.ask("/ahead/commit", voter.commitRequest(opened));
+    byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
+    var verifier = new BallotVerifier(parties.manifest, parties.folder);
+    assertEquals(3, verifier.verify(List.of(ballot)).getFirst().value().member());
+    assertEquals(0, gauge("booth.sessions"));
+
+    assertEquals(421, post(2, "/ballots", ballot).status());
+    assertEquals(200, status("/ballots", ballot));
+    assertEquals(421, status("/ballots", ballot));
+    assertEquals(1, cluster.board.ballots());
+  }
+
+  @Test
+  void aReplayedOrHeldBackOpenEndsNoSessionOfHersAndSpendsNothing() {
+    List<byte[]> heldBack = Stream.generate(() -> attempt(3).openRequest()).limit(20).toList();
+    Attempt voter = attempt(3);
+    byte[] request = voter.openRequest();
+    byte[] reply = voter.ask("/open", request);
+    for (int i = 0; i < 2 * REQUEST_BURST; i++) {
+      assertEquals(409, status("/open", request));
+    }
+    heldBack.forEach(late -> assertTrue(Set.of(200, 409).contains(status("/open", late))));
+    heldBack.forEach(again -> assertEquals(409, status("/open", again)));
+    assertEquals(SESSIONS_PER_MEMBER, gauge("booth.sessions"));
+    voter.finishFrom(reply);
+  }
+
+  @Test
+  void copiesOfOneOpenMakeOneSession() {
+    byte[] request = attempt(3).openRequest();
+    assertEquals(1, accepted("/open", Collections.nCopies(50, request)).size());
+  }
+
+  @Test
+  void oneSessionTooManyEndsHerEarliest() {
+    Attempt first = attempt(3);
+    byte[] firstCommit = first.commitRequest(open(first));
+    Attempt second = attempt(3);
+    byte[] opened = open(second);
+    for (int more = 2; more <= SESSIONS_PER_MEMBER; more++) {
+      open(attempt(3));
+    }
+    assertEquals(404, status("/commit", firstCommit));
+    second.finishFrom(opened);
+  }
+
+  @Test
+  void neverBothASealAndTheSessionKey() {
+    Random random = new Random(1);
+    for (int member = 0; member < 30; member++) {
+      Attempt honest = attempt(member);
+      byte[] opened = open(honest);
+      Map<Integer, MaskNote> notes = honest.takeOpen(opened);
+      Attempt fishing = attempt(member);
+      fishing.openRequest();
+      fishing.takeOpen(opened);
+      List<byte[]> commits = new ArrayList<>(Collections.nCopies(4, honest.commitRequest(notes)));
+      commits.addAll(Collections.nCopies(4, fishing.commitRequest(spoilOne(notes))));
+      Collections.shuffle(commits, random);
+
+      List<byte[]> replies = accepted("/commit", commits);
+      assertEquals(1, replies.size());
+      if (commitReply(replies.getFirst()) instanceof CommitReply.Accepted) {
+        byte[] response = honest.respondRequest(replies.getFirst());
+        commits.forEach(commit -> assertEquals(404, status("/commit", commit)));
+        List<byte[]> seals = accepted("/respond", Collections.nCopies(8, response));
+        assertEquals(1, seals.size());
+        honest.finish(seals.getFirst());
+      }
+      assertEquals(List.of(), accepted("/commit", commits));
+      assertEquals(0, gauge("booth.sessions"));
+    }
+  }
+
+  @Test
+  void aWrongMaskRevealsTheKeyAndEndsTheSession() {
+    Attempt voter = attempt(3);
+    byte[] reply = voter.ask("/commit", voter.commitRequest(spoilOne(voter.takeOpen(open(voter)))));
+    assertInstanceOf(CommitReply.Mismatch.class, commitReply(reply));
+    assertEquals(0, gauge("booth.sessions"));
+  }
+
+  @Test
+  void aSpoiledResponseGetsNothingBackAndNoSecondTry() {
+    Attempt voter = attempt(3);
+    var real =
+        (CommitReply.Accepted) commitReply(voter.ask("/commit", voter.commitRequest(open(voter))));
+    FirstMove other =
+        new FirstMove(Point.BASE.encode(), real.first().x(), real.first().y(), real.first().z());
+    byte[] spoiled = voter.respondRequest(new CommitReply.Accepted(other, real.n()).encode());
+    Response reply = post(1, "/respond", spoiled);
+    assertEquals(422, reply.status());
+    assertEquals(Response.TEXT, reply.type());
+    assertEquals(404, status("/respond", spoiled));
+  }
+
+  @Test
+  void sheCannotPutASlotOnStandbyOnceSheHasReadHerMasks() {
+    Attempt voter = attempt(3);
+    Map<Integer, MaskNote> notes = voter.takeOpen(open(voter));
+    notes.remove(5);
+    voter.goWithout(parties.folder.standbyProofs(3, List.of(5)));
+    assertEquals(422, status("/commit", voter.commitRequest(notes)));
+  }
+
+  @Test
+  void theSlotsThatHerOpenDidNotWantAreOnStandbyWhateverSheFetches() {
+    List<Integer> wanted = List.of(1, 2, 3, 4, 6, 7);
+    Attempt fickle = attempt(3);
+    var notes =
+        fickle.takeOpen(fickle.ask("/open", fickle.openRequest(fickle.order(wanted), null)));
+    notes.putAll(fickle.takeFetched(post(5, "/mask", fickle.fetchRequest(5, List.of(5))).body()));
+    assertEquals(422, status("/commit", fickle.commitRequest(notes)));
+
+    Attempt voter = attempt(3);
+    byte[] opened = voter.ask("/open", voter.openRequest(voter.order(wanted), null));
+    Map<Integer, MaskNote> six = voter.takeOpen(opened);
+    voter.goWithout(StandbyProofs.decode(delivery(opened).standby()));
+    assertEquals(Set.of(5), slots(voter.finishWith(six), Slot.Kind.STANDBY));
+  }
+
+  @Test
+  void anOpenMustWantItsSealersMaskEnoughOthersAndAllWrapped() {
+    for (MaskOrder order :
+        List.of(
+            attempt(3).order(List.of(2, 3, 4, 5)),
+            attempt(3).order(List.of(1, 2, 3)),
+            MaskOrder.plain(1))) {
+      assertEquals(400, status("/open", attempt(3).openRequest(order, null)));
+    }
+  }
+
+  @Test
+  void forgedMisdirectedAndMalformedRequestsChangeNothing() {
+    Attempt voter = attempt(3);
+    byte[] open = voter.openRequest();
+    assertRefusals("/open", open);
+    byte[] commit = voter.commitRequest(voter.ask("/open", open));
+    assertRefusals("/commit", commit);
+    byte[] respond = voter.respondRequest(voter.ask("/commit", commit));
+    assertEquals(404, status("/commit", commit));
+    assertRefusals("/respond", respond);
+    voter.finish(voter.ask("/respond", respond));
+  }
+
+  private void assertRefusals(String path, byte[] request) {
+    assertEquals(403, status(path, forged(request)));
+    assertEquals(400, status("/mask", request));
+    assertEquals(400, post(2, path, request).status());
+    assertEquals(400, status(path, Arrays.copyOf(request, 80)));
+    assertEquals(400, status(path, new byte[0]));
+  }
+
+  @Test
+  void noMaskIsHandedOutTwice() {
+    Attempt voter = attempt(3);
+    voter.takeOpen(open(voter));
+    byte[] request = voter.fetchRequest(1, List.of(2));
+    MaskReply first = mask(voter.takeFetched(voter.ask("/mask", request)), 2);
+    MaskReply second = mask(voter.takeFetched(voter.ask("/mask", request)), 2);
+    assertFalse(Arrays.equals(first.serial(), second.serial()));
+    assertTrue(Collections.disjoint(first.mask(), second.mask()));
+  }
+
+  @Test
+  void aSessionOutlastsASlowReaderAndThenExpires() {
+    Attempt reader = attempt(3);
+    byte[] opened = open(reader);
+    Attempt absent = attempt(4);
+    byte[] commit = absent.commitRequest(open(absent));
+
+    cluster.pass(Duration.ofMinutes(29));
+    cluster.doChores();
+    reader.finishFrom(opened);
+    cluster.pass(Duration.ofMinutes(2));
+    assertEquals(404, status("/commit", commit));
+    cluster.doChores();
+    assertEquals(0, gauge("booth.sessions"));
+  }
+
+  @Test
+  void abandonedSessionsStayBounded() {
+    for (int member = 10; member < 10 + 5 * CAPACITY; member++) {
+      open(attempt(member));
+      assertTrue(gauge("booth.sessions") <= CAPACITY);
+    }
+    Attempt honest = attempt(3);
+    honest.finishFrom(open(honest));
+  }
+
+  @Test
+  void aHotCredentialIsHeldToItsRateWhileOthersVote() {
+    Attempt hot = attempt(9);
+    hot.takeOpen(open(hot));
+    byte[] request = hot.fetchRequest(2, List.of(2));
+    var flood = IntStream.range(0, 1000).mapToObj(_ -> send(2, "/mask", request)).toList();
+    Attempt honest = attempt(3);
+    honest.finishFrom(open(honest));
+
+    Map<Integer, Long> statuses = statuses(flood);
+    assertEquals(Set.of(200, 429), statuses.keySet());
+    assertEquals(REQUEST_BURST, statuses.get(200));
+    cluster.pass(Duration.ofSeconds(1));
+    assertEquals(200, post(2, "/mask", request).status());
+  }
+
+  @Test
+  void aFloodOfForgeriesTakesTheSlowLaneAndCostsItsVictimNothing() {
+    byte[] forgery = forged(attempt(3).openRequest());
+    for (int i = 0; i < 40; i++) {
+      assertEquals(403, send(1, "/open", forgery).join().status());
+    }
+    var flood = IntStream.range(0, 20_000).mapToObj(_ -> send(1, "/open", forgery)).toList();
+    Attempt victim = attempt(3);
+    victim.finishFrom(open(victim));
+
+    assertEquals(Set.of(403, 503), statuses(flood).keySet());
+    var rounds = cluster.metrics(1).registry().get("quorate.booth.batch").summary();
+    assertTrue(rounds.max() <= 4, "a round holds two forgeries, her request and her mask at most");
+    // An honest voter who shares that connection is slowed, and still served.
+    assertEquals(200, send(1, "/open", attempt(4).openRequest()).join().status());
+  }
+
+  /** On another connection than an attempt's. */
+  private CompletableFuture<Response> send(int to, String path, byte[] body) {
+    return cluster.handle(to, new Request("POST", path, body, Map.of(), new Caller(99, null)));
+  }
+
+  private Map<Integer, MaskNote> spoilOne(Map<Integer, MaskNote> notes) {
+    Map<Integer, MaskNote> changed = new TreeMap<>(notes);
+    changed.put(2, MaskNote.of(Parties.spoiled(mask(notes, 2))));
+    return changed;
+  }
+
+  private MaskReply mask(Map<Integer, MaskNote> notes, int authority) {
+    return MaskReply.decode(parameters, Objects.requireNonNull(notes.get(authority)).mask());
+  }
+
+  /** Sends them all at once. */
+  private List<byte[]> accepted(String path, List<byte[]> requests) {
+    return requests.parallelStream().map(body -> send(1, path, body)).toList().stream()
+        .map(CompletableFuture::join)
+        .filter(reply -> reply.status() == 200)
+        .map(Response::body)
+        .toList();
+  }
+
+  private static Map<Integer, Long> statuses(List<CompletableFuture<Response>> replies) {
+    return replies.stream()
+        .collect(Collectors.groupingBy(reply -> reply.join().status(), Collectors.counting()));
+  }
+
+  private CommitReply commitReply(byte[] bytes) {
+    return CommitReply.decode(parameters, bytes);
+  }
+
+  private static byte[] forged(byte[] request) {
+    byte[] copy = request.clone();
+    copy[copy.length - 20] ^= 1;
+    return copy;
+  }
+}

@@ -1,0 +1,190 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Verdict;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.terminal.Dialogue;
+import org.quorate.client.terminal.PinnedManifest;
+import org.quorate.client.terminal.ReceiptCheck;
+import org.quorate.client.terminal.TerminalVote;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+
+class TerminalTest extends ClientFixture {
+  private Path folder;
+  private StringWriter screen;
+  private String code;
+
+  @BeforeEach
+  void sitDown(@TempDir Path own) {
+    folder = own;
+    screen = new StringWriter();
+    code = parties.credential(7).code(parties.manifest);
+  }
+
+  @Test
+  void asksReviewsAndSavesAReceiptThatChecks() throws Exception {
+    String typed = code + "\ny\nmaybe\nn\ny\nno\n" + "n\nn\ny\nyes\n";
+    TerminalVote.Ending ending = session(client, typed).run(null, null, folder);
+    assertInstanceOf(Verdict.Receipt.class, ending.verdict());
+    assertTrue(screen.toString().contains("1. no   First?"));
+    assertFalse(screen.toString().contains(code));
+
+    byte[] receipt = Files.readAllBytes(ending.receipt());
+    assertEquals(new ReceiptCheck(1, 7, 2, false), check(receipt));
+    cast(8);
+    assertEquals(new ReceiptCheck(1, 7, 3, false), check(receipt));
+    cluster.board.close();
+    assertEquals(new ReceiptCheck(1, 7, 4, true), check(receipt));
+  }
+
+  @Test
+  void aChangedReceiptIsRefused() throws Exception {
+    cast(0);
+    String text = new String(cast(1).proof(), StandardCharsets.UTF_8);
+    for (String changed :
+        new String[] {text.replace("index 2", "index 1"), text.replace("index 2", "index 9"), ""}) {
+      assertThrows(
+          IllegalArgumentException.class, () -> check(changed.getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
+  @Test
+  void aReceiptFromAnotherHistoryYieldsEvidence() {
+    byte[] receipt = cast(0).proof();
+    FakeBoard other = new FakeBoard(parties);
+    other.close();
+    cluster.conduct = (call, _) -> other.handle(call.request()).now();
+    try (PublicRecord record =
+        PublicRecord.replicas(parties.manifest.definition(), cluster.from(0))) {
+      var forked =
+          assertThrows(
+              ReceiptCheck.Forked.class, () -> ReceiptCheck.of(receipt, parties.manifest, record));
+      assertTrue(forked.evidence().isFork());
+    }
+  }
+
+  @Test
+  void anInterruptedRunIsResumedWithTheSameBallotWhateverTheNewAnswers() throws Exception {
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/ballots")) {
+            client.close();
+            return Cluster.dead();
+          }
+          return honest.get();
+        };
+    assertThrows(
+        CancellationException.class,
+        () -> session(client, "").run(code, Parties.answers(), folder));
+    assertEquals(0, cluster.board.ballots());
+
+    cluster.conduct = Cluster.HONEST;
+    try (VotingClient again = new VotingClient(parties.manifest, cluster.from(0), 1)) {
+      Verdict verdict = session(again, "").run(code, new boolean[3], folder).verdict();
+      assertInstanceOf(Verdict.Receipt.class, verdict);
+    }
+    assertEquals(1, cluster.distinctBallots());
+  }
+
+  @Test
+  void unsignedRefusalsDoNotCostHerTheSavedBallotOrMakeAnother() throws Exception {
+    cluster.conduct =
+        (call, honest) -> call.is("/ballots") ? Response.text(422, "no").now() : honest.get();
+    for (int run = 0; run < 2; run++) {
+      Verdict refused = session(client, "").run(code, Parties.answers(), folder).verdict();
+      assertInstanceOf(Verdict.Invalid.class, refused);
+    }
+    cluster.conduct = Cluster.HONEST;
+    Verdict verdict = session(client, "").run(code, new boolean[3], folder).verdict();
+    assertInstanceOf(Verdict.Receipt.class, verdict);
+    assertEquals(1, cluster.distinctBallots());
+    assertEquals(1, count("ballots_made"));
+  }
+
+  @Test
+  void nothingIsPostedUnlessItWasSaved() {
+    Path saved = folder.resolve(parties.manifest.idHex()).resolve("member-7/ballot");
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/respond")) {
+            var _ = saved.resolve("in-the-way").toFile().mkdirs();
+          }
+          return honest.get();
+        };
+    assertThrows(IOException.class, () -> session(client, "").run(code, Parties.answers(), folder));
+    assertEquals(1, count("ballots_made"));
+    assertEquals(0, cluster.distinctBallots());
+  }
+
+  @Test
+  void aMemberWhoHasVotedIsAskedNoQuestions() throws Exception {
+    cast(7);
+    Verdict verdict = session(client, "").run(code, null, folder).verdict();
+    assertInstanceOf(Verdict.AlreadyVoted.class, verdict);
+  }
+
+  @Test
+  void tooEarlyIsSaidPlainly() {
+    cluster.clock.now = Parties.OPENS.minusSeconds(1);
+    var early =
+        assertThrows(
+            IllegalStateException.class,
+            () -> session(client, "").run(code, Parties.answers(), folder));
+    assertTrue(early.getMessage().startsWith("voting opens on 1 January 2090"), early.getMessage());
+  }
+
+  @Test
+  void inputThatEndsEarlyCastsNothing() {
+    assertThrows(IOException.class, () -> session(client, "y\nn\ny\n").run(code, null, folder));
+    assertEquals(0, cluster.distinctBallots());
+  }
+
+  @Test
+  void aManifestWithAnotherIdIsRefused() throws IOException {
+    String id = parties.manifest.idHex();
+    Files.write(folder.resolve("manifest"), parties.manifest.encode());
+    assertEquals(id, PinnedManifest.load(folder.toString(), id).idHex());
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> PinnedManifest.load(folder.toString(), id.substring(0, 16)));
+    Files.write(
+        folder.resolve("manifest"),
+        new Parties(folder.resolve("other"), Definition.VERSION).manifest.encode());
+    assertThrows(IllegalArgumentException.class, () -> PinnedManifest.load(folder.toString(), id));
+  }
+
+  private TerminalVote session(VotingClient through, String typed) {
+    var in = new BufferedReader(new StringReader(typed));
+    return new TerminalVote(
+        parties.manifest,
+        through,
+        new Dialogue(in, new PrintWriter(screen), null),
+        parties.manifest.definition().wordings().getFirst());
+  }
+
+  private ReceiptCheck check(byte[] receipt) throws Exception {
+    try (PublicRecord record =
+        PublicRecord.replicas(parties.manifest.definition(), cluster.from(0))) {
+      return ReceiptCheck.of(receipt, parties.manifest, record);
+    }
+  }
+}
