@@ -72,12 +72,18 @@ final class CoercionCommand implements Callable<Integer> {
     boolean held = true;
     for (Set<Integer> absent : CoercionTrial.OUTAGES) {
       for (Program program : Program.values()) {
-        CoercionTrial trial = CoercionTrial.run(election, program, absent);
+        Object away = absent.isEmpty() ? "none" : absent.stream().sorted().toList();
+        CoercionTrial trial = CoercionTrial.run(election, program, absent).orElse(null);
+        if (trial == null) {
+          out.printf(
+              "%-18s %-10s makes no ballot: the sealer refuses its standby slots%n", program, away);
+          continue;
+        }
         held &= trial.held();
         out.printf(
             ROW,
             program,
-            absent.isEmpty() ? "none" : absent.stream().sorted().toList(),
+            away,
             trial.forgedBeforeCommit() ? "before" : "after",
             verdict(trial.acceptsTruth()),
             verdict(trial.acceptsLie()),

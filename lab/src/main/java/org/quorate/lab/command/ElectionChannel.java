@@ -22,6 +22,11 @@ record ElectionChannel(ElectionFolder election, Network network, int member)
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   @Override
+  public byte[] hello(int authority, int whose) {
+    return send(authority, Request.get("/hello/" + whose));
+  }
+
+  @Override
   public byte[] ask(CastingRequest.Step step, int authority, byte[] request) {
     return send(authority, Request.post("/" + step.name().toLowerCase(Locale.ROOT), request));
   }

@@ -142,15 +142,18 @@ final class SecrecyCommand implements Callable<Integer> {
     spec.commandLine().getOut().println("A member votes " + Answers.format(real) + ".");
     int sealer = Collections.min(colluders);
     CarriedNotes carried = CarriedNotes.of(election, real, sealer);
+    int control = carried.opened(EnumSet.allOf(CarriedNotes.Found.class)).size();
     List<Integer> opened = carried.opened(Set.of(CarriedNotes.Found.DIFFIE_HELLMAN));
     spec.commandLine()
         .getOut()
         .printf(
-            "Authority %d is her sealer and carries all her masks. Even given her Diffie-Hellman"
-                + " key it unwraps %d of them. With her ML-KEM key too it would unwrap %d.%n",
-            sealer, opened.size(), carried.opened(EnumSet.allOf(CarriedNotes.Found.class)).size());
+            "Authority %d is her sealer, and it and a helper carry all her masks. Even given her"
+                + " Diffie-Hellman key they unwrap %d. With her ML-KEM key too they would unwrap %d.%n",
+            sealer, opened.size(), control);
     int status = explain(election.manifest(), election, secrets, carried.ballot());
-    return opened.isEmpty() ? status : 1;
+    return opened.isEmpty() && control == election.manifest().parameters().authorities()
+        ? status
+        : 1;
   }
 
   private int onRecord(Recorded where) throws IOException {
