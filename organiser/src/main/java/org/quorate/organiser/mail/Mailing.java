@@ -63,13 +63,13 @@ public final class Mailing {
   private final MailMerge merge;
   private final MailServer server;
   private final Settings settings;
-  private final Pace pace;
+  private final SendingPace pace;
 
   public Mailing(MailMerge merge, MailServer server, Settings settings) {
     this.merge = merge;
     this.server = server;
     this.settings = settings;
-    pace = new Pace(settings.perSecond(), settings.firstPause());
+    pace = new SendingPace(settings.perSecond(), settings.firstPause());
   }
 
   /** Sends the first member's message in every language to this address. Returns how many. */

@@ -11,7 +11,7 @@ import org.quorate.base.Futures;
  * When the next message may start, on any connection. Starts are evenly spaced. After a deferral
  * all wait, and the wait doubles for as long as the server takes nothing.
  */
-final class Pace {
+final class SendingPace {
   /** At most 64 times the first pause. */
   private static final int DOUBLINGS = 6;
 
@@ -23,7 +23,7 @@ final class Pace {
   private int pauses;
   private @Nullable String whyStopped;
 
-  Pace(double perSecond, Duration firstPause) {
+  SendingPace(double perSecond, Duration firstPause) {
     gap = (long) (1e9 / perSecond);
     this.firstPause = firstPause.toNanos();
   }
