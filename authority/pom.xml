@@ -28,7 +28,7 @@
       <classifier>fixtures</classifier>
       <scope>test</scope>
     </dependency>
-  <dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>

@@ -29,6 +29,7 @@ import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
 import org.quorate.election.AuthorityAddresses;
@@ -193,7 +194,14 @@ class NoticeCommandTest {
             .contains("--worker 2"));
     replica("worker", 3, ReplicaPart.worker(2));
 
-    voteUntilServed(() -> booth, "server respond", "worker ballots");
+    voteUntilServed(() -> booth, "server respond");
+    while (count("worker ballots").get() == 0) {
+      assertTrue(voted < MEMBERS, () -> "never used: " + served);
+      Credential credential = election.credentials().credential(voted++);
+      var made = (Prepared.Ballot) booth.prepare(credential, new boolean[] {true}).join();
+      assertInstanceOf(
+          Verdict.Receipt.class, booth.post(credential.member(), made.bytes(), 3).join());
+    }
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
     assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
 

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * go out as soon as they are ready, the ones nearest to a ballot first.
  */
 final class CastingSteps implements AutoCloseable {
-  /** Requests that one credential may make. Her old ticket cannot then hog a line. */
+  /** Requests that one credential may make. */
   static final int REQUESTS_PER_SECOND = 10;
 
   static final int REQUEST_BURST = 40;

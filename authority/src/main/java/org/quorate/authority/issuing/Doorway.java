@@ -1,6 +1,7 @@
 package org.quorate.authority.issuing;
 
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.quorate.authority.identity.Authority;
@@ -13,17 +14,24 @@ import org.quorate.protocol.Ticket;
 
 /** Takes members to the {@link Gate} and through it, by their tickets and the hours. */
 final class Doorway {
+  /** How often a ticket orders her. With no limit, a few old ones could starve everyone else. */
+  private static final int TURNS = 8;
+
+  private static final Duration NEW_TURN_EVERY = Duration.ofSeconds(10);
+
   private final Authority self;
   private final VotingHours hours;
   private final WorkLoop work;
   private final LongSupplier uptime;
   private final Counter admitted;
+  private final RateLimit turns;
 
   Doorway(Authority self, VotingHours hours, WorkLoop work, LongSupplier uptime, Metrics metrics) {
     this.self = self;
     this.hours = hours;
     this.work = work;
     this.uptime = uptime;
+    turns = new RateLimit(NEW_TURN_EVERY, TURNS, () -> uptime.getAsLong() * 1_000_000);
     admitted = metrics.counter("quorate.line.admitted", "Members let in to open a session");
   }
 
@@ -56,7 +64,7 @@ final class Doorway {
         new Gate.Spot<>(
             member,
             entrant.open().stamp(),
-            ticket != null && counts ? ticket.time() : time,
+            ticket != null && counts ? rank(member, ticket, time) : time,
             now,
             entrant);
     entrant
@@ -76,6 +84,7 @@ final class Doorway {
             });
     admitted.increment(entrants.size());
     for (Entrant entrant : entrants) {
+      turns.charge(entrant.request().request().member());
       long since = uptime.getAsLong();
       entrant.waiting().tell(() -> Gate.beatForMasks(uptime.getAsLong() - since));
     }
@@ -90,6 +99,14 @@ final class Doorway {
   /** Gives everyone in the line this answer. */
   void answerAll(Response answer) {
     work.askGate(Gate::drain).forEach(entrant -> entrant.waiting().answer(answer));
+  }
+
+  /** Once she has had her turns she goes to the back, but still counts as having come in time. */
+  private long rank(int member, Ticket ticket, long time) {
+    long lastInTime = hours.closes().toEpochMilli() - 1;
+    return turns.isEmpty(member)
+        ? Math.max(ticket.time(), Math.min(time, lastInTime))
+        : ticket.time();
   }
 
   private static void displace(Gate.Displaced<Entrant> out) {

@@ -21,7 +21,11 @@ final class RateLimit {
   private long now;
 
   RateLimit(int perSecond, int burst, LongSupplier uptime) {
-    this.tokenNanos = Duration.ofSeconds(1).toNanos() / perSecond;
+    this(Duration.ofSeconds(1).dividedBy(perSecond), burst, uptime);
+  }
+
+  RateLimit(Duration perToken, int burst, LongSupplier uptime) {
+    this.tokenNanos = perToken.toNanos();
     this.burst = burst;
     this.uptime = uptime;
   }

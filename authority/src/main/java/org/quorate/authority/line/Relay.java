@@ -19,6 +19,11 @@ import org.quorate.protocol.RelayFrame;
  * @param <J> what an authority needs to issue one mask
  */
 public final class Relay<S, J> {
+  /**
+   * An authority that refuses orders but answers probes is never silent for long. So they count.
+   */
+  private static final int MAX_REFUSALS = 4;
+
   /** What it has the server do. No method may call the relay back. */
   public interface Effects<S, J> {
     /** Sends a frame. The server later calls {@link #answered} or {@link #failed}. */
@@ -45,6 +50,9 @@ public final class Relay<S, J> {
     /** For each authority, how many of those notes name it. */
     private final int[] named;
 
+    /** For each authority, how many frames with this order it has refused. */
+    private final int[] refusals;
+
     /** Notes that were ordered before it began again are of no use. */
     private int pass;
 
@@ -56,6 +64,7 @@ public final class Relay<S, J> {
       this.wanted = wanted;
       this.forSession = forSession;
       named = new int[authorities + 1];
+      refusals = new int[authorities + 1];
     }
   }
 
@@ -177,6 +186,7 @@ public final class Relay<S, J> {
   public void failed(Frame<S, J> frame) {
     frames.remove(frame);
     detector.failed(frame.link, frame.sentAt);
+    frame.items.forEach(item -> item.order.refusals[frame.link.authority]++);
     move(frame);
   }
 
@@ -233,7 +243,7 @@ public final class Relay<S, J> {
         leftOut.add(j);
       } else if (order.forSession && order.pass == 0 && isNewlySilent(order, j)) {
         agreed = true;
-      } else if (!detector.isGivenUp(j, now)) {
+      } else if (!detector.isGivenUp(j, now) && order.refusals[j] < MAX_REFUSALS) {
         return false;
       }
     }

@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,11 +19,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.client.casting.Prepared;
+import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
@@ -28,6 +33,7 @@ import org.quorate.group.Scalar;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.CommitReply;
+import org.quorate.protocol.Definition;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.Entry;
 import org.quorate.protocol.MaskJob;
@@ -193,14 +199,19 @@ class BoothTest extends ClientFixture {
   }
 
   @Test
-  void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone() {
-    cluster.board.close();
-    cluster.conduct =
-        (call, honest) ->
-            !call.toAuthority()
-                ? honest.get()
-                : call.node() <= 3 ? Response.text(410, "closed").now() : Cluster.dead();
-    assertEquals(new Verdict.Closed(1), vote(2).join());
+  void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone(@TempDir Path folder)
+      throws IOException {
+    Parties past = new Parties(folder, Definition.VERSION, Instant.parse("2020-01-01T00:00:00Z"));
+    try (Cluster nodes = new Cluster(past, capacity());
+        VotingClient late = new VotingClient(past.manifest, nodes.from(0), 1)) {
+      nodes.board.close();
+      nodes.conduct =
+          (call, honest) ->
+              !call.toAuthority()
+                  ? honest.get()
+                  : call.node() <= 3 ? Response.text(410, "closed").now() : Cluster.dead();
+      assertEquals(new Verdict.Closed(1), late.vote(past.credential(2), Parties.answers()).join());
+    }
   }
 
   @Test

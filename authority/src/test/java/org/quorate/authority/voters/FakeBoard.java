@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -51,7 +52,11 @@ final class FakeBoard {
     String[] path = request.path().substring(1).split("/", -1);
     return switch (path[0]) {
       case "ballots" -> post(request.body());
-      case "members" -> {
+      case "members", "hints" -> {
+        if (path.length == 1) {
+          List<Integer> asked = LookUps.decode(request.body());
+          yield Response.ok(LookUps.encode(asked.stream().filter(positions::containsKey).toList()));
+        }
         Integer position = positions.get(Integer.valueOf(path[1]));
         yield position != null
             ? provenReply(200, position)

@@ -30,6 +30,7 @@ import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
+import org.quorate.client.posting.LookUps;
 import org.quorate.lab.fixture.memory.Coalition;
 import org.quorate.net.Hold;
 import org.quorate.net.Network;
@@ -83,13 +84,15 @@ class HomeTest extends ClientFixture {
     byte[] others = cluster.board.proven((int) cast(1).position(), 5).encode();
     cluster.conduct =
         (call, honest) ->
-            call.is("/members/")
-                ? Response.ok(new byte[9]).now()
+            call.is("/hints")
+                ? Response.ok(call.is("/hints/") ? others : LookUps.encode(List.of(0))).now()
                 : call.is("/hello/") && call.node() == 1
                     ? Response.bytes(409, others).now()
                     : honest.get();
-    Visit lied = arriveAt(1, 0);
+    arriveAt(1, 0).greeted().join();
+    Visit lied = arriveAt(2, 0, PATIENT, Observer.NONE);
     lied.greeted().join();
+    assertEquals(2, hers("/hello/").getLast().node(), "a lying replica did not spoil her hello");
     receipt(lied);
 
     cluster.conduct = Cluster.HONEST;

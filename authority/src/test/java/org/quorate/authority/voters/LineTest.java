@@ -193,7 +193,8 @@ class LineTest extends ClusterFixture {
 
     assertEquals(Beat.COME_BACK, youngest.status());
     int absence = Beat.decode(youngest.reply.join().body()).returnIn();
-    assertTrue(absence >= 5_000 && absence <= CastingLimits.LONGEST_ABSENCE);
+    assertTrue(
+        absence > CastingLimits.FIRST_CONNECTION_GAP && absence <= CastingLimits.LONGEST_ABSENCE);
     eventually("the report", () -> cluster.line(1).away() == 1 && gauge("line.away") == 1);
     assertTrue(cluster.line(1).shortOfSockets());
     cluster.clock.now = Parties.OPENS;
@@ -235,12 +236,17 @@ class LineTest extends ClusterFixture {
             .toList();
     cluster.conduct = (call, honest) -> call.toAuthority() ? honest.get() : Cluster.silent();
     List<Sent> posts = ballots.stream().map(ballot -> send("/ballots", ballot)).toList();
-    Sent next = join(POSTING, null);
-    assertShortOf("board", next, Beat.Cause.BOARD);
+    // Now and then one is let in, to try the board.
+    List<Sent> line =
+        IntStream.range(POSTING, POSTING + PLACES).mapToObj(i -> join(i, null)).toList();
+    assertShortOf("board", line.getLast(), Beat.Cause.BOARD);
     posts.getFirst().awaitBeat(Beat.Cause.BOARD);
 
-    posts.getFirst().hold.leave();
-    assertEquals(200, next.status());
+    cluster.atOnce(
+        () -> {
+          posts.getFirst().hold.leave();
+          line.forEach(next -> assertEquals(200, next.status()));
+        });
     posts.forEach(post -> post.hold.leave());
     eventually(
         "the board's copies being withdrawn",
@@ -256,12 +262,12 @@ class LineTest extends ClusterFixture {
     eventually(
         "a line that stands still",
         () -> cluster.line(1).shortOf().equals(what) && cluster.line(1).quotedWaitMs() == -1);
-    assertEquals(1, cluster.line(1).waiting());
+    assertTrue(cluster.line(1).waiting() > 0);
     assertTrue(cluster.line(1).longestWaitMs() > 0);
     String metrics = cluster.handle(1, Request.get("/metrics")).join().text();
     assertTrue(metrics.contains("quorate_line_short{of=\"" + what + "\"} 1"), metrics);
     assertTrue(metrics.contains("quorate_line_short{of=\"cpu\"} 0"), metrics);
-    assertTrue(metrics.contains("quorate_line_waiting 1"), metrics);
+    assertTrue(gauge("line.waiting") > 0);
     assertTrue(gauge("line.longest.wait.seconds") > 0);
   }
 

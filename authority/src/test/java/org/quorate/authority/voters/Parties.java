@@ -54,6 +54,10 @@ final class Parties {
   final List<HeadSigner> signers = new ArrayList<>();
 
   Parties(Path dir, int version) throws IOException {
+    this(dir, version, OPENS);
+  }
+
+  Parties(Path dir, int version, Instant opens) throws IOException {
     Group.warmUp();
     List<AuthorityAddresses> servers = new ArrayList<>();
     ALL.subList(0, 6).forEach(j -> servers.add(AuthorityAddresses.single("a" + j + ":1")));
@@ -64,8 +68,8 @@ final class Parties {
             .version(version)
             .members(MEMBERS)
             .questions(List.of("First?", "Second?", "Third?"))
-            .opens(OPENS)
-            .closes(CLOSES)
+            .opens(opens)
+            .closes(opens.plus(Duration.between(OPENS, CLOSES)))
             .grace(GRACE)
             .begin(dir);
     Definition definition = SetUp.readDefinition(election.electionDir());

@@ -3,6 +3,7 @@ package org.quorate.authority.voters;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
@@ -11,7 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -182,7 +185,9 @@ class PostingTest extends ClientFixture {
     assertEquals(5, hers("/ballots").getFirst().node());
     assertEquals(2, most.get());
     client.close();
-    assertTrue(post.isCancelled());
+    assertInstanceOf(
+        CancellationException.class,
+        assertThrows(CompletionException.class, post::join).getCause());
     eventually("her leaving", () -> open.get() == 0);
   }
 
