@@ -22,6 +22,7 @@ export class BallotMaker extends Errand<Sitting> {
   private readonly maskLiars = new Set<number>();
   private readonly lyingSealers = new Set<number>();
   private readonly sayUnrecognised = new Set<number>();
+  private readonly movedWithin = new Set<number>();
   private answers: boolean[] | undefined;
   private isCast = false;
   private sessions = 0;
@@ -161,8 +162,11 @@ export class BallotMaker extends Errand<Sitting> {
     // A hint that names more than could be silent is a lie, or of no use.
     if (silent.length <= this.sizes.maxStandby) this.sealers.putLast(silent);
     const among = this.world.servers(place.peer.number);
-    if (among > place.among && this.sealers.index(this.member, among) !== place.peer.index) {
-      // She has just learnt of more servers, and hers is among the others.
+    const moves =
+      among > place.among && this.sealers.index(this.member, among) !== place.peer.index;
+    if (moves && !this.movedWithin.has(place.peer.number)) {
+      // She has just learnt of more servers, and hers is among the others. A liar could say so for ever.
+      this.movedWithin.add(place.peer.number);
       this.leave(place);
       this.sealers.putFirst(place.peer.number);
     } else {

@@ -24,6 +24,7 @@ public final class BallotMaker extends Errand<Sitting> {
   private final Set<Integer> maskLiars = new HashSet<>();
   private final Set<Integer> lyingSealers = new HashSet<>();
   private final Set<Integer> sayUnrecognised = new HashSet<>();
+  private final Set<Integer> movedWithin = new HashSet<>();
   private boolean @Nullable [] answers;
   private boolean cast;
   private int sessions;
@@ -179,8 +180,11 @@ public final class BallotMaker extends Errand<Sitting> {
     avoid(greeting.silent());
     int sealer = place.peer.number();
     int among = world.servers(sealer);
-    if (among > place.among && sealers.index(member, among) != place.peer.index()) {
-      // She has just learnt of more servers, and hers is among the others.
+    if (among > place.among
+        && sealers.index(member, among) != place.peer.index()
+        && movedWithin.add(sealer)) {
+      // She has just learnt of more servers, and hers is among the others. A liar could say so for
+      // ever.
       leave(place);
       sealers.putFirst(sealer);
     } else {

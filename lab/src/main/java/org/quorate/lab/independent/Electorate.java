@@ -139,7 +139,7 @@ final class Electorate implements AutoCloseable {
       boolean[] reviewed = recording.paper.draw(random());
       boolean[] answers = random().nextInt(10) == 0 ? recording.paper.draw(random()) : reviewed;
       Thread.sleep(random().nextInt(500, 2500));
-      visit.review(reviewed);
+      var _ = visit.review(reviewed);
       Thread.sleep(500);
       Verdict verdict = note(her, answers, began, NONE, visit.cast(answers));
       hers.quiet().get();
