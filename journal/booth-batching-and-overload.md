@@ -4,7 +4,7 @@ A mask and seal server has two conflicting jobs. Curve arithmetic is cheap only 
 waits at four steps in a row. Past capacity it must also refuse someone, without wasting the
 sessions that it has started.
 
-The figures are from `CastingBench` in the authority's tests: one booth thread, no sockets, 18 questions,
+The figures are from `CastingBench` in the authority's tests of release 0.3.0: one booth thread, no sockets, 18 questions,
 seven masks for each session sealed, AVX-512. Variants were made by editing the constant. Each is one
 run on a 32-core machine that was busy with other work, so the CPU figures are firmer than the waits.
 

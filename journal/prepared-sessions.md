@@ -2,7 +2,7 @@
 
 ## Where it goes
 
-`CastingBench` gives one server its share of an election: 600 sessions and 4,200 masks a second, with no sockets. On
+`CastingBench`, in the tests of release 0.3.0, gives one server its share of an election: 600 sessions and 4,200 masks a second, with no sockets. On
 a heavily loaded AVX-512 machine that cost 1,050 to 1,130 µs a session, and a profile showed:
 
 | part | share |
