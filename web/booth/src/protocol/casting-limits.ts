@@ -8,6 +8,7 @@ export const MOST_PATIENCE = 3_000;
 export const LONGEST_ROUND_TRIP = 1_000;
 export const GIVE_UP = 8_000;
 export const FIRST_CONNECTION_GAP = 2_000;
+export const SHORTEST_ABSENCE = 4_000;
 export const LONGEST_ABSENCE = 50_000;
 export const QUOTE_SLACK = 5_000;
 export const PROBE_STALLED = 2_000;

@@ -3,6 +3,7 @@ import {
   LONGEST_ABSENCE,
   LONGEST_ROUND_TRIP,
   PATIENT_ROUND_TRIPS,
+  SHORTEST_ABSENCE,
 } from "../../protocol/casting-limits.ts";
 import type { Beat } from "../../protocol/line.ts";
 import type { Verdict } from "../board.ts";
@@ -113,10 +114,10 @@ export abstract class Errand<P extends Place = Place> {
   answered(ask: Ask, answer: Answer): void {
     const place = this.placeOf(ask);
     if (place === undefined) return;
-    if (answer.kind === "come-back" && ask.isHeld) {
+    if (answer.kind === "come-back" && ask.question.kind === "open") {
       this.hold(place, ask, answer.beat);
       ask.landed();
-      const away = Math.min(Math.max(answer.beat.returnIn, this.patience), LONGEST_ABSENCE);
+      const away = Math.min(Math.max(answer.beat.returnIn, SHORTEST_ABSENCE), LONGEST_ABSENCE);
       place.returnAt = this.world.now() + away;
     } else {
       this.finish(place, ask, answer);
