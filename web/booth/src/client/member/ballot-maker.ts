@@ -22,6 +22,7 @@ export class BallotMaker extends Errand<Sitting> {
   private readonly maskLiars = new Set<number>();
   private readonly lyingSealers = new Set<number>();
   private readonly sayUnrecognised = new Set<number>();
+  private readonly movedWithin = new Set<number>();
   private answers: boolean[] | undefined;
   private isCast = false;
   private sessions = 0;
@@ -56,6 +57,7 @@ export class BallotMaker extends Errand<Sitting> {
     if (this.isCast) return;
     this.answers = chosen;
     this.isCast = pressed;
+    this.standing.waits(this.world.now());
     for (const place of this.places) {
       if (place.committed?.some((bit, i) => bit !== chosen[i])) {
         // She never responds for other answers than she committed to.
@@ -132,6 +134,7 @@ export class BallotMaker extends Errand<Sitting> {
       for (const j of answer.liars) this.maskLiars.add(j);
       this.open(place, place.standby);
     } else if (answer.kind === "sealer-lied") {
+      if (!this.lyingSealers.has(place.peer.number)) this.standing.refund(this.world.now());
       this.lyingSealers.add(place.peer.number);
       this.leave(place);
     } else {
@@ -159,8 +162,11 @@ export class BallotMaker extends Errand<Sitting> {
     // A hint that names more than could be silent is a lie, or of no use.
     if (silent.length <= this.sizes.maxStandby) this.sealers.putLast(silent);
     const among = this.world.servers(place.peer.number);
-    if (among > place.among && this.sealers.index(this.member, among) !== place.peer.index) {
-      // She has just learnt of more servers, and hers is among the others.
+    const moves =
+      among > place.among && this.sealers.index(this.member, among) !== place.peer.index;
+    if (moves && !this.movedWithin.has(place.peer.number)) {
+      // She has just learnt of more servers, and hers is among the others. A liar could say so for ever.
+      this.movedWithin.add(place.peer.number);
       this.leave(place);
       this.sealers.putFirst(place.peer.number);
     } else {
@@ -189,6 +195,8 @@ export class BallotMaker extends Errand<Sitting> {
       this.ask(place, peer, { kind: "commit", session, answers, ahead: !isCast });
     } else if (stage === Stage.commit && isCast) {
       this.ask(place, peer, { kind: "respond", session });
+    } else if (stage === Stage.commit) {
+      this.standing.rests();
     }
   }
 

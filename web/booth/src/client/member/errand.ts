@@ -3,6 +3,7 @@ import {
   LONGEST_ABSENCE,
   LONGEST_ROUND_TRIP,
   PATIENT_ROUND_TRIPS,
+  SHORTEST_ABSENCE,
 } from "../../protocol/casting-limits.ts";
 import type { Beat } from "../../protocol/line.ts";
 import type { Verdict } from "../board.ts";
@@ -22,7 +23,7 @@ export class Place {
   constructor(readonly peer: Peer) {}
 }
 
-/** The silence after which she tries another node as well. */
+/** The least silence after which she tries another node as well. */
 export const patienceOn = (roundTrip: number) =>
   Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * Math.min(roundTrip, LONGEST_ROUND_TRIP));
 
@@ -42,7 +43,7 @@ export abstract class Errand<P extends Place = Place> {
   protected readonly sizes: Sizes;
   /** The older first. */
   protected places: P[] = [];
-  private readonly patience: number;
+  private patience: number;
   private wakeAt = NEVER;
   private ended = false;
 
@@ -72,7 +73,7 @@ export abstract class Errand<P extends Place = Place> {
   /** Call it to begin, and then as World.wakeAt asks. */
   wake(): void {
     const now = this.world.now();
-    const overslept = now - this.wakeAt > this.patience;
+    const overslept = now - this.wakeAt > patienceOn(this.world.roundTrip);
     this.wakeAt = NEVER;
     for (const place of this.places) {
       const { ask } = place;
@@ -94,6 +95,7 @@ export abstract class Errand<P extends Place = Place> {
   /** The request is on the wire. */
   sent(ask: Ask): void {
     ask.sent(this.world.now());
+    this.patience = this.standing.patience(patienceOn(this.world.roundTrip), this.world.now());
     this.proceed();
   }
 
@@ -112,10 +114,10 @@ export abstract class Errand<P extends Place = Place> {
   answered(ask: Ask, answer: Answer): void {
     const place = this.placeOf(ask);
     if (place === undefined) return;
-    if (answer.kind === "come-back" && ask.isHeld) {
+    if (answer.kind === "come-back" && ask.question.kind === "open") {
       this.hold(place, ask, answer.beat);
       ask.landed();
-      const away = Math.min(Math.max(answer.beat.returnIn, this.patience), LONGEST_ABSENCE);
+      const away = Math.min(Math.max(answer.beat.returnIn, SHORTEST_ABSENCE), LONGEST_ABSENCE);
       place.returnAt = this.world.now() + away;
     } else {
       this.finish(place, ask, answer);

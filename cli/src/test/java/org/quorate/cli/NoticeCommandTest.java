@@ -27,15 +27,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
-import org.quorate.cli.support.Cli;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
-import org.quorate.client.reading.Directory;
-import org.quorate.client.reading.Endpoints;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Endpoint;
@@ -193,7 +194,14 @@ class NoticeCommandTest {
             .contains("--worker 2"));
     replica("worker", 3, ReplicaPart.worker(2));
 
-    voteUntilServed(() -> booth, "server respond", "worker ballots");
+    voteUntilServed(() -> booth, "server respond");
+    while (count("worker ballots").get() == 0) {
+      assertTrue(voted < MEMBERS, () -> "never used: " + served);
+      Credential credential = election.credentials().credential(voted++);
+      var made = (Prepared.Ballot) booth.prepare(credential, new boolean[] {true}).join();
+      assertInstanceOf(
+          Verdict.Receipt.class, booth.post(credential.member(), made.bytes(), 3).join());
+    }
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
     assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
 

@@ -80,7 +80,7 @@ final class VectorBackend {
     E a = backend.d;
     E out = field.create();
     E other = field.create();
-    E table = field.createTable(Field.CHOICES);
+    E table = field.createTable(field.sharedChoices);
     E even = field.createWeights();
     E odd = field.createWeights();
     return List.of(
@@ -90,6 +90,7 @@ final class VectorBackend {
         () -> field.butterfly(out, other, 1, a, a),
         () -> field.weigh(even, odd, backend.one, 0),
         () -> field.lookUp(out, table, 0, even),
+        () -> field.weighShared(even, odd, backend.one, 0),
         () -> field.lookUpShared(out, table, 0, even));
   }
 }

@@ -19,6 +19,11 @@ import org.quorate.protocol.RelayFrame;
  * @param <J> what an authority needs to issue one mask
  */
 public final class Relay<S, J> {
+  /**
+   * An authority that refuses orders but answers probes is never silent for long. So they count.
+   */
+  private static final int MAX_REFUSALS = 4;
+
   /** What it has the server do. No method may call the relay back. */
   public interface Effects<S, J> {
     /** Sends a frame. The server later calls {@link #answered} or {@link #failed}. */
@@ -27,7 +32,10 @@ public final class Relay<S, J> {
     /** An order for a session has enough masks for a ballot, or has ended. Once for each. */
     void masked();
 
-    /** {@code leftOut} are wanted authorities that the session is to go without. */
+    /**
+     * {@code leftOut} are wanted authorities that the session is to go without. In an order for no
+     * session, they are those that answered with no note.
+     */
     void deliver(J job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut);
   }
 
@@ -42,6 +50,9 @@ public final class Relay<S, J> {
     /** For each authority, how many of those notes name it. */
     private final int[] named;
 
+    /** For each authority, how many frames with this order it has refused. */
+    private final int[] refusals;
+
     /** Notes that were ordered before it began again are of no use. */
     private int pass;
 
@@ -53,6 +64,7 @@ public final class Relay<S, J> {
       this.wanted = wanted;
       this.forSession = forSession;
       named = new int[authorities + 1];
+      refusals = new int[authorities + 1];
     }
   }
 
@@ -174,12 +186,17 @@ public final class Relay<S, J> {
   public void failed(Frame<S, J> frame) {
     frames.remove(frame);
     detector.failed(frame.link, frame.sentAt);
+    frame.items.forEach(item -> item.order.refusals[frame.link.authority]++);
     move(frame);
   }
 
-  /** Judges the servers, moves late frames to others that are not late, and probes. */
-  public void tick(long now) {
-    detector.judge(now);
+  /**
+   * Judges the servers, moves late frames to others that are not late, and probes.
+   *
+   * @param lineWait how long members now wait at this server's gate
+   */
+  public void tick(long lineWait, long now) {
+    detector.judge(lineWait, now);
     for (Frame<S, J> frame : frames) {
       if (!frame.moved && detector.isLate(frame.link) && !detector.isLate(frame.link.authority)) {
         move(frame);
@@ -226,7 +243,7 @@ public final class Relay<S, J> {
         leftOut.add(j);
       } else if (order.forSession && order.pass == 0 && isNewlySilent(order, j)) {
         agreed = true;
-      } else if (!detector.isGivenUp(j, now)) {
+      } else if (!detector.isGivenUp(j, now) && order.refusals[j] < MAX_REFUSALS) {
         return false;
       }
     }
@@ -235,9 +252,11 @@ public final class Relay<S, J> {
       return true;
     }
     for (int j : order.wanted) {
-      if (order.answered.get(j)
-          && mayLeaveOut(order, j, leftOut)
-          && detector.givesBadMasks(j, now)) {
+      boolean spoiled =
+          order.forSession
+              ? mayLeaveOut(order, j, leftOut) && detector.givesBadMasks(j, now)
+              : !order.notes.containsKey(j);
+      if (order.answered.get(j) && spoiled) {
         leftOut.add(j);
         order.notes.remove(j);
       }

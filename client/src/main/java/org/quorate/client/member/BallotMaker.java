@@ -24,6 +24,7 @@ public final class BallotMaker extends Errand<Sitting> {
   private final Set<Integer> maskLiars = new HashSet<>();
   private final Set<Integer> lyingSealers = new HashSet<>();
   private final Set<Integer> sayUnrecognised = new HashSet<>();
+  private final Set<Integer> movedWithin = new HashSet<>();
   private boolean @Nullable [] answers;
   private boolean cast;
   private int sessions;
@@ -56,6 +57,7 @@ public final class BallotMaker extends Errand<Sitting> {
     }
     answers = chosen;
     cast = pressed;
+    standing.waits(world.now());
     for (Sitting place : List.copyOf(places)) {
       if (place.committed != null && !Arrays.equals(place.committed, chosen)) {
         // She never responds for other answers than she committed to.
@@ -139,7 +141,9 @@ public final class BallotMaker extends Errand<Sitting> {
         open(place, place.standby);
       }
       case Answer.SealerLied _ -> {
-        lyingSealers.add(place.peer.number());
+        if (lyingSealers.add(place.peer.number())) {
+          standing.refund(world.now());
+        }
         leave(place);
       }
       default -> failed(place, ask, answer);
@@ -176,8 +180,11 @@ public final class BallotMaker extends Errand<Sitting> {
     avoid(greeting.silent());
     int sealer = place.peer.number();
     int among = world.servers(sealer);
-    if (among > place.among && sealers.index(member, among) != place.peer.index()) {
-      // She has just learnt of more servers, and hers is among the others.
+    if (among > place.among
+        && sealers.index(member, among) != place.peer.index()
+        && movedWithin.add(sealer)) {
+      // She has just learnt of more servers, and hers is among the others. A liar could say so for
+      // ever.
       leave(place);
       sealers.putFirst(sealer);
     } else {
@@ -209,6 +216,8 @@ public final class BallotMaker extends Errand<Sitting> {
       case COMMIT -> {
         if (cast) {
           ask(place, place.peer, new Ask.Respond(place.session));
+        } else {
+          standing.rests();
         }
       }
     }

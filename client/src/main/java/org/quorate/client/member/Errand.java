@@ -5,6 +5,7 @@ import static org.quorate.protocol.CastingLimits.LEAST_PATIENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
 import static org.quorate.protocol.CastingLimits.LONGEST_ROUND_TRIP;
 import static org.quorate.protocol.CastingLimits.PATIENT_ROUND_TRIPS;
+import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,8 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** The older first. */
   final List<P> places = new ArrayList<>(2);
 
-  private final int patience;
+  private final int leastPatience;
+  private int patience;
   private long wakeAt = NEVER;
   private boolean ended;
 
@@ -38,7 +40,8 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
     this.standing = standing;
     this.member = member;
     int roundTrip = Math.min(world.roundTrip(), LONGEST_ROUND_TRIP);
-    patience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+    leastPatience = Math.max(LEAST_PATIENCE, PATIENT_ROUND_TRIPS * roundTrip);
+    patience = leastPatience;
   }
 
   /** How many of the nodes that she tries are sure to include an honest one. */
@@ -58,7 +61,7 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** Call it to begin, and then as {@link World#wakeAt} asks. */
   public final void wake() {
     long now = world.now();
-    boolean overslept = wakeAt != NEVER && now - wakeAt > patience;
+    boolean overslept = wakeAt != NEVER && now - wakeAt > leastPatience;
     wakeAt = NEVER;
     for (P place : List.copyOf(places)) {
       Ask ask = place.ask;
@@ -84,6 +87,7 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** The request is on the wire. */
   public final void sent(Ask ask) {
     ask.sent(world.now());
+    patience = standing.patience(leastPatience, world.now());
     proceed();
   }
 
@@ -105,10 +109,10 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
     if (place == null) {
       return;
     }
-    if (answer instanceof Answer.ComeBack(Beat beat) && ask.isHeld()) {
+    if (answer instanceof Answer.ComeBack(Beat beat) && ask.question instanceof Ask.Open) {
       hold(place, ask, beat);
       ask.landed();
-      place.returnAt = world.now() + Math.clamp(beat.returnIn(), patience, LONGEST_ABSENCE);
+      place.returnAt = world.now() + Math.clamp(beat.returnIn(), SHORTEST_ABSENCE, LONGEST_ABSENCE);
     } else {
       finish(place, ask, answer);
     }

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import org.quorate.client.reading.Endpoints;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.net.Network;
@@ -20,6 +20,11 @@ record ElectionChannel(ElectionFolder election, Network network, int member)
     implements CastingChannel {
   /** After this long an authority counts as away. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  @Override
+  public byte[] hello(int authority, int whose) {
+    return send(authority, Request.get("/hello/" + whose));
+  }
 
   @Override
   public byte[] ask(CastingRequest.Step step, int authority, byte[] request) {

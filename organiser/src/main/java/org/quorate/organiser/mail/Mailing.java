@@ -17,11 +17,11 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
-import org.quorate.organiser.Member;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
+import org.quorate.organiser.members.Member;
 
 /** One run that sends each member her message, unless an earlier run has or may have. */
 public final class Mailing {
@@ -63,13 +63,13 @@ public final class Mailing {
   private final MailMerge merge;
   private final MailServer server;
   private final Settings settings;
-  private final Pace pace;
+  private final SendingPace pace;
 
   public Mailing(MailMerge merge, MailServer server, Settings settings) {
     this.merge = merge;
     this.server = server;
     this.settings = settings;
-    pace = new Pace(settings.perSecond(), settings.firstPause());
+    pace = new SendingPace(settings.perSecond(), settings.firstPause());
   }
 
   /** Sends the first member's message in every language to this address. Returns how many. */

@@ -1,0 +1,78 @@
+package org.quorate.client.orders;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.Definition;
+import org.quorate.tlog.Receipt;
+
+/** Posts an amendment until the log holds it, or never can. */
+public record AmendmentPost(BoardQuery board, byte[] entry) {
+  /** One replica gets this long, before all are asked. */
+  private static final Duration FIRST_TRY = Duration.ofSeconds(1);
+
+  /** The replicas have logged as many revocations without a new code as they ever take. */
+  public static final class LimitReached extends IllegalStateException {
+    LimitReached() {
+      super("the board takes no more revocations without a new code");
+    }
+  }
+
+  private enum Answer {
+    LOGGED,
+    KEPT_OUT,
+    OVER_LIMIT
+  }
+
+  /**
+   * Returns true on a receipt, and false once f + 1 replicas say that the log keeps it out for
+   * good.
+   *
+   * @throws IOException if neither comes in time; it may still be logged
+   * @throws LimitReached if that is why they keep it out
+   */
+  public boolean send(Duration patience) throws IOException {
+    Definition definition = board.manifest().definition();
+    Request post = Request.post("/amendments", entry);
+    if (isLoggedAtOnce(definition, post)) {
+      return true;
+    }
+    int needed = definition.faults() + 1;
+    List<Answer> answers = board.ask(post, this::read, needed, patience);
+    if (!answers.contains(Answer.LOGGED) && answers.size() < needed) {
+      throw new IOException("the board did not answer within " + patience.toSeconds() + " s");
+    }
+    if (answers.stream().allMatch(Answer.OVER_LIMIT::equals)) {
+      throw new LimitReached();
+    }
+    return answers.contains(Answer.LOGGED);
+  }
+
+  private boolean isLoggedAtOnce(Definition definition, Request post) {
+    int any = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    int replicas = definition.replicas().size();
+    Endpoint worker = Endpoints.worker(definition, 1 + any % replicas, any / replicas);
+    try {
+      return read(board.network().send(worker, post, FIRST_TRY).join()) == Answer.LOGGED;
+    } catch (CompletionException | IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private Answer read(Response reply) {
+    if (reply.status() == 403) {
+      return Answer.OVER_LIMIT;
+    }
+    return reply.status() != 409
+            && Receipt.verify(reply.body(), entry, board.manifest().policy()).index() > 0
+        ? Answer.LOGGED
+        : Answer.KEPT_OUT;
+  }
+}

@@ -1,0 +1,50 @@
+package org.quorate.client.posting;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
+import org.quorate.net.Network;
+import org.quorate.net.Response;
+import org.quorate.protocol.Manifest;
+import org.quorate.tlog.Policy;
+
+/** A sealer's side of the board: it posts its members' ballots, and looks them up. Never blocks. */
+public final class BallotPoster {
+  /** A header on a 503 that is about the ballot or the election's state, and not about load. */
+  public static final String EARLY = "early";
+
+  private final Policy policy;
+  private final OpenPosts posts;
+  private final LookUps lookUps;
+
+  public BallotPoster(Manifest manifest, Network network) {
+    policy = manifest.policy();
+    Supplier<AddressBook> books = Directory.books(network, manifest.definition());
+    BoardLinks links =
+        new BoardLinks(
+            policy.replicas(),
+            replica -> books.get().publicPorts(replica),
+            new DutyRota(System::currentTimeMillis),
+            ThreadLocalRandom.current().nextDouble());
+    posts = new OpenPosts(network, links, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    lookUps = new LookUps(network, posts::workerForLookUp);
+  }
+
+  /**
+   * Posts until it has a checked 200, 403 or 409, or the same 410 or 422 from f + 1 replicas. It
+   * never gives up, so the caller bounds how many are open. Cancelling the future stops it.
+   */
+  public CompletableFuture<Response> post(int member, byte[] ballot) {
+    return posts.post(ballot, reply -> BoardAnswer.check(reply, member, ballot, policy));
+  }
+
+  /**
+   * One replica's word on a member within 250 ms, or 503. Its 404 is a hint. Nothing is checked.
+   */
+  public CompletableFuture<Response> lookUp(int member) {
+    return lookUps.ask(member);
+  }
+}
