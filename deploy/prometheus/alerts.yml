@@ -85,3 +85,24 @@ groups:
         labels: { severity: warn }
         annotations:
           summary: "{{ $labels.instance }}: More members come than it can greet. Add a process."
+
+      - alert: QuorateLongLine
+        expr: quorate_line_longest_wait_seconds > 30 unless ignoring(of) quorate_line_short{of="hours"} == 1
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: Members have waited over 30 s. quorate status says what is short."
+
+      - alert: QuorateLineNotMoving
+        expr: quorate_line_waiting > 0 and rate(quorate_line_admitted_total[30s]) == 0 unless ignoring(of) quorate_line_short{of="hours"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Members wait, and none is let in. quorate status says what is short."
+
+      - alert: QuorateLineOutlastsDeadline
+        expr: quorate_line_quoted_wait_seconds > 0 and quorate_line_quoted_wait_seconds > quorate_deadline_seconds - time() unless ignoring(of) quorate_line_short{of="hours"} == 1
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: The line will outlast the deadline. If quorate status agrees, arrange a later close now."

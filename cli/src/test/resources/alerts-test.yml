@@ -27,3 +27,30 @@ tests:
           - { labels: '{alertname="QuorateNeedsRepair", instance="rotten"}', value: 1 }
           - { labels: '{alertname="QuorateNotReady", instance="alone"}', value: 1 }
           - { labels: '{alertname="QuorateBoardStalled", instance="stuck"}', value: 1 }
+
+  # The clock starts at 0, so at 4m a deadline of 400 is 160 s away.
+  - name: lines
+    interval: 10s
+    input_series:
+      - { series: 'quorate_line_waiting{instance="brisk"}', values: 500x30 }
+      - { series: 'quorate_line_admitted_total{instance="brisk"}', values: 0+900x30 }
+      - { series: 'quorate_line_longest_wait_seconds{instance="brisk"}', values: 5x30 }
+      - { series: 'quorate_line_quoted_wait_seconds{instance="brisk"}', values: 5x30 }
+      - { series: 'quorate_deadline_seconds{instance="brisk"}', values: 400x30 }
+      - { series: 'quorate_line_longest_wait_seconds{instance="late"}', values: 90x30 }
+      - { series: 'quorate_line_quoted_wait_seconds{instance="late"}', values: 300x30 }
+      - { series: 'quorate_deadline_seconds{instance="late"}', values: 400x30 }
+      - { series: 'quorate_line_short{instance="late", of="hours"}', values: 0x30 }
+      - { series: 'quorate_line_waiting{instance="stuck"}', values: 500x30 }
+      - { series: 'quorate_line_admitted_total{instance="stuck"}', values: 7x30 }
+      - { series: 'quorate_line_waiting{instance="early"}', values: 500x30 }
+      - { series: 'quorate_line_admitted_total{instance="early"}', values: 0x30 }
+      - { series: 'quorate_line_longest_wait_seconds{instance="early"}', values: 90x30 }
+      - { series: 'quorate_line_short{instance="early", of="hours"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="QuorateLongLine", instance="late"}', value: 1 }
+          - { labels: '{alertname="QuorateLineOutlastsDeadline", instance="late"}', value: 1 }
+          - { labels: '{alertname="QuorateLineNotMoving", instance="stuck"}', value: 1 }

@@ -122,6 +122,7 @@ class DeploymentTest {
       small.awaitStatus("Open until");
       small.vote(0, SmallElection.codesIn(Files.readString(codes)).getFirst());
 
+      assertHolds("\"line\":{\"waiting\":0,", small.command(0, "status", "--json"));
       assertHolds("native TLS is missing", Files.readString(a1.log));
       assertFalse(Files.readString(a2.log).contains("native TLS"));
       for (Endpoint open : List.of(authority, worker)) {
