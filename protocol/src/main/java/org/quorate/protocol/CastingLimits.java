@@ -46,7 +46,7 @@ public final class CastingLimits {
   public static final int PROBE_STALLED = 2_000;
 
   /** When she first tries another node, whatever she is quoted. */
-  public static final int PROBE_MOVING = 30_000;
+  public static final int PROBE_MOVING = 10_000;
 
   /** The gaps between those tries double up to this. */
   public static final int LONGEST_PROBE_GAP = 240_000;
@@ -57,7 +57,7 @@ public final class CastingLimits {
   /** An authority is silent when all its servers are this far behind. */
   public static final int SILENT = 600;
 
-  /** The same, at most, while members wait as long at the sealer's own gate. */
+  /** The same, while the sealer has a line. */
   public static final int SILENT_IN_A_LINE = 2_500;
 
   /** How long a sealer waits for others to agree that an authority is silent. */

@@ -103,11 +103,11 @@ final class AuthorityLinks {
 
   /** Call it every {@link CastingLimits#TICK}. */
   void tick() {
-    long lineWait = work.askGate(gate -> gate.longestWait(uptime.getAsLong()));
+    boolean hasLine = work.askGate(gate -> gate.hasLine(uptime.getAsLong()));
     change(
         () -> {
           readBook();
-          relay.tick(lineWait, uptime.getAsLong());
+          relay.tick(hasLine, uptime.getAsLong());
         });
   }
 

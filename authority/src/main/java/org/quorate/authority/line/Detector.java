@@ -185,11 +185,11 @@ public final class Detector<S> {
   }
 
   /**
-   * Brings its verdicts up to date. A busy server waits for others as long as members wait for it,
-   * since the others are busy too.
+   * Brings its verdicts up to date. A server with a line waits longer for the others, since they
+   * are busy too, and its members are waiting anyway.
    */
-  void judge(long lineWait, long now) {
-    silent = Math.clamp(lineWait, SILENT, SILENT_IN_A_LINE);
+  void judge(boolean hasLine, long now) {
+    silent = hasLine ? SILENT_IN_A_LINE : SILENT;
     long[] answered = parties.stream().mapToLong(party -> party.answered).toArray();
     Arrays.sort(answered);
     // Its own answers count only as far as they go: a busy sealer must not blame the others.

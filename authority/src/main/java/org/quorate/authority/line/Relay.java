@@ -193,10 +193,10 @@ public final class Relay<S, J> {
   /**
    * Judges the servers, moves late frames to others that are not late, and probes.
    *
-   * @param lineWait how long members now wait at this server's gate
+   * @param hasLine whether members are waiting at this server's gate
    */
-  public void tick(long lineWait, long now) {
-    detector.judge(lineWait, now);
+  public void tick(boolean hasLine, long now) {
+    detector.judge(hasLine, now);
     for (Frame<S, J> frame : frames) {
       if (!frame.moved && detector.isLate(frame.link) && !detector.isLate(frame.link.authority)) {
         move(frame);

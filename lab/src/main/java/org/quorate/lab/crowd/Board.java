@@ -14,7 +14,7 @@ final class Board {
   static final Answer VOTED = new Answer.Settled(new Verdict.AlreadyVoted(0, NO_BYTES, NO_BYTES));
   static final Answer CLOSED = new Answer.Refused(new Verdict.Closed(0));
 
-  private record Post(Call call, Consumer<Answer> then) {}
+  private record Post(HeldCall call, Consumer<Answer> then) {}
 
   private final Crowd crowd;
   private final Queue<Post> queue = new ArrayDeque<>();
@@ -31,7 +31,7 @@ final class Board {
   }
 
   /** The post is dropped if the server learns that she has left before its turn comes. */
-  void post(Call call, Consumer<Answer> then) {
+  void post(HeldCall call, Consumer<Answer> then) {
     if (!call.voter().isSpare()) {
       queue.add(new Post(call, then));
     }

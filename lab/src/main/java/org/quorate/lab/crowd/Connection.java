@@ -5,7 +5,7 @@ import org.quorate.client.member.Peer;
 
 /** A member's connection. Each end learns of the other's doings a link's delay later. */
 final class Connection {
-  final Voter voter;
+  final CrowdMember voter;
   final Peer peer;
   final Port port;
 
@@ -26,15 +26,15 @@ final class Connection {
   boolean closedByServer;
 
   /** The request that the server holds on it. */
-  @Nullable Call serving;
+  @Nullable HeldCall serving;
 
   /** Whether she has had the server's half of the handshake. */
   boolean up;
 
   /** The request that she awaits on it. */
-  @Nullable Call awaited;
+  @Nullable HeldCall awaited;
 
-  Connection(Voter voter, Peer peer, Port port) {
+  Connection(CrowdMember voter, Peer peer, Port port) {
     this.voter = voter;
     this.peer = peer;
     this.port = port;

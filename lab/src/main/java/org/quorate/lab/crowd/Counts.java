@@ -18,6 +18,8 @@ final class Counts {
     FETCHES,
     COME_BACKS,
     DIRECT_ASKS,
+    /** Ballots that members signed, whether or not the board took them. */
+    BALLOTS_MADE,
     STANDBY_SLOTS,
     /** Standby slots of authorities that no fault or lie ever touched. */
     HEALTHY_STANDBY_SLOTS,

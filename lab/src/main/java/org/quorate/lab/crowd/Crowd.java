@@ -17,17 +17,17 @@ final class Crowd {
   static final World.Sizes SIZES = new World.Sizes(7, 4, 3, 10, 3);
 
   final Setting setting;
-  final Timeline time = new Timeline();
+  final VirtualTime time = new VirtualTime();
   final Counts counts = new Counts();
   final RandomGenerator random;
   final Board board = new Board(this);
-  final List<Voter.Story> stories = new ArrayList<>();
+  final List<CrowdMember.Story> stories = new ArrayList<>();
 
   private final List<List<Server>> servers = new ArrayList<>();
-  private final List<List<Worker>> workers = new ArrayList<>();
-  private final List<Machine> machines = new ArrayList<>();
+  private final List<List<ReplicaPort>> workers = new ArrayList<>();
+  private final List<Processor> machines = new ArrayList<>();
   private final Map<Integer, Integer> added = new HashMap<>();
-  private final Map<Integer, Lie> lies = new HashMap<>();
+  private final Map<Integer, AuthorityLie> lies = new HashMap<>();
   private final BitSet troubled = new BitSet();
   private int present;
 
@@ -42,11 +42,11 @@ final class Crowd {
     random = new SplittableRandom(setting.seed);
   }
 
-  static Outcome run(Setting setting) {
+  static CrowdFigures run(Setting setting) {
     Crowd crowd = new Crowd(setting);
     crowd.start();
     crowd.play();
-    return new Outcome(crowd);
+    return new CrowdFigures(crowd);
   }
 
   int now() {
@@ -81,8 +81,8 @@ final class Crowd {
     return added.size();
   }
 
-  Lie lie(int authority) {
-    return lies.getOrDefault(authority, Lie.NONE);
+  AuthorityLie lie(int authority) {
+    return lies.getOrDefault(authority, AuthorityLie.NONE);
   }
 
   boolean isHealthy(int authority) {
@@ -120,21 +120,21 @@ final class Crowd {
   }
 
   /** Changes each of an authority's machines. That counts as its fault. */
-  void harm(int authority, Consumer<Machine> change) {
+  void harm(int authority, Consumer<Processor> change) {
     troubled.set(authority);
     servers.get(authority - 1).forEach(server -> change.accept(server.machine));
   }
 
-  void harmReplica(int replica, Consumer<Machine> change) {
+  void harmReplica(int replica, Consumer<Processor> change) {
     workers.get(replica - 1).forEach(worker -> change.accept(worker.port.machine));
   }
 
   /** Changes every server's machine, in a way that is nobody's fault. */
-  void vary(Consumer<Machine> change) {
+  void vary(Consumer<Processor> change) {
     machines.forEach(change);
   }
 
-  void tell(int authority, Lie lie) {
+  void tell(int authority, AuthorityLie lie) {
     troubled.set(authority);
     lies.put(authority, lie);
   }
@@ -164,7 +164,8 @@ final class Crowd {
       }
     }
     for (int r = 1; r <= SIZES.replicas(); r++) {
-      workers.add(IntStream.range(0, setting.workers).mapToObj(_ -> new Worker(this)).toList());
+      workers.add(
+          IntStream.range(0, setting.workers).mapToObj(_ -> new ReplicaPort(this)).toList());
     }
     setting.events.forEach(event -> time.after(event.at(), () -> event.action().accept(this)));
   }
@@ -194,12 +195,12 @@ final class Crowd {
   }
 
   private void arrive() {
-    Voter.Story story = new Voter.Story();
+    CrowdMember.Story story = new CrowdMember.Story();
     story.castAt = now() + (int) (setting.reading * random.nextDouble(0.5, 1.5));
     story.reviewAt = Math.max(now(), story.castAt - setting.review);
     story.spare = random.nextDouble() < setting.spareShare;
     present += story.spare ? 0 : 1;
     stories.add(story);
-    new Voter(this, stories.size() - 1, story).arrive();
+    new CrowdMember(this, stories.size() - 1, story).arrive();
   }
 }

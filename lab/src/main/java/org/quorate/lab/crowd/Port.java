@@ -29,16 +29,16 @@ final class Port {
 
   private static final double PACED_SHARE = 1.0 / 6;
 
-  final Machine machine;
-  final Machine.Strand loops;
+  final Processor machine;
+  final Processor.Strand loops;
   final Held held = new Held();
 
   private final Crowd crowd;
-  private final Consumer<Call> handler;
+  private final Consumer<HeldCall> handler;
   private final BooleanSupplier crowded;
   private final int limit;
   private final boolean kernelSheds;
-  private final Machine.Strand acceptor;
+  private final Processor.Strand acceptor;
   private final Queue<Connection> backlog = new ArrayDeque<>();
 
   /** Each has the oldest first. */
@@ -51,7 +51,7 @@ final class Port {
   private boolean earning;
   private boolean accepting;
 
-  Port(Crowd crowd, Machine machine, Consumer<Call> handler, BooleanSupplier crowded) {
+  Port(Crowd crowd, Processor machine, Consumer<HeldCall> handler, BooleanSupplier crowded) {
     this.crowd = crowd;
     this.machine = machine;
     this.handler = handler;
@@ -110,7 +110,7 @@ final class Port {
         });
   }
 
-  void request(Call call) {
+  void request(HeldCall call) {
     Connection connection = call.connection;
     idle.remove(connection);
     loops.run(
@@ -135,7 +135,7 @@ final class Port {
     }
   }
 
-  void answer(Call call, Answer answer, boolean thenClose) {
+  void answer(HeldCall call, Answer answer, boolean thenClose) {
     if (call.answered || call.left) {
       return;
     }
@@ -154,7 +154,7 @@ final class Port {
         });
   }
 
-  void beat(Call call, Beat beat) {
+  void beat(HeldCall call, Beat beat) {
     crowd.counts.add(Count.BEATS, 1);
     loops.run(Costs.BEAT, () -> send(() -> call.voter().heard(call, beat)));
   }
@@ -241,7 +241,7 @@ final class Port {
     idle.remove(connection);
     knocking.remove(connection);
     loops.run(Costs.CLOSE, () -> {});
-    Call call = connection.serving;
+    HeldCall call = connection.serving;
     if (call != null && !call.answered && !machine.dead) {
       call.left = true;
       call.onLeave.run();

@@ -27,15 +27,17 @@ public final class Scenarios {
       ALL.put("slow-" + lag, s -> three(s, harm(m -> m.lag = lag), harm(m -> m.lag = 0)));
     }
     ALL.put("starved", s -> three(s, harm(m -> m.speed = 0.1), harm(m -> m.speed = 1)));
-    for (Lie lie : Lie.values()) {
-      if (lie != Lie.NONE) {
+    for (AuthorityLie lie : AuthorityLie.values()) {
+      if (lie != AuthorityLie.NONE) {
         String name = "lie-" + lie.name().toLowerCase(Locale.ROOT).replace('_', '-');
-        ALL.put(name, s -> three(s, (c, j) -> c.tell(j, lie), (c, j) -> c.tell(j, Lie.NONE)));
+        ALL.put(
+            name, s -> three(s, (c, j) -> c.tell(j, lie), (c, j) -> c.tell(j, AuthorityLie.NONE)));
       }
     }
     for (int times : new int[] {3, 10, 60}) {
       ALL.put("burst-" + times, s -> burst(s, times, times > 10 ? 5 : 30));
     }
+    ALL.put("just-over", s -> burst(s, 1.2, 60));
     ALL.put("burst-reading", s -> burst(s, 3, 30).reading = 25_000);
     ALL.put("million", s -> outage(s, 115, PEAK, c -> c.board.hasQuorum ^= true));
     ALL.put("unequal", s -> burst(s, 2, 30).at(0, Scenarios::makeUnequal));
@@ -99,7 +101,7 @@ public final class Scenarios {
     s.boardLatency += 5 * s.siteDelay;
   }
 
-  private static ObjIntConsumer<Crowd> harm(Consumer<Machine> change) {
+  private static ObjIntConsumer<Crowd> harm(Consumer<Processor> change) {
     return (crowd, authority) -> {
       crowd.harm(authority, change);
       crowd.harmReplica(authority, change);
@@ -185,7 +187,7 @@ public final class Scenarios {
     crowd.vary(machine -> stallLater(crowd, machine));
   }
 
-  private static void stallLater(Crowd crowd, Machine machine) {
+  private static void stallLater(Crowd crowd, Processor machine) {
     crowd.time.after(
         crowd.random.nextInt(18_000),
         () -> {

@@ -22,20 +22,20 @@ final class Server {
   private static final Beat TEN_MINUTES = new Beat(Beat.Cause.CROWD, 600_000);
 
   /** Work for its arithmetic threads. */
-  sealed interface Job permits Signed, Links.Masks {}
+  sealed interface Job permits Signed, FrameLinks.Masks {}
 
-  private record Signed(Call call) implements Job {}
+  private record Signed(HeldCall call) implements Job {}
 
   final Peer self;
-  final Machine machine;
+  final Processor machine;
   final Port port;
-  final Links links;
-  final Gate<Call> gate;
+  final FrameLinks links;
+  final Gate<HeldCall> gate;
 
   private final Crowd crowd;
   private final Rounds<Job> rounds;
-  private final Machine.Strand timer;
-  private final Queue<Machine.Strand> idleThreads = new ArrayDeque<>();
+  private final Processor.Strand timer;
+  private final Queue<Processor.Strand> idleThreads = new ArrayDeque<>();
   private long watchedUntil = Long.MAX_VALUE;
   private long stamps;
   private boolean knowsClose;
@@ -44,11 +44,11 @@ final class Server {
     this.crowd = crowd;
     this.self = self;
     Setting setting = crowd.setting;
-    machine = new Machine(crowd, setting.cores);
+    machine = new Processor(crowd, setting.cores);
     gate = new Gate<>(setting.cores, setting.sockets * 3 / 4, crowd.random);
     rounds = new Rounds<>(Crowd.SIZES.authorities());
     port = new Port(crowd, machine, this::serve, this::hasLine);
-    links = new Links(crowd, this);
+    links = new FrameLinks(crowd, this);
     timer = machine.strand(1);
     for (int i = 0; i < setting.cores; i++) {
       idleThreads.add(machine.strand(1));
@@ -57,11 +57,11 @@ final class Server {
     repeat(CHORES_EVERY, crowd.random.nextInt(CHORES_EVERY), this::doChores);
   }
 
-  Lie lie() {
+  AuthorityLie lie() {
     return crowd.lie(self.number());
   }
 
-  boolean addFrame(int sender, Links.Masks frame) {
+  boolean addFrame(int sender, FrameLinks.Masks frame) {
     boolean added = rounds.addFrame(sender, frame, frame.jobs());
     work();
     return added;
@@ -125,7 +125,7 @@ final class Server {
     }
   }
 
-  private void serve(Call call) {
+  private void serve(HeldCall call) {
     Ask.Question question = call.ask.question;
     if (holdsForEver(call)) {
       return;
@@ -137,13 +137,13 @@ final class Server {
     } else if (knowsClose) {
       call.answerAndClose(Board.CLOSED);
     } else if (!isServed(call) || !rounds.add(lane(question), new Signed(call))) {
-      call.answer(Call.FAILED);
+      call.answer(HeldCall.FAILED);
     } else {
       work();
     }
   }
 
-  private boolean isServed(Call call) {
+  private boolean isServed(HeldCall call) {
     boolean inHours = crowd.now() < crowd.votingEnds();
     return switch (call.ask.question) {
       case Ask.Commit commit -> inHours && call.voter().hasSession(commit.session(), this);
@@ -153,7 +153,7 @@ final class Server {
     };
   }
 
-  private boolean holdsForEver(Call call) {
+  private boolean holdsForEver(HeldCall call) {
     Ask.Question question = call.ask.question;
     boolean holds =
         switch (lie()) {
@@ -163,7 +163,7 @@ final class Server {
           case HOLDS_POSTS -> question instanceof Ask.Post;
           default -> false;
         };
-    if (holds && lie() != Lie.TEASES_OPENS) {
+    if (holds && lie() != AuthorityLie.TEASES_OPENS) {
       call.news = () -> TEN_MINUTES;
     }
     return holds;
@@ -180,7 +180,7 @@ final class Server {
     return question instanceof Ask.Open ? Lane.ARRIVING : Lane.STARTED;
   }
 
-  private void greet(Call call, boolean reading) {
+  private void greet(HeldCall call, boolean reading) {
     Answer greeting =
         new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.named());
     Runnable reply =
@@ -199,7 +199,7 @@ final class Server {
     }
   }
 
-  private void post(Call call) {
+  private void post(HeldCall call) {
     int since = crowd.now();
     gate.posting(since);
     call.news = () -> gate.beatForPost(crowd.now());
@@ -222,14 +222,14 @@ final class Server {
     work();
   }
 
-  private void round(Machine.Strand thread) {
-    List<Call> calls = new ArrayList<>();
-    List<Links.Masks> frames = new ArrayList<>();
+  private void round(Processor.Strand thread) {
+    List<HeldCall> calls = new ArrayList<>();
+    List<FrameLinks.Masks> frames = new ArrayList<>();
     int cost = Costs.ROUND;
     for (Job job : rounds.take(crowd.now())) {
-      if (job instanceof Links.Masks frame && !frame.isGivenUp().getAsBoolean()) {
+      if (job instanceof FrameLinks.Masks frame && !frame.isGivenUp().getAsBoolean()) {
         frames.add(frame);
-      } else if (job instanceof Signed(Call call) && !call.left) {
+      } else if (job instanceof Signed(HeldCall call) && !call.left) {
         calls.add(call);
         cost += Costs.SIGNATURE + cost(call.ask.question);
       }
@@ -238,16 +238,17 @@ final class Server {
         cost,
         () -> {
           calls.forEach(this::take);
-          List<Call> admitted = gate.admit(Rounds.OPENS, crowd.now());
+          List<HeldCall> admitted = gate.admit(Rounds.OPENS, crowd.now());
           admitted.forEach(this::letIn);
           thread.run(
               admitted.size() * Costs.SESSION, () -> orderAndIssue(thread, admitted, frames));
         });
   }
 
-  private void orderAndIssue(Machine.Strand thread, List<Call> admitted, List<Links.Masks> frames) {
+  private void orderAndIssue(
+      Processor.Strand thread, List<HeldCall> admitted, List<FrameLinks.Masks> frames) {
     links.order(admitted);
-    int masks = frames.stream().mapToInt(Links.Masks::jobs).sum();
+    int masks = frames.stream().mapToInt(FrameLinks.Masks::jobs).sum();
     crowd.counts.add(Count.MASKS, masks);
     thread.run(
         masks * Costs.MASK,
@@ -266,31 +267,33 @@ final class Server {
     };
   }
 
-  private void take(Call call) {
+  private void take(HeldCall call) {
     switch (call.ask.question) {
       case Ask.Open open -> enter(call, open);
       case Ask.Fetch _ -> links.order(List.of(call));
       case Ask.Commit _ -> call.answer(new Answer.Committed());
       default ->
           call.answer(
-              lie() == Lie.BAD_SEALS ? new Answer.SealerLied() : new Answer.Sealed(Board.NO_BYTES));
+              lie() == AuthorityLie.BAD_SEALS
+                  ? new Answer.SealerLied()
+                  : new Answer.Sealed(Board.NO_BYTES));
     }
   }
 
-  private void enter(Call call, Ask.Open open) {
+  private void enter(HeldCall call, Ask.Open open) {
     if (call.left) {
       return;
     }
     int now = crowd.now();
     Ticket ticket = open.ticket();
     long time = ticket != null && gate.needsTickets(now) ? ticket.time() : now;
-    Gate.Spot<Call> spot = new Gate.Spot<>(call.voter().member, ++stamps, time, now, call);
+    Gate.Spot<HeldCall> spot = new Gate.Spot<>(call.voter().member, ++stamps, time, now, call);
     call.news = () -> gate.beat(time, crowd.now());
     call.onLeave = () -> gate.leave(spot);
-    for (Gate.Displaced<Call> out : gate.enter(spot, now)) {
+    for (Gate.Displaced<HeldCall> out : gate.enter(spot, now)) {
       Beat comeBack = out.comeBack();
       if (comeBack == null) {
-        out.open().answer(Call.FAILED);
+        out.open().answer(HeldCall.FAILED);
       } else {
         crowd.counts.add(Count.COME_BACKS, 1);
         out.open().answerAndClose(new Answer.ComeBack(comeBack));
@@ -298,7 +301,7 @@ final class Server {
     }
   }
 
-  private void letIn(Call call) {
+  private void letIn(HeldCall call) {
     int since = crowd.now();
     call.news = () -> Gate.beatForMasks(crowd.now() - since);
     if (self.index() >= crowd.setting.servers) {

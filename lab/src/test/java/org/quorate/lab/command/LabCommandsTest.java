@@ -11,7 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The bench, coercion and secrecy commands. */
+/** The bench, crowd, coercion and secrecy commands. */
 class LabCommandsTest {
   private static final String REAL = "111111111000000000";
   private static final String CLAIMED = "000000000111111111";
@@ -25,6 +25,13 @@ class LabCommandsTest {
         "{\"ballot_bytes\": 2206, \"voter_us\": N, \"mask_us\": N, \"seal_us\": N, \"verify_us\": N}",
         json.strip().replaceAll("[0-9]+\\.[0-9]", "N"));
     assertTrue(run(1, "bench", "--answers-per-lane", 19).contains("answers per lane"));
+  }
+
+  @Test
+  void crowdListsItsScenariosAndRunsOne() {
+    assertTrue(run(0, "crowd").lines().toList().contains("evening"));
+    assertTrue(run(0, "crowd", "killed", "--small").contains(" 0 lost."));
+    assertTrue(run(1, "crowd", "picnic").contains("there is no scenario picnic"));
   }
 
   @Test

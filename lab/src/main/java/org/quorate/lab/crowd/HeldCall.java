@@ -7,7 +7,7 @@ import org.quorate.client.member.Held;
 import org.quorate.protocol.Beat;
 
 /** A member's request at a server, from its arrival to its answer. */
-final class Call implements Held.Waiter {
+final class HeldCall implements Held.Waiter {
   static final Answer FAILED = new Answer.Failed();
 
   final Connection connection;
@@ -23,12 +23,12 @@ final class Call implements Held.Waiter {
   Supplier<Beat> news = () -> Beat.WORKING;
   Runnable onLeave = () -> {};
 
-  Call(Connection connection, Ask ask) {
+  HeldCall(Connection connection, Ask ask) {
     this.connection = connection;
     this.ask = ask;
   }
 
-  Voter voter() {
+  CrowdMember voter() {
     return connection.voter;
   }
 

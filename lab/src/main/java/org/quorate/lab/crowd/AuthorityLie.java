@@ -1,7 +1,7 @@
 package org.quorate.lab.crowd;
 
 /** What a dishonest authority does. */
-enum Lie {
+enum AuthorityLie {
   NONE,
   /** Every mask of its is wrong. */
   BAD_MASKS,

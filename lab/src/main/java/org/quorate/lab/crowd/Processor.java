@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Queue;
 
 /** One process's cores, which its threads share equally. */
-final class Machine {
+final class Processor {
   private static final double MICROS = 1_000;
 
   /** A cold process starts at this share of its speed, and has it all after so many ms. */
@@ -78,7 +78,7 @@ final class Machine {
   /** Microseconds of work done. */
   double used;
 
-  Machine(Crowd crowd, int cores) {
+  Processor(Crowd crowd, int cores) {
     this.crowd = crowd;
     this.cores = cores;
   }

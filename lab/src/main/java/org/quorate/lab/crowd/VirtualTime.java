@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual time, in milliseconds from zero. What is due in one millisecond runs in order. */
-final class Timeline {
+final class VirtualTime {
   private final List<@Nullable List<Runnable>> due = new ArrayList<>();
   private int now;
 

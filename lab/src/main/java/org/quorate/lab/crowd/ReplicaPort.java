@@ -7,16 +7,16 @@ import org.quorate.client.member.Ask;
 import org.quorate.protocol.Beat;
 
 /** A replica's worker, as members see it when they come to it themselves. */
-final class Worker {
+final class ReplicaPort {
   private static final Beat STALLED = new Beat(Beat.Cause.BOARD, Beat.NOT_MOVING);
 
   final Port port;
   private final Crowd crowd;
 
-  Worker(Crowd crowd) {
+  ReplicaPort(Crowd crowd) {
     this.crowd = crowd;
     // The other half of its cores is taken to be busy with the log.
-    Machine machine = new Machine(crowd, Math.max(1, crowd.setting.cores / 2));
+    Processor machine = new Processor(crowd, Math.max(1, crowd.setting.cores / 2));
     port = new Port(crowd, machine, this::serve, () -> false);
     tick();
   }
@@ -26,7 +26,7 @@ final class Worker {
     crowd.time.after(TICK, () -> port.loops.run(0, this::tick));
   }
 
-  private void serve(Call call) {
+  private void serve(HeldCall call) {
     Board board = crowd.board;
     if (call.ask.question instanceof Ask.Post) {
       call.news = () -> board.hasQuorum && !call.voter().isSpare() ? Beat.WORKING : STALLED;

@@ -29,7 +29,7 @@ import org.quorate.protocol.RelayFrame;
  * A server's relay and detector, over links to the other servers. A job is a member's request, or
  * nothing for a trial. A note is two bytes: whether its mask is good, and a bit for each name.
  */
-final class Links implements Relay.Effects<Peer, Optional<Call>> {
+final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
   private static final int AUTHORITIES = Crowd.SIZES.authorities();
   private static final List<Integer> ALL = IntStream.rangeClosed(1, AUTHORITIES).boxed().toList();
 
@@ -40,13 +40,13 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
   record Masks(int jobs, BooleanSupplier isGivenUp, Consumer<RelayFrame.@Nullable Reply> reply)
       implements Server.Job {}
 
-  final Machine.Strand loop;
+  final Processor.Strand loop;
 
   private final Crowd crowd;
   private final Server server;
   private final int self;
   private final Detector<Peer> detector;
-  private final Relay<Peer, Optional<Call>> relay;
+  private final Relay<Peer, Optional<HeldCall>> relay;
 
   /** Its unanswered frames, oldest first. */
   private final LinkedHashSet<Trip> trips = new LinkedHashSet<>();
@@ -54,18 +54,18 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
   private boolean trying;
 
   private final class Trip {
-    final Relay.Frame<Peer, Optional<Call>> frame;
+    final Relay.Frame<Peer, Optional<HeldCall>> frame;
     final Server to;
     final int sentAt = crowd.now();
     boolean ended;
 
-    Trip(Relay.Frame<Peer, Optional<Call>> frame, Server to) {
+    Trip(Relay.Frame<Peer, Optional<HeldCall>> frame, Server to) {
       this.frame = frame;
       this.to = to;
     }
   }
 
-  Links(Crowd crowd, Server server) {
+  FrameLinks(Crowd crowd, Server server) {
     this.crowd = crowd;
     this.server = server;
     self = server.self.number();
@@ -93,7 +93,7 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
 
   /** The authorities that its notes and greetings name. */
   List<Integer> named() {
-    return server.lie() == Lie.FALSE_REPORTS ? VICTIMS : detector.reported();
+    return server.lie() == AuthorityLie.FALSE_REPORTS ? VICTIMS : detector.reported();
   }
 
   void tick() {
@@ -102,17 +102,17 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
         end(trip, null);
       }
     }
-    relay.tick(server.gate.longestWait(crowd.now()), crowd.now());
+    relay.tick(server.gate.hasLine(crowd.now()), crowd.now());
   }
 
-  List<Call> drain() {
+  List<HeldCall> drain() {
     trying = false;
     return relay.drain().stream().flatMap(Optional::stream).toList();
   }
 
   /** Orders the masks of these opens or fetches. */
-  void order(List<Call> calls) {
-    for (Call call : calls) {
+  void order(List<HeldCall> calls) {
+    for (HeldCall call : calls) {
       Ask.Question question = call.ask.question;
       List<Integer> wanted = ALL.stream().filter(j -> wants(question, j)).toList();
       var order = relay.place(Optional.of(call), wanted, question instanceof Ask.Open);
@@ -153,7 +153,7 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
   }
 
   @Override
-  public void send(Relay.Frame<Peer, Optional<Call>> frame) {
+  public void send(Relay.Frame<Peer, Optional<HeldCall>> frame) {
     Server to = frame.link.authority == self ? server : crowd.server(frame.link.server);
     Trip trip = new Trip(frame, to);
     trips.add(trip);
@@ -164,13 +164,13 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
     }
     crowd.counts.add(Count.FRAMES, 1);
     int cost = (Costs.FRAME + jobs * Costs.CARRY) / 2;
-    if (to.lie() == Lie.SHUNS_ONE && self == AUTHORITIES + 1 - to.self.number()) {
+    if (to.lie() == AuthorityLie.SHUNS_ONE && self == AUTHORITIES + 1 - to.self.number()) {
       return;
     }
     Consumer<RelayFrame.@Nullable Reply> back =
         reply ->
             crowd.time.after(
-                to.lie() == Lie.JUST_IN_TIME ? SILENT - 100 : 0,
+                to.lie() == AuthorityLie.JUST_IN_TIME ? SILENT - 100 : 0,
                 () -> carry(to, server, cost, () -> end(trip, reply)));
     carry(server, to, cost, () -> queue(to, new Masks(jobs, () -> trip.ended, back)));
   }
@@ -182,7 +182,8 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
   }
 
   @Override
-  public void deliver(Optional<Call> job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut) {
+  public void deliver(
+      Optional<HeldCall> job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut) {
     Map<Integer, List<Integer>> reports = new HashMap<>();
     Set<Integer> liars = new HashSet<>();
     notes.forEach(
@@ -204,9 +205,9 @@ final class Links implements Relay.Effects<Peer, Optional<Call>> {
       standby.addAll(leftOut);
       standby.addAll(open.without());
     }
-    if (server.lie() == Lie.DROPS_NOTES || server.lie() == Lie.FORCES_STANDBY) {
+    if (server.lie() == AuthorityLie.DROPS_NOTES || server.lie() == AuthorityLie.FORCES_STANDBY) {
       VICTIMS.forEach(reports::remove);
-      standby.addAll(server.lie() == Lie.FORCES_STANDBY ? VICTIMS : List.of());
+      standby.addAll(server.lie() == AuthorityLie.FORCES_STANDBY ? VICTIMS : List.of());
     }
     job.get().answer(new Answer.Masks(reports, liars, standby));
   }

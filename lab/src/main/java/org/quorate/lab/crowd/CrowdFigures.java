@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.lab.crowd.Voter.Story;
+import org.quorate.lab.crowd.CrowdMember.Story;
 
 /** The figures of a finished run. Members whose credentials are not active are left out. */
-final class Outcome {
+final class CrowdFigures {
   /** Receipts are counted over this many seconds, for the worst rate. */
   private static final int SPAN = 5;
 
@@ -18,7 +18,7 @@ final class Outcome {
   private final List<Story> byCast;
   private final int[] receiptsBySecond;
 
-  Outcome(Crowd crowd) {
+  CrowdFigures(Crowd crowd) {
     this.crowd = crowd;
     byCast =
         crowd.stories.stream()
@@ -31,6 +31,10 @@ final class Outcome {
 
   long count(Count count) {
     return crowd.counts.get(count);
+  }
+
+  int members() {
+    return byCast.size();
   }
 
   int receipts() {

@@ -20,7 +20,7 @@ import org.quorate.protocol.Beat;
 import org.quorate.protocol.Ticket;
 
 /** One member at home: her device and her connections, around the product's errands. */
-final class Voter implements World {
+final class CrowdMember implements World {
   private static final boolean[] ANSWERS = {true};
   private static final boolean[] OTHER_ANSWERS = {false};
   private static final int RELOAD_EVERY = 20_000;
@@ -54,7 +54,7 @@ final class Voter implements World {
     boolean spare;
   }
 
-  Voter(Crowd crowd, int member, Story story) {
+  CrowdMember(Crowd crowd, int member, Story story) {
     this.crowd = crowd;
     this.member = member;
     this.story = story;
@@ -89,13 +89,13 @@ final class Voter implements World {
     transmit(connection);
   }
 
-  void heard(Call call, Beat beat) {
+  void heard(HeldCall call, Beat beat) {
     if (call.equals(call.connection.awaited)) {
       errand.beat(call.ask, beat);
     }
   }
 
-  void landed(Call call, Answer answer, boolean closed) {
+  void landed(HeldCall call, Answer answer, boolean closed) {
     Connection connection = call.connection;
     if (call.equals(connection.awaited)) {
       connection.awaited = null;
@@ -109,13 +109,13 @@ final class Voter implements World {
 
   /** The server has closed it. If it did so politely, her request is safe to send again. */
   void lost(Connection connection, boolean politely) {
-    Call call = connection.awaited;
+    HeldCall call = connection.awaited;
     connection.awaited = null;
     if (connections.remove(connection) && call != null) {
       if (politely) {
         dial(call.ask);
       } else {
-        answered(call.ask, Call.FAILED);
+        answered(call.ask, HeldCall.FAILED);
       }
     }
   }
@@ -153,6 +153,7 @@ final class Voter implements World {
   @Override
   public void made(byte[] ballot, Peer sealer) {
     hasBallot = true;
+    crowd.counts.add(Count.BALLOTS_MADE, 1);
     crowd.counts.add(Count.STANDBY_SLOTS, standby.size());
     crowd.counts.add(
         Count.HEALTHY_STANDBY_SLOTS, (int) standby.stream().filter(crowd::isHealthy).count());
@@ -293,7 +294,7 @@ final class Voter implements World {
     if (!asks.remove(ask)) {
       return;
     }
-    knownBook = answer.equals(Call.FAILED) ? knownBook : crowd.book();
+    knownBook = answer.equals(HeldCall.FAILED) ? knownBook : crowd.book();
     if (ask.question instanceof Ask.Open open && answer instanceof Answer.Masks masks) {
       standbyOf.put(open.session(), masks.standby());
     } else if (ask.question instanceof Ask.Commit commit) {
@@ -308,7 +309,7 @@ final class Voter implements World {
             .filter(open -> open.peer.equals(ask.to) && open.awaited == null)
             .findFirst()
             .orElseGet(() -> connect(ask.to));
-    connection.awaited = new Call(connection, ask);
+    connection.awaited = new HeldCall(connection, ask);
     transmit(connection);
   }
 
@@ -325,7 +326,7 @@ final class Voter implements World {
   }
 
   private void transmit(Connection connection) {
-    Call call = connection.awaited;
+    HeldCall call = connection.awaited;
     if (connection.up && call != null) {
       long lag = Math.round(crowd.setting.deviceLag * crowd.random.nextExponential());
       crowd.time.after(crowd.setting.voterDelay + lag, () -> connection.port.request(call));
@@ -333,7 +334,7 @@ final class Voter implements World {
   }
 
   private void hangUp(Connection connection) {
-    Call call = connection.awaited;
+    HeldCall call = connection.awaited;
     connection.awaited = null;
     connections.remove(connection);
     if (call != null) {

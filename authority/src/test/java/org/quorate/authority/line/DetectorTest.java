@@ -1,0 +1,99 @@
+package org.quorate.authority.line;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quorate.authority.line.Detector.PeerLink;
+
+/** Server 4/2 is the third of authority 4. The detector is authority 1's. */
+final class DetectorTest {
+  private final Detector<String> detector = new Detector<>(1, 7, 4, 4, new SplittableRandom(1));
+  private long now;
+
+  @Test
+  void anAuthorityIsNamedOnceItIsFarBehindTheOthers() {
+    list(1);
+    probe(600, false, link -> link.authority != 7);
+    assertEquals(List.of(), detector.reported());
+    probe(200, false, link -> link.authority != 7);
+    assertEquals(List.of(7), detector.reported());
+    assertNull(detector.choose(7));
+  }
+
+  @Test
+  void aServerWithALineWaitsLonger() {
+    list(1);
+    probe(2_500, true, link -> link.authority != 7);
+    assertEquals(List.of(), detector.reported());
+    probe(200, true, link -> link.authority != 7);
+    assertEquals(List.of(7), detector.reported());
+  }
+
+  @Test
+  void nobodyIsBehindWhenTooFewAnswer() {
+    list(1);
+    probe(10_000, false, link -> link.authority <= 3);
+    assertEquals(List.of(), detector.reported());
+  }
+
+  @Test
+  void aServerThatIsSlowItselfBlamesNobody() {
+    list(1);
+    probe(10_000, false, link -> link.authority != 1 && link.authority != 7);
+    assertEquals(List.of(), detector.reported());
+  }
+
+  @Test
+  void itKeepsToItsCellUntilThatIsLate() {
+    list(8);
+    detector.standAt(1, 4);
+    assertEquals(Set.of("7/2", "7/3"), chosen(7));
+    probe(2_000, false, link -> !link.server.matches("7/[0-6]"));
+    assertEquals(Set.of("7/7"), chosen(7));
+    assertEquals(List.of(), detector.reported());
+  }
+
+  @Test
+  void aBadMaskIsRememberedForAMinute() {
+    list(1);
+    detector.gaveBadMask(3, 0);
+    probe(59_000, false, _ -> true);
+    assertEquals(List.of(3), detector.reported());
+    probe(2_000, false, _ -> true);
+    assertEquals(List.of(), detector.reported());
+  }
+
+  private void list(int servers) {
+    for (int j = 1; j <= 7; j++) {
+      String prefix = j + "/";
+      detector.setServers(
+          j, IntStream.range(0, j == 1 ? 1 : servers).mapToObj(i -> prefix + i).toList());
+    }
+  }
+
+  private void probe(int time, boolean hasLine, Predicate<PeerLink<String>> answers) {
+    for (long end = now + time; now < end; now += 50) {
+      for (PeerLink<String> link : detector.toProbe(now)) {
+        detector.sent(link, now);
+        if (answers.test(link)) {
+          detector.answered(link, now, List.of());
+        }
+      }
+      detector.judge(hasLine, now);
+    }
+  }
+
+  private Set<String> chosen(int authority) {
+    return IntStream.range(0, 100)
+        .mapToObj(_ -> requireNonNull(detector.choose(authority)).server)
+        .collect(Collectors.toSet());
+  }
+}

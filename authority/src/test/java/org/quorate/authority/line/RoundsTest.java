@@ -1,0 +1,49 @@
+package org.quorate.authority.line;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quorate.authority.line.Rounds.Lane;
+
+final class RoundsTest {
+  private final Rounds<String> rounds = new Rounds<>(7);
+
+  @Test
+  void aLoneRequestDoesNotWaitButTheNextGathers() {
+    assertEquals(Long.MAX_VALUE, rounds.dueAt(0));
+    assertTrue(rounds.add(Lane.STARTED, "first"));
+    assertTrue(rounds.dueAt(0) <= 100);
+    assertEquals(List.of("first"), rounds.take(100));
+    assertTrue(rounds.add(Lane.STARTED, "second"));
+    assertEquals(104, rounds.dueAt(0));
+    assertTrue(rounds.dueAt(Rounds.OPENS) <= 100);
+  }
+
+  @Test
+  void membersWhoAreNotWaitingGatherForLonger() {
+    assertTrue(rounds.add(Lane.AHEAD, "first"));
+    assertEquals(List.of("first"), rounds.take(100));
+    assertTrue(rounds.add(Lane.AHEAD, "second"));
+    assertEquals(List.of(), rounds.take(139));
+    assertEquals(List.of("second"), rounds.take(140));
+  }
+
+  @Test
+  void aFloodOfFramesOrForgeriesGetsOnlyItsShare() {
+    for (int i = 0; i < 256; i++) {
+      assertTrue(rounds.addFrame(7, "flood", 48));
+      assertTrue(rounds.add(Lane.SUSPECT, "forgery"));
+    }
+    assertFalse(rounds.addFrame(7, "flood", 48));
+    assertFalse(rounds.add(Lane.SUSPECT, "forgery"));
+    assertTrue(rounds.addFrame(1, "honest", 48));
+    List<String> taken = rounds.take(0);
+    assertEquals(2, Collections.frequency(taken, "flood"));
+    assertEquals(2, Collections.frequency(taken, "forgery"));
+    assertTrue(taken.contains("honest"));
+  }
+}

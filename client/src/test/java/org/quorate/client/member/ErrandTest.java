@@ -1,0 +1,139 @@
+package org.quorate.client.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.quorate.protocol.Beat;
+import org.quorate.protocol.CastingLimits;
+import org.quorate.protocol.Ticket;
+
+final class ErrandTest {
+  private static final boolean[] YES = {true};
+  private static final Answer COME_BACK = new Answer.ComeBack(new Beat(Beat.Cause.CROWD, 9_000, 1));
+
+  private final ScriptedWorld world = new ScriptedWorld();
+  private final Standing standing = new Standing();
+  private final BallotMaker maker = new BallotMaker(world, standing, 0, List.of());
+
+  @Test
+  void reloadsBuyNoConnections() {
+    for (int second = 0; second < 600; second++) {
+      BallotMaker reloaded = new BallotMaker(world, standing, 0, List.of());
+      reloaded.cast(YES);
+      world.pass(1_000, reloaded);
+      reloaded.end();
+    }
+    assertTrue(world.asks.size() > 12 && world.asks.size() <= 30, "asks: " + world.asks.size());
+  }
+
+  @Test
+  void sheCommitsWithAStandbySlotOnlyIfFourNotesNameIt() {
+    int absent = open() % 7 + 1;
+    world.answer(maker, masks(absent, 4, Set.of(absent)));
+    assertInstanceOf(Ask.Commit.class, latest());
+  }
+
+  @Test
+  void withFewerSheAsksAnotherAuthorityForTheMask() {
+    int sealer = open();
+    int absent = sealer % 7 + 1;
+    world.answer(maker, masks(absent, 0, Set.of(absent)));
+    world.pass(CastingLimits.LEAST_PATIENCE, maker);
+    assertEquals(new Ask.Fetch(1, Set.of(absent)), latest());
+    assertNotEquals(sealer, world.asks.getLast().to.number());
+  }
+
+  @Test
+  void aSlotThatWasNotFixedBeforeHerMasksNeedsANewSession() {
+    int absent = open() % 7 + 1;
+    world.answer(maker, masks(absent, 4, Set.of()));
+    Ask.Open again = assertInstanceOf(Ask.Open.class, latest());
+    assertEquals(2, again.session());
+    assertEquals(Set.of(absent), again.without());
+  }
+
+  @Test
+  void sheLeavesASealerThatFixesASlotWhoseMaskSheHas() {
+    int sealer = open();
+    world.answer(maker, masks(0, 0, Set.of(sealer % 7 + 1)));
+    world.pass(CastingLimits.LEAST_PATIENCE, maker);
+    assertInstanceOf(Ask.Hello.class, latest());
+  }
+
+  @Test
+  void noServerCanCallHerBackAtOnce() {
+    var _ = open();
+    world.answer(maker, COME_BACK);
+    world.pass(CastingLimits.SHORTEST_ABSENCE - 1, maker);
+    assertEquals(2, world.asks.size());
+    world.pass(1, maker);
+    assertEquals(world.asks.get(1).question, world.asks.get(2).question);
+  }
+
+  @Test
+  void aPostIsNeverToldToComeBack() {
+    Posting posting = Posting.throughSealer(world, standing, 0, Peer.server(1, 0));
+    posting.wake();
+    world.answer(posting, COME_BACK);
+    assertEquals(
+        List.of(true, false), world.asks.stream().map(ask -> ask.to.isAuthority()).toList());
+  }
+
+  @Test
+  void afterALongWaitSheIsSlowerToDoubt() {
+    var _ = open();
+    for (int beat = 0; beat < 8; beat++) {
+      maker.beat(world.asks.getLast(), new Beat(Beat.Cause.CROWD, 9_000));
+      world.pass(400, maker);
+    }
+    long waited = world.now();
+    world.answer(maker, masks(0, 0, Set.of()));
+    world.pass(waited / 4 - 1, maker);
+    assertInstanceOf(Ask.Commit.class, latest());
+    world.pass(1, maker);
+    assertInstanceOf(Ask.Hello.class, latest());
+  }
+
+  @Test
+  void thatSheHasNotVotedTakesFourReplicas() {
+    Posting lookUp = Posting.lookUp(world, standing, 0, 1);
+    lookUp.wake();
+    for (int replicas = 0; replicas < 4; replicas++) {
+      assertEquals(List.of(), world.ends);
+      world.answer(lookUp, new Answer.NoBallot());
+    }
+    assertEquals(List.of(new Answer.NoBallot()), world.ends);
+    assertEquals(4, world.asks.stream().map(ask -> ask.to).distinct().count());
+  }
+
+  /** Takes her as far as her open, and gives her sealer. */
+  private int open() {
+    maker.cast(YES);
+    int sealer = world.asks.getLast().to.number();
+    world.answer(maker, new Answer.Greeted(new Ticket(sealer, 0, new byte[0]), List.of()));
+    assertInstanceOf(Ask.Open.class, latest());
+    return sealer;
+  }
+
+  /** Every note but one. So many of them name that one. */
+  private static Answer masks(int absent, int naming, Set<Integer> standby) {
+    Map<Integer, List<Integer>> reports = new HashMap<>();
+    for (int j = 1; j <= 7; j++) {
+      if (j != absent) {
+        reports.put(j, reports.size() < naming ? List.of(absent) : List.of());
+      }
+    }
+    return new Answer.Masks(reports, Set.of(), standby);
+  }
+
+  private Ask.Question latest() {
+    return world.asks.getLast().question;
+  }
+}

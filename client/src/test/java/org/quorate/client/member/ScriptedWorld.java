@@ -1,0 +1,116 @@
+package org.quorate.client.member;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.quorate.protocol.Ticket;
+
+/** A world that only notes what she does, and keeps her alarm. */
+final class ScriptedWorld implements World {
+  final List<Ask> asks = new ArrayList<>();
+  final List<Object> ends = new ArrayList<>();
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long now;
+  private long alarm = Ask.NEVER;
+  private int told;
+
+  /** Lets time pass with no word from any node. */
+  void pass(long time, Errand<?> errand) {
+    long end = now + time;
+    for (putOnWire(errand); alarm <= end; putOnWire(errand)) {
+      now = alarm;
+      alarm = Ask.NEVER;
+      errand.wake();
+    }
+    now = end;
+  }
+
+  /** Answers her latest request. */
+  void answer(Errand<?> errand, Answer answer) {
+    putOnWire(errand);
+    errand.answered(asks.getLast(), answer);
+    putOnWire(errand);
+  }
+
+  private void putOnWire(Errand<?> errand) {
+    while (told < asks.size()) {
+      errand.sent(asks.get(told++));
+    }
+  }
+
+  @Override
+  public Sizes sizes() {
+    return new Sizes(7, 4, 3, 10, 3);
+  }
+
+  @Override
+  public long now() {
+    return now;
+  }
+
+  @Override
+  public void wakeAt(long time) {
+    alarm = time;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public int roundTrip() {
+    return 0;
+  }
+
+  @Override
+  public long votingEnds() {
+    return Ask.NEVER;
+  }
+
+  @Override
+  public int servers(int authority) {
+    return 1;
+  }
+
+  @Override
+  public int workers(int replica) {
+    return 1;
+  }
+
+  @Override
+  public boolean isHers(Ticket ticket) {
+    return true;
+  }
+
+  @Override
+  public void send(Ask ask) {
+    asks.add(ask);
+  }
+
+  @Override
+  public void cancel(Ask ask) {}
+
+  @Override
+  public void forget(int session) {}
+
+  @Override
+  public void made(byte[] ballot, Peer sealer) {
+    ends.add(sealer);
+  }
+
+  @Override
+  public void settled(Verdict verdict) {
+    ends.add(verdict);
+  }
+
+  @Override
+  public void notVoted() {
+    ends.add(new Answer.NoBallot());
+  }
+
+  @Override
+  public void delayed(Delay delay, int quote) {}
+}

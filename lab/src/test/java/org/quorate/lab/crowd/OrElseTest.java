@@ -1,0 +1,136 @@
+package org.quorate.lab.crowd;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.lab.crowd.Runs.assertAtLeast;
+import static org.quorate.lab.crowd.Runs.assertAtMost;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.lab.crowd.Counts.Count;
+
+/** What must hold of the line under load, faults and lies. All times are virtual. */
+final class OrElseTest {
+  @Test
+  void withNothingFailingABallotCostsOneOfEverything() {
+    CrowdFigures run = Crowd.run(Runs.withThreeLiars(AuthorityLie.NONE));
+    assertEquals(0, run.lost());
+    assertEquals(run.receipts(), run.count(Count.CONNECTIONS));
+    assertEquals(run.receipts(), run.count(Count.OPENS));
+    assertEquals(0, run.count(Count.STANDBY_SLOTS) + run.count(Count.DIRECT_ASKS));
+  }
+
+  @Test
+  void aSeedFixesARun() {
+    assertEquals(
+        Crowd.run(Runs.withThreeLiars(AuthorityLie.SOME_BAD_MASKS)).report(),
+        Crowd.run(Runs.withThreeLiars(AuthorityLie.SOME_BAD_MASKS)).report());
+  }
+
+  @ParameterizedTest
+  @EnumSource(AuthorityLie.class)
+  void threeLiarsAndHerSlowLinkCostHerNoHonestMaskAndAFewMinutesAtMost(AuthorityLie lie) {
+    Setting setting = Runs.withThreeLiars(lie);
+    setting.deviceLag = 100;
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(0, run.lost());
+    assertEquals(0, run.count(Count.HEALTHY_STANDBY_SLOTS));
+    assertAtMost(180_000, run.waited("all", 1));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BAD_MASKS", "EMPTY_NOTES", "BAD_SEALS"})
+  void aCrudeLieCostsLittleWait(AuthorityLie lie) {
+    assertAtMost(400, Crowd.run(Runs.withThreeLiars(lie)).waited("all", 0.99));
+  }
+
+  @Test
+  void trialOrdersSpareMembersTheSearchForWithheldNotes() {
+    Setting untried = Runs.withThreeLiars(AuthorityLie.EMPTY_NOTES).with(Variant.NO_TRIALS);
+    assertAtLeast(1, Crowd.run(untried).perBallot(Count.FETCHES));
+    CrowdFigures tried = Crowd.run(Runs.withThreeLiars(AuthorityLie.EMPTY_NOTES));
+    // A few members open before the first trial.
+    assertAtMost(tried.members() / 20, tried.count(Count.FETCHES));
+  }
+
+  @Test
+  void aSealerCannotHoldHerPostWithAQuote() {
+    assertAtMost(3_000, Crowd.run(Runs.withThreeLiars(AuthorityLie.HOLDS_POSTS)).waited("all", 1));
+  }
+
+  @Test
+  void noLoadPutsASlotOnStandbyThoughSpeedsDiffer() {
+    CrowdFigures run = Crowd.run(Runs.storm(2, 12).at(0, Scenarios::makeUnequal));
+    assertAtLeast(0.6, run.shareOfCapacity(2, 12));
+    assertEquals(0, run.count(Count.STANDBY_SLOTS));
+  }
+
+  @Test
+  void aServerThatStallsInABacklogIsWaitedFor() {
+    Setting setting =
+        Runs.storm(2, 8)
+            .at(5, crowd -> crowd.harm(7, machine -> machine.pauses++))
+            .at(6, crowd -> crowd.harm(7, machine -> machine.pauses--));
+    assertEquals(0, Crowd.run(setting).count(Count.STANDBY_SLOTS));
+  }
+
+  @Test
+  void peersThatAnswerJustInTimeCostNoThroughput() {
+    Setting late = Runs.storm(1.5, 7);
+    late.at(
+        0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
+    double healthy = Crowd.run(Runs.storm(1.5, 7)).shareOfCapacity(2, 7);
+    assertAtLeast(0.95 * healthy, Crowd.run(late).shareOfCapacity(2, 7));
+  }
+
+  @Test
+  void oneReplicaProvesTheCloseWhenEveryAuthorityIsOff() {
+    Setting setting = Runs.small().arrive(5, 100).at(0, Crowd::close);
+    setting.reading = 0;
+    setting.at(0, crowd -> IntStream.rangeClosed(1, 7).forEach(crowd::kill));
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(0, run.lost());
+    assertAtMost(run.members(), run.count(Count.DIRECT_ASKS));
+    assertAtMost(60_000, run.lastAnswer());
+  }
+
+  @Test
+  void thoseInTheLineAreToldOfTheCloseAtOnce() {
+    Setting setting = Runs.small().arrive(2, 2 * Runs.small().capacity()).at(2, Crowd::close);
+    setting.reading = 0;
+    CrowdFigures run = Crowd.run(setting.window("all", 0, 2));
+    assertEquals(0, run.lost());
+    assertTrue(run.receipts() > 0 && run.receipts() < run.members());
+    // Only a member whose ballot is in doubt asks replicas, and only f + 1 of them.
+    assertAtMost(
+        4 * (run.count(Count.BALLOTS_MADE) - run.receipts()), run.count(Count.DIRECT_ASKS));
+    assertAtMost(5_000, run.waited("all", 0.99));
+  }
+
+  @Test
+  void aBacklogThatOverflowsTheSocketsDrainsInOrderAndNobodyOversleeps() {
+    Setting setting = Runs.outage(15_000, 20);
+    setting.sockets = 1_000;
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(0, run.lost());
+    assertTrue(run.count(Count.COME_BACKS) > 0);
+    assertAtMost(23_000, run.firstReceiptFrom(20_000));
+    assertAtLeast(0.8, run.shareOfCapacity(20, 25));
+    assertAtLeast(0.99, run.fairlyServed());
+    // Those who were sent away are back long before the longest absence.
+    assertAtMost(30_000, run.waited("all", 0.99));
+  }
+
+  @Test
+  void ballotsThatTheBoardNeverTakesShutNoGate() {
+    Setting setting = Runs.small().arrive(20, 300).window("late", 15, 20);
+    setting.reading = 0;
+    setting.spareShare = 0.3;
+    setting.patience = 5_000;
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(0, run.lost());
+    assertAtMost(1_000, run.waited("late", 1));
+  }
+}

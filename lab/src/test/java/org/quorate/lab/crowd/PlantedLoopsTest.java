@@ -1,0 +1,63 @@
+package org.quorate.lab.crowd;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.quorate.lab.crowd.Counts.Count;
+
+/** Each loop that made version 0.3.0 collapse breaks a bound that the product keeps. */
+final class PlantedLoopsTest {
+  @Test
+  void answeringSlownessWithNewConnections() {
+    assertFinds(Variant.NO_BUDGET, () -> Runs.outage(100, 600), run -> run.mostConnections() <= 30);
+  }
+
+  @Test
+  void payingForAHandshakeBeforeRefusingHer() {
+    assertFinds(
+        Variant.PAYS_FOR_EVERY_HANDSHAKE,
+        () -> Runs.storm(3, 5),
+        run -> run.shareOfCapacity(1, 5) >= 0.4);
+  }
+
+  @Test
+  void fallBacksThatUndoTheRelay() {
+    assertFinds(
+        Variant.HEDGES_POSTS, () -> Runs.outage(300, 15), run -> run.mostConnections() <= 5);
+  }
+
+  @Test
+  void workingForMembersWhoHaveLeft() {
+    assertFinds(
+        Variant.NEVER_CANCELS,
+        () -> Runs.outage(3_000, 15),
+        run -> run.perBallot(Count.DEAD_OPENS) < 0.01);
+  }
+
+  @Test
+  void framesThatShareLoopsWithStrangers() {
+    assertFinds(
+        Variant.SHARES_LOOPS,
+        () -> Runs.storm(2, 10).at(0, Scenarios::makeUnequal),
+        run -> run.count(Count.STANDBY_SLOTS) + run.count(Count.FETCHES) == 0);
+  }
+
+  @Test
+  void orderingAllMasksAgainAtCast() {
+    assertFinds(
+        Variant.ORDERS_AGAIN,
+        () -> Runs.withThreeBad(Crowd::kill),
+        run -> run.perBallot(Count.MASKS) < 5);
+  }
+
+  private static void assertFinds(
+      Variant bug, Supplier<Setting> setting, Predicate<CrowdFigures> bound) {
+    CrowdFigures product = Crowd.run(setting.get());
+    assertTrue(bound.test(product), () -> String.join("\n", product.report()));
+    CrowdFigures planted = Crowd.run(setting.get().with(bug));
+    assertFalse(bound.test(planted), () -> String.join("\n", planted.report()));
+  }
+}
