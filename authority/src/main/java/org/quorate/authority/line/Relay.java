@@ -172,7 +172,10 @@ public final class Relay<S, J> {
         order.answered.set(authority);
         if (reply.notes().get(i).length > 0) {
           order.notes.put(authority, reply.notes().get(i));
-          reply.silent().forEach(j -> order.named[j]++);
+          // A liar's note may be left out itself, and then she could not count it.
+          if (!detector.givesBadMasks(authority, now)) {
+            reply.silent().forEach(j -> order.named[j]++);
+          }
         }
         repeats |= settle(order, now);
       }

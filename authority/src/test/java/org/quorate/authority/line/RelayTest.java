@@ -1,0 +1,113 @@
+package org.quorate.authority.line;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.quorate.protocol.RelayFrame;
+
+/** The relay is authority 1's. Each authority has one server, whose address is its number. */
+final class RelayTest implements Relay.Effects<Integer, String> {
+  private static final List<Integer> ALL = List.of(1, 2, 3, 4, 5, 6, 7);
+
+  private record Delivered(List<Integer> notes, List<Integer> leftOut) {}
+
+  private final Detector<Integer> detector = new Detector<>(1, 7, 4, 4, new SplittableRandom(1));
+  private final Relay<Integer, String> relay = new Relay<>(detector, 7, 4, 4, this);
+  private final List<Relay.Frame<Integer, String>> sent = new ArrayList<>();
+  private final List<Delivered> delivered = new ArrayList<>();
+  private int masked;
+  private long now;
+
+  RelayTest() {
+    ALL.forEach(j -> detector.setServers(j, List.of(j)));
+  }
+
+  @Test
+  void theGateIsFreedAtTheFourthMaskButSheWaitsForAll() {
+    order();
+    answer(j -> j <= 4, _ -> List.of());
+    assertEquals(1, masked);
+    assertEquals(List.of(), delivered);
+    answer(_ -> true, _ -> List.of());
+    assertEquals(List.of(new Delivered(ALL, List.of())), delivered);
+    assertEquals(1, masked);
+  }
+
+  @Test
+  void aSilentAuthorityIsLeftOutIfFourNotesNameIt() {
+    order();
+    pass(500, j -> j != 7, j -> j <= 4 ? List.of(7) : List.of());
+    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of(7))), delivered);
+  }
+
+  @Test
+  void withThreeItIsOnlyMissing() {
+    order();
+    pass(2_000, j -> j != 7, j -> j <= 3 ? List.of(7) : List.of());
+    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
+  }
+
+  @Test
+  void aNoteThatMayBeKeptBackIsNoWitness() {
+    detector.gaveBadMask(6, 0);
+    detector.gaveBadMask(7, 0);
+    order();
+    answer(
+        _ -> true,
+        j -> j <= 3 ? List.of(6, 7) : j == 4 ? List.of(6) : j == 6 ? List.of(7) : List.of());
+    assertEquals(List.of(new Delivered(List.of(1, 2, 3, 4, 5, 7), List.of(6))), delivered);
+  }
+
+  @Test
+  void nothingIsOrderedForAMemberWhoHasLeft() {
+    relay.cancel(relay.place("hers", ALL, true));
+    relay.flush(now);
+    assertEquals(List.of(), sent);
+    assertEquals(1, masked);
+  }
+
+  @Override
+  public void send(Relay.Frame<Integer, String> frame) {
+    sent.add(frame);
+  }
+
+  @Override
+  public void masked() {
+    masked++;
+  }
+
+  @Override
+  public void deliver(String job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut) {
+    delivered.add(new Delivered(List.copyOf(notes.keySet()), leftOut));
+  }
+
+  private void order() {
+    var _ = relay.place("hers", ALL, true);
+    relay.flush(now);
+  }
+
+  private void pass(int time, IntPredicate answers, IntFunction<List<Integer>> names) {
+    for (long end = now + time; now < end; now += 50) {
+      answer(answers, names);
+      relay.tick(false, now);
+    }
+  }
+
+  private void answer(IntPredicate answers, IntFunction<List<Integer>> names) {
+    for (var frame : List.copyOf(sent)) {
+      int j = frame.link.authority;
+      if (answers.test(j)) {
+        sent.remove(frame);
+        List<byte[]> notes = Collections.nCopies(frame.jobs().size(), new byte[1]);
+        relay.answered(frame, new RelayFrame.Reply(names.apply(j), notes), now);
+      }
+    }
+  }
+}
