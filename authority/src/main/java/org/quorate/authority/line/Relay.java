@@ -172,7 +172,10 @@ public final class Relay<S, J> {
         order.answered.set(authority);
         if (reply.notes().get(i).length > 0) {
           order.notes.put(authority, reply.notes().get(i));
-          reply.silent().forEach(j -> order.named[j]++);
+          // A liar's note may be left out itself, and then she could not count it.
+          if (!detector.givesBadMasks(authority, now)) {
+            reply.silent().forEach(j -> order.named[j]++);
+          }
         }
         repeats |= settle(order, now);
       }
@@ -193,10 +196,10 @@ public final class Relay<S, J> {
   /**
    * Judges the servers, moves late frames to others that are not late, and probes.
    *
-   * @param lineWait how long members now wait at this server's gate
+   * @param hasLine whether members are waiting at this server's gate
    */
-  public void tick(long lineWait, long now) {
-    detector.judge(lineWait, now);
+  public void tick(boolean hasLine, long now) {
+    detector.judge(hasLine, now);
     for (Frame<S, J> frame : frames) {
       if (!frame.moved && detector.isLate(frame.link) && !detector.isLate(frame.link.authority)) {
         move(frame);
