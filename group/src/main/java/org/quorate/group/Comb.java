@@ -86,6 +86,10 @@ final class Comb<E> {
       for (int slot = 0; slot < count; slot++) {
         addColumns(sums.get(first + slot), slot);
       }
+      if (count == 1) {
+        results[first] = combineLoneSum();
+        continue;
+      }
       combineColumns();
       for (int slot = 0; slot < count; slot++) {
         results[first + slot] = new Point(total.get(slot));
@@ -118,6 +122,15 @@ final class Comb<E> {
         field.setDigit(digits, row * field.lanes + lane, scalar.at(position, field.sharedWindow));
       }
     }
+  }
+
+  private Point combineLoneSum() {
+    List<long[]> subtotals = new ArrayList<>(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      part.load(columns, column);
+      subtotals.add(part.get(0));
+    }
+    return Point.horner(subtotals, field.sharedWindow);
   }
 
   private void combineColumns() {

@@ -117,7 +117,7 @@ final class Pippenger<E> {
         windows.add(running.get(lane));
       }
     }
-    return horner(windows);
+    return Point.horner(windows, width);
   }
 
   private void fillRows() {
@@ -202,19 +202,5 @@ final class Pippenger<E> {
       snapshot.load(snapshots, i);
       edwards.add(running, snapshot);
     }
-  }
-
-  private Point horner(List<long[]> windows) {
-    Edwards<long[]> single = new Edwards<>(Backend.SCALAR);
-    Extended<long[]> total = new Extended<>(Backend.SCALAR);
-    Extended<long[]> window = new Extended<>(Backend.SCALAR);
-    for (int i = windows.size() - 1; i >= 0; i--) {
-      window.put(0, windows.get(i));
-      single.add(total, window);
-      if (i > 0) {
-        single.doubleRepeatedly(total, width);
-      }
-    }
-    return new Point(total.get(0));
   }
 }

@@ -164,6 +164,18 @@ public final class Point {
     return total == null ? IDENTITY : total;
   }
 
+  /** Returns the sum of 2^(i * width) times point i. One lane does that sooner than a vector. */
+  static Point horner(List<long[]> coordinates, int width) {
+    Scratch<long[]> scratch = Backend.SCALAR.scratch();
+    scratch.p.put(0, coordinates.getLast());
+    for (int i = coordinates.size() - 2; i >= 0; i--) {
+      scratch.edwards.doubleRepeatedly(scratch.p, width);
+      scratch.q.put(0, coordinates.get(i));
+      scratch.edwards.add(scratch.p, scratch.q);
+    }
+    return new Point(scratch.p.get(0));
+  }
+
   public Point add(Point other) {
     Scratch<long[]> scratch = load(other);
     scratch.edwards.add(scratch.p, scratch.q);
