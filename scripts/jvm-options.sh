@@ -3,6 +3,10 @@
 
 readonly JAVA_ALWAYS=(-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -XX:+UseCompactObjectHeaders)
 
+# A vector kernel is hundreds of times slower until it is compiled, and gains nothing from a profile.
+readonly JAVA_EARLY_KERNELS=(-XX:CompileCommand=quiet
+  '-XX:CompileCommand=CompileThresholdScaling,org.quorate.group.Vector*::*,0.02')
+
 machine_cores() {
   nproc || getconf _NPROCESSORS_ONLN || echo 4
 } 2>/dev/null
@@ -32,6 +36,7 @@ choose_jvm_options() {
   local own collector=() heap=() cores mib nodes=${QUORATE_NODES:-1}
   read -r -a own <<<"${JAVA_OPTS:-}"
   jvm_options=("${JAVA_ALWAYS[@]}")
+  [[ $1 == brief ]] || jvm_options+=("${JAVA_EARLY_KERNELS[@]}")
   case $1 in
     brief) collector=(-XX:+UseSerialGC) ;;
     bulk) collector=(-XX:+UseParallelGC) heap=(-XX:MaxRAMPercentage=50 -XX:+UseCompressedOops) ;;
@@ -56,6 +61,8 @@ choose_jvm_options() {
       local young=$((cores > 4 ? 768 : 192 * cores))
       heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
       jvm_options+=(-XX:MetaspaceSize=128m)
+      # A node compiles while it serves. Inlining less saves a third of that, for 1% of warm speed.
+      jvm_options+=(-XX:InlineSmallCode=1000)
       if [[ -r /sys/kernel/mm/transparent_hugepage/enabled &&
         $(</sys/kernel/mm/transparent_hugepage/enabled) == *'[madvise]'* ]]; then
         jvm_options+=(-XX:+UseTransparentHugePages)
