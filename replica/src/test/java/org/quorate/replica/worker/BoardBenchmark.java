@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.quorate.base.Fatal;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Group;
@@ -37,10 +38,11 @@ import org.quorate.replica.node.ReplicaPart;
  * Measures a board of ten replicas alone, in one process, on real sockets and files: {@code
  * EMPTY_FOLDER WORKERS BALLOTS_PER_S SECONDS PHASE...}. Seven servers post ready-made ballots at
  * random times and check every receipt. The CPU includes theirs. Replicas 1 to 7 are the
- * authorities' own.
+ * authorities' own. Each node reads the election for itself, so none gains by another's checks.
  *
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
- * ms), {@code worker} (the second of each replica is silent) and {@code far} (all, by 30 ms).
+ * ms), {@code worker} (the second of each replica is silent), {@code straggler} (one
+ * worker, by 200 ms) and {@code far} (all, by 30 ms).
  */
 public final class BoardBenchmark {
   private static final int REPLICAS = 10;
@@ -106,11 +108,13 @@ public final class BoardBenchmark {
                         board.traffic.through(HttpNetwork.client(1))))
             .limit(POSTERS)
             .toList();
+    ThreadTimes times = new ThreadTimes();
     for (int i = 0; i < phases.size(); i++) {
       board.setFaults(phases.get(i));
       System.out.print(phases.get(i) + ": ");
       play(posters, ballots.subList(i * each, (i + 1) * each), rate);
       System.out.println(board.traffic.take(each));
+      System.out.println(times.take(each));
     }
     Runtime.getRuntime().exit(0);
   }
@@ -149,7 +153,7 @@ public final class BoardBenchmark {
         Path data = folder.resolve(replica + "-" + worker);
         var config =
             new ReplicaNode.Config(
-                election.folder(),
+                ElectionFolder.open(election.folder().dir()),
                 keys,
                 data,
                 ReplicaPart.worker(worker),
@@ -172,6 +176,7 @@ public final class BoardBenchmark {
               case "silent" -> FAULTY.contains(replica) ? WatchedNetwork.SILENT : 0;
               case "slow" -> FAULTY.contains(replica) ? 50 : 0;
               case "worker" -> part == 2 ? WatchedNetwork.SILENT : 0;
+              case "straggler" -> replica == 2 && part == 2 ? 200 : 0;
               case "far" -> 30;
               default -> throw new IllegalArgumentException("no such phase: " + phase);
             };
