@@ -43,6 +43,7 @@ final class Pacemaker {
   private final RecentMedian voteWait;
   private long lastNotarizedAt = -Timing.NEVER;
   private long committedAt = -Timing.NEVER;
+  private long nextProposalAt = -Timing.NEVER;
   private int timeoutsSinceCommit;
   private int skipsSinceWait;
   private long workSince = Timing.NEVER;
@@ -92,6 +93,19 @@ final class Pacemaker {
     return workSince != Timing.NEVER;
   }
 
+  void proposed(Block block, long now) {
+    nextProposalAt = now + timing.paceAfter(block);
+  }
+
+  long nextProposalAt() {
+    return nextProposalAt;
+  }
+
+  /** A leader is not blamed for what the pace after a large block adds to the usual one. */
+  private long leaderOwesSince() {
+    return Math.max(workSince, nextProposalAt - timing.paceMs());
+  }
+
   /** Returns when a leader with nothing new stops expecting the last block's finalization. */
   long emptyBlockAt() {
     return workSince + Math.min(timeout() / 4, patience() / 2);
@@ -99,16 +113,16 @@ final class Pacemaker {
 
   /** Returns the time at which to nullify the round, as things stand. */
   long deadline(Round round, long now) {
-
     int leader = members.leader(round.number);
     boolean passedOver = isPassedOver(leader, now);
+    if (round.proposal == null) {
+      // With no work this is never, so the pause between two bursts is not held against a leader.
+      round.awaitedSince = Math.max(leaderOwesSince(), committedAt);
+    }
     if (!isWorking() && round.givenUpCount() == 0) {
       // Between two bursts of work there is time to get such a leader out of the way.
       boolean betweenBursts = now - lastNotarizedAt < timing.beatMs();
       return passedOver && betweenBursts && skipsSinceWait < members.size() ? now : Timing.NEVER;
-    }
-    if (round.proposal == null) {
-      round.awaitedSince = Math.max(workSince, committedAt);
     }
     long full = workSince + timeout();
     boolean cannotBeFinalized = round.givenUpCount() > members.faults();
@@ -125,7 +139,8 @@ final class Pacemaker {
     if (passedOver || (isWorking() && hasLeft(leader, round))) {
       return now;
     }
-    return isWorking() ? Math.min(workSince + patience(), silentAt(leader)) : full;
+    long since = round.proposal == null ? leaderOwesSince() : workSince;
+    return isWorking() ? Math.min(since + patience(), silentAt(leader)) : full;
   }
 
   /** The replicas that this one would pass over, as {@link Status#slowLeaders}. */

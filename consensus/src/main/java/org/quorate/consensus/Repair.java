@@ -23,6 +23,7 @@ final class Repair {
   private long proposalRepeatedAt = -Timing.NEVER;
   private long roundAtLastBeat;
   private boolean saidIdle;
+  private boolean hasVoted;
   private long saidSlow;
 
   Repair(
@@ -55,6 +56,7 @@ final class Repair {
   /** Peers who have seen a vote expect the quick beat until they hear otherwise. */
   void voted() {
     saidIdle = false;
+    hasVoted = true;
   }
 
   void beatAtOnce() {
@@ -67,7 +69,10 @@ final class Repair {
       roundAtLastBeat = 0;
       beatAtOnce();
     }
-    boolean beat = effects.due(nextBeatAt(), now);
+    // While rounds advance, a beat that is half due goes with a vote and needs no mail of its own.
+    boolean early = hasVoted && round != roundAtLastBeat && now >= lastBeatAt + timing.beatMs() / 2;
+    hasVoted = false;
+    boolean beat = early || effects.due(nextBeatAt(), now);
     if (beat) {
       if (round == roundAtLastBeat) {
         repeat(tree.at(round), now, effects);

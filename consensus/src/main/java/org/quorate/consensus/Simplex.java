@@ -48,7 +48,6 @@ public final class Simplex {
   private final Repair repair;
   private Effects effects;
   private long current;
-  private long lastProposalAt = -Timing.NEVER;
   private long behindSince = Timing.NEVER;
 
   /**
@@ -177,7 +176,7 @@ public final class Simplex {
   private void takeProposal(Round round, Block block, long now) {
     round.proposal = block;
     round.proposedAt = now;
-    lastProposalAt = now;
+    pacemaker.proposed(block, now);
   }
 
   private void count(int from, Vote vote, long now) {
@@ -303,7 +302,7 @@ public final class Simplex {
   }
 
   private void propose(Round round, BlockId parent, long now) {
-    if (!pacemaker.isWorking() || !effects.due(lastProposalAt + timing.paceMs(), now)) {
+    if (!pacemaker.isWorking() || !effects.due(pacemaker.nextProposalAt(), now)) {
       return;
     }
     Chain chain = tree.chainTo(parent);

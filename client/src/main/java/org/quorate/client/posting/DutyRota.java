@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * <p>It is only advice: every worker takes any ballot. Not thread-safe.
  */
 final class DutyRota {
-  /** A turn is several beats long, since a change of turn splits a beat's batch in two. */
-  private static final long TURN_MS = 64;
+  /** A turn is a whole number of beats, since a change of turn within one splits its batch. */
+  private static final long TURN_MS = 96;
 
   /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
   private static final int RATE_PER_WORKER = 2000;

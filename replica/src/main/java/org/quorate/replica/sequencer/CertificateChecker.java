@@ -28,11 +28,17 @@ final class CertificateChecker {
   /** How long a forger's gossip is ignored, which bounds the checking that it can cause. */
   private static final long DISTRUST_MS = 10_000;
 
-  /** A burst has ended when nothing has come for this long. */
-  private static final long QUIET_MS = 3;
+  /**
+   * A burst has ended when nothing has come for this part of the pause before it. A longer beat has
+   * larger batches, and so their certificates come further apart.
+   */
+  private static final int QUIET_PART = 5;
 
-  /** A certificate that comes this long after the last check is alone, and does not wait. */
-  private static final long LONE_MS = 50;
+  private static final long LEAST_QUIET_MS = 3;
+  private static final long MOST_QUIET_MS = 8;
+
+  /** A certificate that comes this long after the last check is alone: no beat is as long. */
+  private static final long LONE_MS = 100;
 
   private final int self;
   private final int[] others;
@@ -100,7 +106,8 @@ final class CertificateChecker {
     if (firstArrival == Timing.NEVER || firstArrival - checkedAt >= LONE_MS) {
       return firstArrival;
     }
-    return Math.min(lastArrival + QUIET_MS, firstArrival + timing.paceMs());
+    long quiet = Math.clamp((firstArrival - checkedAt) / QUIET_PART, LEAST_QUIET_MS, MOST_QUIET_MS);
+    return Math.min(lastArrival + quiet, firstArrival + Math.max(timing.paceMs(), 2 * quiet));
   }
 
   /** Tells whether all of a leader's certificates are valid. Checks those not seen before. */

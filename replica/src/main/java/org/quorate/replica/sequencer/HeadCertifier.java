@@ -26,7 +26,13 @@ final class HeadCertifier {
   private static final int MAX_SIZES = 256;
 
   /** A signature waits this long at most for other mail, and only if the last was as recent. */
-  private static final long POSTPONED_MS = 22;
+  private static final long POSTPONED_MS = 30;
+
+  /** The same on a busy board, whose next round is a long beat away. */
+  private static final long BUSY_POSTPONED_MS = 70;
+
+  /** The board is busy if its last two heads added this many entries. */
+  private static final int BUSY_ENTRIES = 16;
 
   private record Own(TreeHead head, byte[] signature) {}
 
@@ -51,6 +57,7 @@ final class HeadCertifier {
   private final boolean[] asking;
   private final BitSet waiting = new BitSet();
   private final List<List<HeadVote>> postponed = new ArrayList<>();
+  private long sizeBeforeLatest;
   private long signedAt = -Timing.NEVER;
   private long postponedUntil = Timing.NEVER;
   private @Nullable Own latest;
@@ -110,13 +117,14 @@ final class HeadCertifier {
       Own own = new Own(head, heads.sign(head));
       signed.put(head.size(), own);
       trim(signed);
+      long wait = head.size() - sizeBeforeLatest < BUSY_ENTRIES ? POSTPONED_MS : BUSY_POSTPONED_MS;
+      sizeBeforeLatest = latest == null ? head.size() : latest.head().size();
       latest = own;
       askAt = now + timing.beatMs();
       for (int peer : others) {
         postponed.get(peer).add(new HeadVote(head.size(), own.signature(), first));
       }
-      postponedUntil =
-          now - signedAt > POSTPONED_MS ? now : Math.min(postponedUntil, now + POSTPONED_MS);
+      postponedUntil = now - signedAt > wait ? now : Math.min(postponedUntil, now + wait);
       signedAt = now;
     }
     sendPostponed(now, mail);

@@ -15,10 +15,12 @@ final class BatchPace {
   private static final double QUIET_RATE = 100;
 
   /** From this many on, the period is {@link #BUSY_MS}, and below it half of that. */
-  private static final double BUSY_RATE = 400;
+  private static final double BUSY_RATE = 200;
 
-  private static final int BUSY_MS = 16;
-  private static final int LONGEST_MS = 64;
+  /** A beat costs the board about as much as thirty ballots, and a ballot waits half a beat. */
+  private static final int BUSY_MS = 48;
+
+  private static final int LONGEST_MS = 2 * BUSY_MS;
 
   /** Each update moves the rate this far, so that it settles in about half a second. */
   private static final double SMOOTHING = 0.3;

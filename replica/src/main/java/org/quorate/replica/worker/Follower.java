@@ -19,7 +19,7 @@ final class Follower {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** How far a busy board's worker falls behind while no request waits on it. */
-  private static final Duration IDLE_LAG = Duration.ofMillis(100);
+  private static final Duration IDLE_LAG = Duration.ofMillis(250);
 
   private final Policy policy;
   private final Ordering ordering;

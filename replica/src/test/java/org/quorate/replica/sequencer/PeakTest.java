@@ -75,6 +75,36 @@ class PeakTest {
     assertEquals(before + 300, world.nodes.stream().mapToInt(node -> node.workers.verified).sum());
   }
 
+  /** Posts a batch of a hundred ballots this often for 10 s, and counts the rounds. */
+  private long roundsUnderLoad(int everyMs) {
+    long before = world.replica(1).view().round();
+    for (int i = 0; i < 10_000 / everyMs; i++) {
+      world.submit(world.replica(1 + i / 2 % 10), LocalBoard.ballots(members, members + 100));
+      members += 100;
+      world.runFor(everyMs);
+    }
+    assertTrue(world.runUntil(world::isDone, 100) >= 0, "it has fallen behind");
+    return world.replica(1).view().round() - before;
+  }
+
+  @Test
+  void workersThatShareNoBeatDoNotMultiplyTheRounds() {
+    start(Map.of());
+    long rounds = roundsUnderLoad(7);
+    assertTrue(rounds <= 340, rounds + " rounds in 10 s");
+  }
+
+  @Test
+  void aBusyBoardSendsLittleMoreThanItsVotes() {
+    start(Map.of());
+    long before = world.nodes.stream().mapToLong(node -> node.messagesSent).sum();
+    long rounds = roundsUnderLoad(48);
+    long sent = world.nodes.stream().mapToLong(node -> node.messagesSent).sum() - before;
+    assertEquals(10_000 / 48, rounds, "a round for each batch, and no leader passed over");
+    // Two votes from each to each are 180 envelopes, and a third kind would be 90 more.
+    assertTrue(sent <= 230 * rounds, sent / rounds + " envelopes a round");
+  }
+
   @Test
   void threeReplicasFallSilent() {
     start(Map.of());

@@ -142,6 +142,30 @@ class StartTest {
   }
 
   @Test
+  void replicasThatAllLostTheEndOfTheLogStayUnreadyUntilOneHasItAgain() {
+    start(1, 2, 3, 4);
+    wallClock = OPENS;
+    submit(1, 0, 3);
+    assertTrue(comeTo(view -> view.headSize() == 4, 1, 2, 3, 4));
+    Map<Integer, Long> shorter = new HashMap<>();
+    disks.forEach((r, disk) -> shorter.put(r, disk.open("chain").size()));
+    submit(1, 3, 6);
+    assertTrue(comeTo(view -> view.headSize() == 7, 1, 2, 3, 4));
+    running.values().forEach(SequencerCore::raiseMark);
+    stop(1, 2, 3, 4);
+    SimDisk whole = disks.get(4).copy();
+    disks.forEach((r, disk) -> disk.open("chain").truncate(shorter.get(r)));
+    disks.values().forEach(disk -> disk.open("journal").truncate(0));
+
+    start(1, 2, 3, 4);
+    assertAllStayUnready();
+    stop(4);
+    disks.put(4, whole);
+    start(4);
+    assertTrue(comeTo(view -> view.headSize() >= 7, 1, 2, 3, 4));
+  }
+
+  @Test
   void oneCopiedFolderCatchesUpAndAQuorumOfThemStaysUnready() {
     start(1, 2, 3, 4);
     wallClock = OPENS;

@@ -9,15 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Health;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Pin;
 import org.quorate.net.Request;
 
 class BitRotTest {
@@ -154,6 +157,14 @@ class BitRotTest {
     }
   }
 
+  private static Health healthOfSequencer(TestBoard board, int replica) {
+    var entry = board.manifest.definition().replica(replica);
+    Endpoint sequencer = new Endpoint(entry.sequencer(), Pin.of(entry.pin()));
+    try (Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
+      return Health.of(own.send(sequencer, Request.get("/health"), TestBoard.PATIENCE).join());
+    }
+  }
+
   private static Object fileKey(Path file) {
     try {
       return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
@@ -174,8 +185,9 @@ class BitRotTest {
             Arrays.copyOf(Files.readAllBytes(chain(board, replica)), whole.length / 2));
         board.start(replica, Clock.systemUTC());
       }
-      LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
-      for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
+      // StartTest shows that such replicas stay unready, however long they run.
+      for (int replica : new int[] {1, 2, 3, 4}) {
+        assertEquals(Health.State.DAMAGED, healthOfSequencer(board, replica).state());
         assertEquals(503, board.send(replica, 1, Request.get("/checkpoint")).join().status());
       }
 

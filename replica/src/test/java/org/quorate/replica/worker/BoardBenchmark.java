@@ -41,8 +41,8 @@ import org.quorate.replica.node.ReplicaPart;
  * authorities' own. Each node reads the election for itself, so none gains by another's checks.
  *
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
- * ms), {@code worker} (the second of each replica is silent), {@code straggler} (one
- * worker, by 200 ms) and {@code far} (all, by 30 ms).
+ * ms), {@code worker} (the second of each replica is silent), {@code straggler} (one worker, by 200
+ * ms) and {@code far} (all, by 30 ms).
  */
 public final class BoardBenchmark {
   private static final int REPLICAS = 10;

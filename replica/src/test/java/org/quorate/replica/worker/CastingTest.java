@@ -124,9 +124,7 @@ class CastingTest {
       assertEquals(20, Set.copyOf(board.cast(honest, 1, 1)).size());
       long verified = flood.stream().filter(answer -> answer.join().status() == 422).count();
       double seconds = (System.nanoTime() - began) / 1e9;
-      assertTrue(
-          verified <= 2 * ConnectionAllowance.INITIAL + 240 * (seconds + 0.2),
-          verified + " in " + seconds + " s");
+      assertTrue(verified <= 64 + 240 * (seconds + 0.2), verified + " in " + seconds + " s");
       assertTrue(
           flood.stream().allMatch(answer -> Set.of(422, 503).contains(answer.join().status())));
     }
@@ -194,10 +192,8 @@ class CastingTest {
                   .count()
               * each;
       double seconds = (System.nanoTime() - began) / 1e9;
-      assertTrue(300 * each > Quota.BURST_BYTES * 3 / 2);
-      assertTrue(
-          stored <= Quota.BURST_BYTES + each + seconds * Quota.FREE_BYTES_PER_SECOND,
-          stored + " bytes");
+      assertTrue(300 * each > 96 << 20);
+      assertTrue(stored <= (64 << 20) + each + seconds * (16 << 10), stored + " bytes");
     }
     assertEquals(5, Set.copyOf(board.cast(board.ballots(161, 166), 1, 1)).size());
   }

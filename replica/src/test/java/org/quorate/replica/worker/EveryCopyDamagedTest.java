@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -33,18 +34,21 @@ class EveryCopyDamagedTest {
     return board.data(replica, TestBoard.SEQUENCER).resolve("sequencer").resolve(name);
   }
 
-  private static int find(Path file, byte[] part) throws IOException {
-    return Files.readString(file, ISO_8859_1).indexOf(new String(part, ISO_8859_1));
+  private static int find(Path file, byte[] part) {
+    try {
+      return Files.readString(file, ISO_8859_1).indexOf(new String(part, ISO_8859_1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** Flips one bit, at a distance from where some bytes stand, if the file has them. */
+  /** Flips one bit, at a distance from where some bytes stand. */
   private static void flip(Path file, byte[] near, int distance) throws IOException {
     int at = find(file, near);
-    if (at >= 0) {
-      byte[] bytes = Files.readAllBytes(file);
-      bytes[at + distance] ^= 4;
-      Files.write(file, bytes);
-    }
+    assertTrue(at >= 0, "there is nothing to damage in " + file);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[at + distance] ^= 4;
+    Files.write(file, bytes);
   }
 
   private static void start(TestBoard board, int... replicas) throws IOException {
@@ -58,6 +62,9 @@ class EveryCopyDamagedTest {
     List<byte[]> ballots = board.ballots(0, count);
     ballots.forEach(ballot -> board.cast(List.of(ballot), 1, 1));
     for (int replica : ALL) {
+      TestBoard.eventually(
+          "it stores every ballot",
+          () -> ballots.stream().allMatch(ballot -> find(segment(board, replica), ballot) >= 0));
       Path saved = board.data(replica, 1).resolve("worker-1/record/checkpoint");
       TestBoard.eventually(
           "it saves the last head",
@@ -156,7 +163,6 @@ class EveryCopyDamagedTest {
       // A journal that has just been compacted holds no committed block.
       Files.deleteIfExists(ofSequencer(board, replica, "journal"));
       Path chain = ofSequencer(board, replica, "chain");
-      assertTrue(find(chain, leaf) > 0);
       flip(chain, leaf, 7 * replica);
     }
   }

@@ -5,15 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
-import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ReplicaStatus;
-import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -52,12 +49,9 @@ class HealthTest {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.stop(3);
       board.stop(4);
-      Endpoint worker = Endpoints.worker(board.manifest.definition(), 1, 0);
-      Response health;
-      do {
-        Thread.sleep(100);
-        health = board.client.send(worker, Request.get("/health"), Duration.ofSeconds(30)).join();
-      } while (health.status() == 200);
+      Request asked = Request.get("/health");
+      TestBoard.eventually("it notices", () -> board.send(1, 1, asked).join().status() != 200);
+      Response health = board.send(1, 1, asked).join();
       assertEquals(Health.State.CUT_OFF, Health.of(health).state());
       ReplicaStatus status =
           Json.read(board.ask(1, 1, Request.get("/status")).body(), ReplicaStatus.class);
