@@ -17,11 +17,10 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides when one event loop pays for a TLS handshake. Handshakes get a share of the CPU, and the
  * others wait at the cost of a socket each. The newest goes first, since she has not given up yet.
- * So a burst is served whole, and in a lasting storm those who get in have not waited.
  */
 final class HandshakeQueue {
   private static final double SHARE = 0.5;
-  private static final double CROWDED_SHARE = 0.25;
+  private static final double CROWDED_SHARE = 1 / 6.0;
 
   /** The kernel counts a process's CPU time in steps of this length. */
   private static final Duration PERIOD = Duration.ofMillis(10);

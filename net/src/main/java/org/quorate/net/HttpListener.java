@@ -19,13 +19,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A bound port. Unless it is crowded, it empties the kernel's queue at each turn. It deals the
+ * A bound port. It accepts connections as fast as it may pay for their handshakes, and deals the
  * connections out to its event loops. Those of known peers go on to the peer loops.
  */
 final class HttpListener implements Listener {
@@ -34,8 +33,8 @@ final class HttpListener implements Listener {
 
   private static final int BACKLOG_PER_LOOP = 64;
 
-  /** A crowded server accepts no more while so many hellos wait for each loop. */
-  private static final int HELLOS_PER_LOOP = 8;
+  /** It accepts no more while so many hellos wait for each loop. */
+  private static final int HELLOS_PER_LOOP = 16;
 
   private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(5);
@@ -52,7 +51,6 @@ final class HttpListener implements Listener {
 
   private final ServerChannel socket = EventLoops.newServerSocket();
   private final ConnectionLimit limit;
-  private final BooleanSupplier crowded;
   private final ServerKeys keys;
   private final List<PortLoop> loops;
   private final List<PortLoop> peerLoops;
@@ -66,7 +64,6 @@ final class HttpListener implements Listener {
       Handler handler,
       ConnectionLimit limit) {
     this.limit = limit;
-    crowded = options.crowded();
     keys = new ServerKeys(options);
     Exchanges exchanges = new Exchanges(options, handler);
     loops = serving(threads, exchanges);
@@ -144,6 +141,7 @@ final class HttpListener implements Listener {
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final AtomicInteger onTheirWay = new AtomicInteger();
     private int next;
     private boolean warned;
 
@@ -156,7 +154,13 @@ final class HttpListener implements Listener {
       PortLoop taker = loops.get(Math.floorMod(next, loops.size()));
       PortLoop forPeers =
           peerLoops.equals(loops) ? taker : peerLoops.get(Math.floorMod(next, peerLoops.size()));
-      if (!EventLoops.run(taker.loop, () -> taker.adopt(channel, forPeers))) {
+      onTheirWay.incrementAndGet();
+      Runnable adopt =
+          () -> {
+            onTheirWay.decrementAndGet();
+            taker.adopt(channel, forPeers);
+          };
+      if (!EventLoops.run(taker.loop, adopt)) {
         limit.countNew(-1);
         context.channel().eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
       }
@@ -167,14 +171,12 @@ final class HttpListener implements Listener {
     }
 
     /**
-     * To accept a connection and close it costs a quarter of serving it, and she tries again. So a
-     * crowded server leaves the excess to the kernel, which drops it for almost nothing.
+     * To accept a connection and close it costs a quarter of serving it, and she tries again. So
+     * the excess is left to the kernel, which drops it for almost nothing.
      */
     private boolean mayAccept() {
-      return limit.mayAccept()
-          && !(crowded.getAsBoolean()
-              && loops.stream().mapToInt(PortLoop::hellosWaiting).sum()
-                  >= HELLOS_PER_LOOP * loops.size());
+      int waiting = onTheirWay.get() + loops.stream().mapToInt(PortLoop::hellosWaiting).sum();
+      return limit.mayAccept() && waiting < HELLOS_PER_LOOP * loops.size();
     }
 
     private void pause() {

@@ -159,6 +159,10 @@ public final class ReplicaNode implements AutoCloseable {
           network.listen(
               new ListenOptions(
                       addresses.address(), config.keys().tls(), maxBody, null, config.certificate())
+
+                  // Members come to a replica only when sealers fail them, and must not slow the
+                  // board.
+                  .withCrowding(() -> true)
                   .withKnownPeers(sealers),
               worker.publicRoutes(
                   both(
