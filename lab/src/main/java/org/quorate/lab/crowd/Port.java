@@ -17,17 +17,13 @@ final class Port {
   private static final double CROWDED_SHARE = 0.25;
   private static final int PERIOD = 10;
   private static final int LONGEST_WAIT = 3_000;
-  private static final int BACKLOG = 8_192;
+  private static final int LEAST_BACKLOG = 256;
+  private static final int BACKLOG_PER_LOOP = 64;
+  private static final int HELLOS_PER_LOOP = 8;
+  private static final int ACCEPT_PAUSE = 5;
 
   /** When her kernel first tries again, if the server's has no room. The gaps double. */
   private static final long RESEND = 1_000;
-
-  /**
-   * With {@link Variant#KERNEL_SHEDS}: the kernel's queue for each core, and the share in a line.
-   */
-  private static final int SHORT_BACKLOG = 128;
-
-  private static final double PACED_SHARE = 1.0 / 6;
 
   final Processor machine;
   final Processor.Strand loops;
@@ -37,7 +33,6 @@ final class Port {
   private final Consumer<HeldCall> handler;
   private final BooleanSupplier crowded;
   private final int limit;
-  private final boolean kernelSheds;
   private final Processor.Strand acceptor;
   private final Queue<Connection> backlog = new ArrayDeque<>();
 
@@ -57,7 +52,6 @@ final class Port {
     this.handler = handler;
     this.crowded = crowded;
     limit = crowd.setting.sockets;
-    kernelSheds = crowd.has(Variant.KERNEL_SHEDS);
     loops = machine.strand(machine.cores);
     acceptor = machine.strand(1);
     credit = saved();
@@ -74,7 +68,7 @@ final class Port {
       return;
     }
     all.add(connection);
-    if (backlog.size() < (kernelSheds ? SHORT_BACKLOG * machine.cores : BACKLOG)) {
+    if (backlog.size() < Math.max(LEAST_BACKLOG, BACKLOG_PER_LOOP * machine.cores)) {
       connection.knockedAt = crowd.now();
       backlog.add(connection);
       acceptNext();
@@ -93,21 +87,31 @@ final class Port {
   }
 
   private void acceptNext() {
-    if (accepting || backlog.isEmpty() || (kernelSheds && credit <= 0)) {
+    if (accepting || backlog.isEmpty()) {
       return;
     }
     accepting = true;
-    if (kernelSheds) {
-      spend(Costs.ACCEPT + Costs.HANDSHAKE);
+    if (knocking.size() >= HELLOS_PER_LOOP * machine.cores && isPaced()) {
+      crowd.time.after(ACCEPT_PAUSE, this::resume);
+      return;
     }
     acceptor.run(
         Costs.ACCEPT / 2,
         () -> {
           Connection connection = backlog.remove();
           loops.run(Costs.ACCEPT / 2, () -> accept(connection));
-          accepting = false;
-          acceptNext();
+          resume();
         });
+  }
+
+  private void resume() {
+    accepting = false;
+    acceptNext();
+  }
+
+  private boolean isPaced() {
+    return crowd.has(Variant.PACES_ALWAYS)
+        || (crowded.getAsBoolean() && !crowd.has(Variant.ACCEPTS_ALL));
   }
 
   void request(HeldCall call) {
@@ -179,14 +183,14 @@ final class Port {
   }
 
   private void shakeHands() {
-    boolean paid = kernelSheds || crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
-    while (!knocking.isEmpty() && (paid || credit > 0)) {
+    boolean unlimited = crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
+    while (!knocking.isEmpty() && (unlimited || credit > 0)) {
       Connection connection = knocking.removeLast();
       if (open >= limit) {
         shed(connection);
         continue;
       }
-      spend(paid ? 0 : Costs.HANDSHAKE);
+      credit -= Costs.HANDSHAKE;
       open++;
       connection.admitted = true;
       crowd.counts.add(Count.HANDSHAKES, 1);
@@ -195,10 +199,6 @@ final class Port {
         cut(idle.getFirst(), true);
       }
     }
-  }
-
-  private void spend(int cpu) {
-    credit -= cpu;
     if (!earning && (credit < saved() / 2 || !knocking.isEmpty())) {
       earning = true;
       crowd.time.after(PERIOD, () -> loops.run(0, this::earn));
@@ -207,14 +207,13 @@ final class Port {
 
   private void earn() {
     earning = false;
-    double share = !crowded.getAsBoolean() ? SHARE : kernelSheds ? PACED_SHARE : CROWDED_SHARE;
+    double share =
+        !crowded.getAsBoolean() ? SHARE : crowd.has(Variant.A_SIXTH) ? 1.0 / 6 : CROWDED_SHARE;
     credit = Math.min(saved(), credit + share * PERIOD * machine.cores * machine.pace());
     while (!knocking.isEmpty() && crowd.now() - knocking.getFirst().knockedAt > LONGEST_WAIT) {
       shed(knocking.getFirst());
     }
     shakeHands();
-    acceptNext();
-    spend(0);
   }
 
   private double saved() {

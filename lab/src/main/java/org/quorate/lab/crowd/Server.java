@@ -47,7 +47,7 @@ final class Server {
     machine = new Processor(crowd, setting.cores);
     gate = new Gate<>(setting.cores, setting.sockets * 3 / 4, crowd.random);
     rounds = new Rounds<>(Crowd.SIZES.authorities());
-    port = new Port(crowd, machine, this::serve, this::hasLine);
+    port = new Port(crowd, machine, this::serve, this::isCrowded);
     links = new FrameLinks(crowd, this);
     timer = machine.strand(1);
     for (int i = 0; i < setting.cores; i++) {
@@ -89,6 +89,10 @@ final class Server {
 
   private boolean hasLine() {
     return gate.hasLine(crowd.now());
+  }
+
+  private boolean isCrowded() {
+    return hasLine() && gate.beatAtBack(crowd.now()).cause() == Beat.Cause.CROWD;
   }
 
   private void repeat(int every, int first, Runnable task) {

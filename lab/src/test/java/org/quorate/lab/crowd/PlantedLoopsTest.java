@@ -37,11 +37,12 @@ final class PlantedLoopsTest {
         run -> run.perBallot(Count.DEAD_OPENS) < 0.01);
   }
 
+  /** Both runs accept every connection, as 0.3.0 did. Otherwise strangers never fill the loops. */
   @Test
   void framesThatShareLoopsWithStrangers() {
     assertFinds(
         Variant.SHARES_LOOPS,
-        () -> Runs.storm(2, 10).at(0, Scenarios::makeUnequal),
+        () -> Runs.storm(2, 10).at(0, Scenarios::makeUnequal).with(Variant.ACCEPTS_ALL),
         run -> run.count(Count.STANDBY_SLOTS) + run.count(Count.FETCHES) == 0);
   }
 
