@@ -34,6 +34,9 @@ We guessed that the shared table would nearly halve the cost, and that a permute
 eight multiply-adds for the look-up. It saved a fifth, and the permute saved 4% more, at the cost of a
 kernel for AVX-512 only. The point addition itself is most of what is left.
 
+Later a permutation of 32-bit halves served AVX2 as well, and made five-bit digits pay. A base now
+takes 16 KiB, or 29 KiB on four lanes. [server-cost.md](server-cost.md) has those figures.
+
 ## Variable bases
 
 Secret scalars use Straus's method with signed 4-bit digits, one strand of terms to a lane. Every call
@@ -74,4 +77,5 @@ all, and gives Welch's t. Beyond about 4.5 suggests a leak.
 | two variable bases, encoded | 0.6 | -0.4 | 1.0 |
 | control: the variable-time sum | -7,924 | -7,475 | -8,207 |
 
-That was at 92cc99f. It covers warm code on one processor, and says nothing of power or frequency.
+That was at 92cc99f. With permuted look-ups and shared inversions, t was from -0.7 to 0.7 on both
+vector back ends. It covers warm code on one processor, and says nothing of power or frequency.

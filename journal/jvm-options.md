@@ -37,6 +37,41 @@ With all eleven nodes of a small election killed, each JVM sized for two cores b
 3.1 s after the restart, in one run on a busy machine. An election so small never rehearsed, so that says nothing of what the rehearsal's loss costs a
 node that restarts under a peak. The handshake queue and the other nodes' watch for slow peers must carry that now.
 
+## A cold server
+
+We feared that a restarted server would meet its peers' 3,000 masks a second in the interpreter. `ColdServerBench` shows that it does not fall behind
+with masks alone. On four pinned cores of a busy machine, one run each:
+
+| | first mask, s | masks in second 1 | in 30 s | longest wait, ms | CPU in 30 s, s | flat out: masks in seconds 1, 2, 10, 30 |
+|---|---|---|---|---|---|---|
+| Before | 1.5 | 2,941 | 89,998 | 203 | 19.8 | 8,449, 11,747, 26,911, 29,274 |
+| After | 1.7 | 2,992 | 89,998 | 143 | 17.9 | 6,018, 10,795, 25,007, 31,212 |
+
+Other work shared those cores, so only the CPU column says much. We built no rehearsal: it would keep away a server that can already help.
+What a cold node does cost is its optimising compiler, about two fifths of whose time goes on `group` and `protocol`.
+
+| option | result | kept |
+|---|---|---|
+| Compile the vector kernels after a fiftieth of the usual calls | Warming them takes 0.55 s of CPU in place of 1.3, and 0.2 s by the clock in place of 0.7. They are as fast. | yes |
+| Also wait for each kernel's compilation | 0.5 s of CPU, and 0.35 s by the clock | no |
+| The AOT cache with profiles, trained on the same bench | 14.6 and 13.6 s of CPU in the first 12 s, against 14.1 and 13.6 | no |
+| Three times the calls before the optimising compiler | 12.0 and 11.0 s, against 12.5 and 11.4 | no |
+| `dontinline` on the group's small operations | `StepBench` compiles in 8.4 s against 10.1, where `InlineSmallCode=1000` gives 6.4 | no |
+| `InlineSmallCode=1000` | below | yes |
+
+Separate drills had differed by more than that option does. So we gave it to three of the seven authorities of one drill, which have the same
+load and the same neighbours. These are CPU seconds of one authority, from home at 600 a second:
+
+| `InlineSmallCode` | compiler, in 110 s | rounds and network, in the last 50 s |
+|---|---|---|
+| 2,500 (the default) against 1,000, first drill | 19.1, 12.9 | 22.6, 22.7 |
+| The same, second drill | 19.4, 12.8 | 26.1, 26.4 |
+| 1,000 against 500, third drill | 12.6, 9.3 | 24.1, 24.2 |
+| 1,000 against that with `FreqInlineSize=120`, third drill | 12.6, 10.1 | 24.1, 24.0 |
+
+So a third less compiling costs about 1% of warm speed. The last two rows look as good, but rest on one drill, and such settings were slower
+in [an earlier loop](restart-recovery.md#compiler-options).
+
 ## The warning about the Vector API
 
 The JVM prints it before any of our code runs, and no option stops it.

@@ -46,5 +46,5 @@ The ranges overlap, so those runs do not show a gain. They were short, and much 
 - **Prepared signing nonces.** They would save part of that 6%. But a nonce hashes its message so that a restored
   virtual machine cannot use one twice, which would give the signing key away. A prepared nonce cannot.
 - **Masks without a signature in booths.** It would save about a tenth, and leave nothing to hold a flood to a credential.
-- **Wider tables.** Five-bit digits save an eighth of the additions and double the constant-time look-up, which is a
-  quarter of an addition. By that count they gain nothing.
+- **Wider tables,** at first. Five-bit digits save an eighth of the additions and double the constant-time look-up, which
+  was a quarter of an addition. They paid [once the look-up was cheaper](server-cost.md#what-was-tried).

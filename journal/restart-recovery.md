@@ -113,7 +113,7 @@ runs each, all at the same time. "Compiling" is the ballot loop's total.
 The last row drained a short all-killed drill on 8 cores in 22.1 s against 27.6, and was committed, because `quorate bench` showed no
 loss. That was a wrong reading: on one busy core it was probably timing the compiler too. The second row's ranges overlap the defaults', but its mean was
 1 to 5% worse in every comparison, including a 170 s drill (3% more CPU outside the compilers, one run). Cores at the peak matter more than
-recovery, so it is left to operators.
+recovery, so it was left to operators. [A paired measurement](jvm-options.md#a-cold-server) later made it the default.
 
 Added to the last row, one run each, none of these helped clearly: compiling the vector kernels after a tenth of the usual calls (23.1 s); that and higher
 thresholds for all else (22.4 s); that and compiler threads at a lower priority (25.9 s). Preferring unprofiled code

@@ -71,7 +71,7 @@ kernels, whose machine code has one short run of checks at the top. The samples 
 ## Warming up
 
 Until the optimising compiler has compiled a kernel, every vector in it is an object. So a process
-starts scalar, and `Group.warmUp` calls the seven kernels until none of them allocates. That test
+starts scalar, and `Group.warmUp` calls the kernels until none of them allocates. That test
 needs no clock, so a crowded machine cannot fool it. It takes 0.3 to 0.5 s, or 0.7 to 0.9 s while
 another thread is casting ballots in the same cold process. We had planned for over a second.
 
