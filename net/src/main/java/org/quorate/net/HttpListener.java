@@ -29,9 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpListener implements Listener {
   /** The kernel's queue is short, so that whoever is in it has not given up yet. */
-  private static final int LEAST_BACKLOG = 256;
+  private static final int LEAST_BACKLOG = 512;
 
-  private static final int BACKLOG_PER_LOOP = 64;
+  private static final int BACKLOG_PER_LOOP = 128;
 
   /** It accepts no more while so many hellos wait for each loop. */
   private static final int HELLOS_PER_LOOP = 16;
