@@ -315,9 +315,11 @@ class CounterTest extends CounterHarness {
     board.append(ballots.subList(0, 5)).append(fixture.officersClose());
     start(1);
     eventually("the opening", () -> status(1).opened());
-    assertThrows(IOException.class, () -> Erasure.erase(election, keys, data(1), true));
+    assertThrows(IOException.class, () -> Erasure.erase(election, keys, data(1), true, List.of()));
     stop(1);
-    assertThrows(IllegalStateException.class, () -> Erasure.erase(election, keys, data(1), false));
+    assertThrows(
+        IllegalStateException.class,
+        () -> Erasure.erase(election, keys, data(1), false, List.of()));
     assertFalse(AuthorityKeyring.read(keys).secrets().isErased());
 
     for (int authority = 1; authority <= 4; authority++) {
@@ -325,7 +327,7 @@ class CounterTest extends CounterHarness {
     }
     eventually("a final result", () -> result(1).state() == Outcome.State.FINAL);
     stop(1);
-    Erasure.erase(election, keys, data(1), false);
+    Erasure.erase(election, keys, data(1), false, List.of());
     AuthorityKeyring erased = AuthorityKeyring.read(keys);
     assertTrue(erased.secrets().isErased());
     assertFalse(Files.exists(file(1, "sums")));

@@ -1,9 +1,7 @@
 package org.quorate.base;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -109,11 +107,6 @@ public final class PendingFile implements AutoCloseable {
     while (buffer.hasRemaining()) {
       channel.write(buffer, position + buffer.position());
     }
-  }
-
-  /** A stream from the file's start. Flush it before committing, and do not close it. */
-  public OutputStream stream() {
-    return Channels.newOutputStream(channel);
   }
 
   /** Gives the file its name, in place of any file that has it. */

@@ -61,10 +61,6 @@ public final class ElectionFolder implements PublicFiles {
   }
 
   /** For audits. It hashes every byte now, and neither reads nor writes a cache. */
-  public static ElectionFolder openAndCheck(Path dir) throws IOException {
-    return openAndCheck(dir, Progress.NONE);
-  }
-
   public static ElectionFolder openAndCheck(Path dir, Progress progress) throws IOException {
     return open(dir, Check.EVERY_BYTE, progress);
   }

@@ -152,7 +152,7 @@ class SetUpTest {
     assertEquals(32, folder.rollKey(0).length);
     assertThrows(IllegalStateException.class, () -> folder.rollKey(70));
     assertThrows(IllegalStateException.class, () -> folder.roll().path(71));
-    assertRefused("roll does not match", () -> ElectionFolder.openAndCheck(dir));
+    assertRefused("roll does not match", () -> ElectionFolder.openAndCheck(dir, Progress.NONE));
   }
 
   @Test
@@ -170,10 +170,11 @@ class SetUpTest {
     Path copy = root.resolve("copy");
     election.folder().copyTo(copy);
     assertArrayEquals(
-        election.folder().manifest().id(), ElectionFolder.openAndCheck(copy).manifest().id());
+        election.folder().manifest().id(),
+        ElectionFolder.openAndCheck(copy, Progress.NONE).manifest().id());
     assertFalse(Files.exists(copy.resolve(".index")));
     Files.writeString(copy.resolve("policy"), "quorum none\n");
-    assertRefused("policy does not match", () -> ElectionFolder.openAndCheck(copy));
+    assertRefused("policy does not match", () -> ElectionFolder.openAndCheck(copy, Progress.NONE));
   }
 
   @Test

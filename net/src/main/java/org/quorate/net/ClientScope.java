@@ -36,12 +36,6 @@ public final class ClientScope implements Network {
     return made.get();
   }
 
-  /** Starts to connect, so that a request that follows need not wait for the handshake. */
-  public void connect(Endpoint to) {
-    Link link = link(nearest(to.address().hashCode()), to);
-    EventLoops.run(link.loop, link::connect);
-  }
-
   /** The caller's own loop if it is on one, which saves a hand-over; else one by server. */
   private Lane nearest(int spread) {
     for (Lane lane : lanes) {

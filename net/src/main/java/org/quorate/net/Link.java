@@ -188,7 +188,7 @@ final class Link {
   }
 
   /** Starts a connection, unless there is one or one is on its way. */
-  void connect() {
+  private void connect() {
     if (scope.isClosed()) {
       failUnsent(closed());
     } else if (refusal != null && System.nanoTime() - refusedAt < RECONNECT_PAUSE.toNanos()) {

@@ -1,6 +1,5 @@
 package org.quorate.net;
 
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,21 +40,6 @@ public record ListenOptions(
   public static ListenOptions peers(
       String address, TlsIdentity identity, int maxBodyBytes, Set<Pin> allowed) {
     return new ListenOptions(address, identity, maxBodyBytes, Set.copyOf(allowed), null);
-  }
-
-  /**
-   * Shows this certificate to everyone but Quorate's own clients, which still get the pinned key.
-   */
-  public ListenOptions withPublicCertificate(Path chainPem, Path keyPem) {
-    return new ListenOptions(
-        address,
-        identity,
-        maxBodyBytes,
-        peers,
-        new PublicCertificate(chainPem, keyPem),
-        knownPeers,
-        crowded,
-        local);
   }
 
   /**

@@ -185,7 +185,6 @@ class ConnectionLifeTest {
     ConnectionLimit limit = new ConnectionLimit(1000);
     Endpoint to = at(server.listen(open, WHO, limit));
     ClientScope scope = client.withOwnConnections();
-    scope.connect(to);
     assertEquals(ask(scope, to), ask(scope, to));
     scope.close();
     assertThrows(CompletionException.class, () -> ask(scope, to));
@@ -213,7 +212,13 @@ class ConnectionLifeTest {
   void aRenewedCertificateIsShownWithoutARestart(@TempDir Path folder) throws Exception {
     Instant expires = Instant.parse("2031-03-01T00:00:00Z");
     TestCertificate old = TestCertificate.write(folder, "RSA", "127.0.0.1", expires);
-    ListenOptions options = open.withPublicCertificate(old.chain(), old.key());
+    ListenOptions options =
+        new ListenOptions(
+            open.address(),
+            open.identity(),
+            open.maxBodyBytes(),
+            null,
+            new PublicCertificate(old.chain(), old.key()));
     Endpoint to = at(server.listen(options, WHO));
     RawHttp2.connect(new Endpoint(to.address(), old.pin()), "h2").close();
     String pinned = ask(client, to);

@@ -32,16 +32,8 @@ public final class Erasure {
    * node must be stopped. Safe to repeat.
    *
    * @param force erase even if the data folder does not show a final result
-   */
-  public static void erase(ElectionFolder election, Path keyFile, Path data, boolean force)
-      throws IOException {
-    erase(election, keyFile, data, force, List.of());
-  }
-
-  /**
-   * The same, for keys that other elections have used too.
-   *
-   * @param over names each of those, which the operator knows to be finished or abandoned
+   * @param over names each other election that has used these keys, which the operator knows to be
+   *     finished or abandoned
    */
   public static void erase(
       ElectionFolder election, Path keyFile, Path data, boolean force, List<String> over)

@@ -135,16 +135,10 @@ public final class HeadTracker {
   }
 
   /**
-   * Takes a head from elsewhere, such as another reader.
+   * Takes a head from elsewhere, such as another reader. This election's policy has verified it.
    *
-   * @throws IllegalArgumentException if no replica has signed it
    * @throws IOException if no source has the tiles to compare it by
    */
-  public void offer(byte[] note) throws IOException {
-    offer(policy.open(note));
-  }
-
-  /** As {@link #offer(byte[])}, for a head that this election's policy has verified. */
   public void offer(SignedHead head) throws IOException {
     compare(head, null);
   }

@@ -51,8 +51,8 @@ class HeadTrackerTest {
     FakeReplica second = forked(300, otherSize, 2, 3, 4);
     HeadTracker tracker = track(first, second);
     tracker.offer(first.head);
-    tracker.offer(second.head.note());
-    tracker.offer(second.head.note());
+    tracker.offer(POLICY.open(second.head.note()));
+    tracker.offer(POLICY.open(second.head.note()));
     assertEquals(1, found.size());
     assertEquals(Set.of(2, 3), found.getFirst().doubleSigners());
     assertTrue(tracker.fork().isPresent());

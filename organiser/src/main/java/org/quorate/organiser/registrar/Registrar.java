@@ -41,12 +41,11 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
    */
   public record Published(MemberList.Checked list, Optional<String> next) {}
 
-  /** Makes the secret and the roll. Run again with the same secret, it writes the same roll. */
-  public MemberList.Checked publishRoll() throws IOException {
-    return publishRoll(0).list();
-  }
-
-  /** The same for registrar 1 or 2 of two, or with 0 for the only one. */
+  /**
+   * Makes the secret and the roll. Run again with the same secret, it writes the same roll.
+   *
+   * @param number 1 or 2 for one of two registrars, or 0 for the only one
+   */
   public Published publishRoll(int number) throws IOException {
     SetUp setUp = SetUp.open(election, progress);
     ElectionFolder.requireOutside(election, secret);

@@ -77,7 +77,7 @@ class RegistrarTest {
 
   @Test
   void eachMemberGetsACodeOfHerOwnThatIsOnTheRoll() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     registrar.issueCodes(SITE, codes);
 
@@ -117,8 +117,8 @@ class RegistrarTest {
     Path amendable = dir.resolve("amendable");
     SetUp.define(amendable, parties.folder().definition(), Progress.NONE);
     registrar = new Registrar(registrar.list(), amendable, registrar.secret(), Progress.NONE);
-    registrar.publishRoll();
-    assertRefusedWhileShared(registrar::publishRoll);
+    registrar.publishRoll(0);
+    assertRefusedWhileShared(() -> registrar.publishRoll(0));
     finishSetUp();
     assertRefusedWhileShared(() -> registrar.issueCodes(SITE, codes));
     assertFalse(Files.exists(codes));
@@ -150,7 +150,7 @@ class RegistrarTest {
 
   @Test
   void everyColumnAndEveryAddressReachesTheMailer() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     rows.set(0, "member_id,First name,Last name,Courriel,Street,Code,,");
     rows.set(1, "+1,Zoë,Ng,+tag@example.org,1 Mill Lane,=A1,cy");
@@ -168,7 +168,7 @@ class RegistrarTest {
 
   @Test
   void aListSortedAnewGivesEachMemberTheSameCode() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     Path backup = Files.copy(registrar.secret(), dir.resolve("backup"));
     Collections.reverse(rows.subList(1, rows.size()));
@@ -185,21 +185,21 @@ class RegistrarTest {
     Path file = Files.write(registrar.list().file(), rows);
     MemberList kept =
         new MemberList(file, StandardCharsets.UTF_8, "", "", "", Set.of(MEMBERS + 1L));
-    new Registrar(kept, registrar.election(), registrar.secret(), Progress.NONE).publishRoll();
+    new Registrar(kept, registrar.election(), registrar.secret(), Progress.NONE).publishRoll(0);
     finishSetUp();
     assertEquals(MEMBERS + 1, issue().size());
   }
 
   @Test
   void noCodeGoesOutBeforeTheManifestIsSigned() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     assertThrows(IllegalStateException.class, () -> registrar.issueCodes(SITE, codes));
     assertNothingIssued();
   }
 
   @Test
   void noCodeGoesOutIfSomeoneSwappedTheRoll() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     Files.write(
         registrar.election().resolve("roll"), Files.readAllBytes(parties.folder().file("roll")));
     finishSetUp();
@@ -209,7 +209,7 @@ class RegistrarTest {
 
   @Test
   void namesMayBeCorrectedButIdsMayNotChange() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     rows.set(2, "999,Member 1,");
     Files.write(registrar.list().file(), rows);
@@ -227,7 +227,7 @@ class RegistrarTest {
 
   @Test
   void codesGoNeitherToAnOpenLinkNorIntoThePublicFolder() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     assertThrows(
         IllegalArgumentException.class,
@@ -240,24 +240,24 @@ class RegistrarTest {
 
   @Test
   void publishingAgainGivesTheSameRoll() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     byte[] roll = Files.readAllBytes(registrar.election().resolve("roll"));
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     assertArrayEquals(roll, Files.readAllBytes(registrar.election().resolve("roll")));
     Files.delete(registrar.secret());
-    assertThrows(IllegalStateException.class, registrar::publishRoll);
+    assertThrows(IllegalStateException.class, () -> registrar.publishRoll(0));
   }
 
   @Test
   void runningTheWholeSetUpAgainGivesTheSameElection() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     String first = ElectionFolder.readManifest(registrar.election()).idHex();
 
     Path again = dir.resolve("again");
     SetUp.define(again, definition, Progress.NONE);
     registrar = new Registrar(registrar.list(), again, registrar.secret(), Progress.NONE);
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     assertEquals(first, ElectionFolder.readManifest(again).idHex());
   }
@@ -266,13 +266,13 @@ class RegistrarTest {
   void aListOfAnotherSizeIsRefused() throws IOException {
     Files.write(registrar.list().file(), rows.subList(0, MEMBERS));
     String message =
-        assertThrows(IllegalArgumentException.class, registrar::publishRoll).getMessage();
+        assertThrows(IllegalArgumentException.class, () -> registrar.publishRoll(0)).getMessage();
     assertTrue(message.contains("has 39 members, but the election is defined for 40"), message);
   }
 
   @Test
   void anAuthoritySignsOneRollForOneDefinition() throws IOException {
-    registrar.publishRoll();
+    registrar.publishRoll(0);
     finishSetUp();
     Manifest.Draft first = SetUp.open(parties.electionDir(), Progress.NONE).check();
     Manifest.Draft second = SetUp.open(registrar.election(), Progress.NONE).check();

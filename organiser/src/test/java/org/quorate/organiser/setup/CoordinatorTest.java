@@ -172,10 +172,14 @@ class CoordinatorTest {
       party.result.get();
     }
     String id = coordinator.result.get().idHex();
-    assertEquals(id, ElectionFolder.openAndCheck(dir.resolve("election")).manifest().idHex());
+    assertEquals(
+        id, ElectionFolder.openAndCheck(dir.resolve("election"), Progress.NONE).manifest().idHex());
     for (String party : PARTIES) {
       assertEquals(
-          id, ElectionFolder.openAndCheck(dir.resolve(party + "/election")).manifest().idHex());
+          id,
+          ElectionFolder.openAndCheck(dir.resolve(party + "/election"), Progress.NONE)
+              .manifest()
+              .idHex());
     }
     return id;
   }
@@ -285,7 +289,7 @@ class CoordinatorTest {
       assertEquals(party.result.get().idHex(), coordinator.result.get().idHex());
     }
 
-    ElectionFolder folder = ElectionFolder.openAndCheck(dir.resolve("election"));
+    ElectionFolder folder = ElectionFolder.openAndCheck(dir.resolve("election"), Progress.NONE);
     List<Credential> halves = new ArrayList<>();
     for (String registrar : List.of("registrar 1", "registrar 2")) {
       Path own = dir.resolve(registrar);
