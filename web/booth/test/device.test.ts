@@ -1,11 +1,21 @@
 // What one device, its tabs and the people who share it can do to a ballot. The election is of
 // version 1, where a second ballot with a standby slot would show which answers differ.
 import assert from "node:assert/strict";
-import { after, afterEach, before, test } from "node:test";
+import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
 import { onStandby, watchBallots } from "./support/ballots.ts";
-import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import {
+  answer,
+  cast,
+  heading,
+  launch,
+  newDevice,
+  PHONE,
+  press,
+  scan,
+  tidyAfterTests,
+} from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { eventually } from "./support/programs.ts";
 
@@ -29,12 +39,7 @@ before(async () => {
   browser = await launch(cluster.certificateHash);
 });
 
-afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
-
-after(async () => {
-  await browser?.close();
-  await cluster.close();
-});
+tidyAfterTests(cluster, () => browser);
 
 test("a double tap on the review button never reaches Cast", async () => {
   const page = await newDevice(browser, PHONE);
@@ -225,10 +230,8 @@ test("servers that swallow every request leave no live ballot", async () => {
   await page.getByText("no ballot can be cast just now").waitFor();
   const first = sent.slice(0, 3);
   await heading(page, "The election's servers do not answer");
-  assert.ok(
-    first.every((path) => /^\/(hello|members)\//.test(path)),
-    String(first),
-  );
+  assert.match(first[0] ?? "nothing", /^\/hello\//);
+  for (const path of first) assert.match(path, /^\/(hello|members)\//);
   assert.equal(await page.getByRole("radio").count(), 0);
 });
 

@@ -1,7 +1,7 @@
 // One election from the first ballot to the audit, in Chromium. The tests run in order.
 import assert from "node:assert/strict";
 import { readFileSync, renameSync, writeFileSync } from "node:fs";
-import { after, afterEach, before, test } from "node:test";
+import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
 import { onStandby, watchBallots } from "./support/ballots.ts";
@@ -17,6 +17,7 @@ import {
   press,
   scan,
   stored,
+  tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { eventually, quorate } from "./support/programs.ts";
@@ -69,12 +70,7 @@ before(async () => {
   browser = await launch(cluster.certificateHash);
 });
 
-afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
-
-after(async () => {
-  await browser?.close();
-  await cluster.close();
-});
+tidyAfterTests(cluster, () => browser);
 
 test("a member goes from a typed code to a saved receipt, by keyboard", async () => {
   const page = await newDevice(browser);

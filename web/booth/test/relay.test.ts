@@ -268,7 +268,7 @@ test("a sealer that invents a line holds her only until its quote is broken", as
   assert.ok(at(member.sent("/open"), 0).signal?.aborted, "she gives up her place there");
 });
 
-test("a sealer that adds a server with every reply restarts her only once", async () => {
+test("a sealer that adds a server with every greeting does not make her start again", async () => {
   const manifest = manifestOf(cluster);
   const addServer: Meddler = (call, send) => {
     const own = manifest.authorities.find(({ counter }) => counter === call.address);
@@ -278,7 +278,10 @@ test("a sealer that adds a server with every reply restarts her only once", asyn
   };
   const member = arrive(cluster, lastMember++, addServer, manifest);
   assert.deepEqual(await standbyOf(member), []);
+  const sealer = at(member.sent("/respond"), 0).address;
+  assert.equal(member.sent("/hello").filter(({ address }) => address === sealer).length, 1);
   assert.ok(member.sent("/hello").length <= 3);
+  assert.equal(member.sent("/open").length, 1);
 });
 
 test("a connection that died while she read is not waited out", async () => {

@@ -2,11 +2,21 @@
 // run in order, through one election that is extended, closed and switched off.
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
-import { after, afterEach, before, test } from "node:test";
+import { before, test } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
 import { watchBallots } from "./support/ballots.ts";
-import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import {
+  answer,
+  cast,
+  heading,
+  launch,
+  newDevice,
+  PHONE,
+  press,
+  scan,
+  tidyAfterTests,
+} from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
@@ -47,12 +57,7 @@ before(async () => {
   browser = await launch(cluster.certificateHash);
 });
 
-afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
-
-after(async () => {
-  await browser?.close();
-  await cluster.close();
-});
+tidyAfterTests(cluster, () => browser);
 
 test("an outage across the deadline is called one, and the turnout stays", async () => {
   const page = await newDevice(browser, PHONE);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
+import { after, afterEach } from "node:test";
 import axe from "axe-core";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 
@@ -148,4 +149,19 @@ export async function scanOnPhones(page: Page, name: string): Promise<void> {
     assert.deepEqual(await page.evaluate(layoutFaults(24)), [], `${name} at ${width} px`);
   }
   await scan(page, name);
+}
+
+/** Closes each test's devices when it ends, and the browser and the cluster after the last. */
+export function tidyAfterTests(cluster: { close(): Promise<unknown> }, launched: () => Browser) {
+  afterEach(() =>
+    Promise.all(
+      launched()
+        .contexts()
+        .map((context) => context.close()),
+    ),
+  );
+  after(async () => {
+    await launched()?.close();
+    await cluster.close();
+  });
 }

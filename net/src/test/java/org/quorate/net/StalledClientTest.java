@@ -29,6 +29,13 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledClientTest {
   private static final Duration PATIENT = Duration.ofSeconds(60);
 
+  // In bytes, as docs/spec/transport.md promises. Taken from the code, they would pass at any
+  // value.
+  private static final long MOST_HELD = 192 << 20;
+  private static final long MOST_BUFFERED = 64 << 20;
+  private static final int FILE_COUNTS = 256 << 10;
+  private static final int REQUEST_COUNTS = 4 << 10;
+
   private final TlsIdentity identity = TlsIdentity.generate();
   // With one thread each and no key of their own, `after` runs on the connections' loop.
   private final Network server = HttpNetwork.client(1);
@@ -93,15 +100,14 @@ class StalledClientTest {
   void smallAnswersThatAreNotTakenAreBounded() throws InterruptedException {
     int length = 16 << 10;
     long left = answersLeft(8, 3000, Response.ok(new byte[length]));
-    assertTrue(left > 0 && left * length <= MemoryBound.MAX_HELD_BYTES, left + " answers");
+    assertTrue(left > 0 && left * length <= MOST_HELD, left + " answers");
   }
 
   @Test
   void downloadsThatAreNotTakenAreBounded(@TempDir Path folder) throws Exception {
-    Path file = Files.write(folder.resolve("roll"), new byte[Exchanges.DOWNLOAD_BYTES]);
+    Path file = Files.write(folder.resolve("roll"), new byte[FILE_COUNTS]);
     long left = answersLeft(8, 200, Response.ofFile(file));
-    assertTrue(
-        left > 0 && left * Exchanges.DOWNLOAD_BYTES <= MemoryBound.MAX_HELD_BYTES, left + " files");
+    assertTrue(left > 0 && left * FILE_COUNTS <= MOST_HELD, left + " files");
   }
 
   @Test
@@ -124,7 +130,7 @@ class StalledClientTest {
       System.gc();
       long kept = bodies.stream().filter(body -> body.get() != null).count();
       // The last one in may pass the bound, and this thread may still hold another.
-      assertTrue((kept - 2) * length <= Exchanges.MAX_BUFFERED_BYTES, kept + " kept");
+      assertTrue((kept - 2) * length <= MOST_BUFFERED, kept + " kept");
     } finally {
       resumed.complete(null);
     }
@@ -192,10 +198,10 @@ class StalledClientTest {
 
   @Test
   void whatHasBeenTakenNoLongerCounts(@TempDir Path folder) throws IOException {
-    Path file = Files.write(folder.resolve("roll"), new byte[Exchanges.DOWNLOAD_BYTES]);
+    Path file = Files.write(folder.resolve("roll"), new byte[FILE_COUNTS]);
     Endpoint to = serve(_ -> Response.ofFile(file).now());
     String before = honestConnection(to);
-    for (int i = 0; i < 2 * MemoryBound.MAX_HELD_BYTES / Exchanges.DOWNLOAD_BYTES; i++) {
+    for (int i = 0; i < 2 * MOST_HELD / FILE_COUNTS; i++) {
       assertTrue(ask(honest, to).join());
     }
     assertEquals(before, honestConnection(to));
@@ -207,9 +213,7 @@ class StalledClientTest {
     String before = honestConnection(to);
     CompletableFuture<Boolean> cut = new CompletableFuture<>();
     int each = 4096;
-    for (long held = 0;
-        held <= MemoryBound.MAX_HELD_BYTES;
-        held += (long) each * Exchanges.STREAM_BYTES) {
+    for (long held = 0; held <= MOST_HELD; held += (long) each * REQUEST_COUNTS) {
       RawHttp2 connection = new RawHttp2(to);
       Thread.startVirtualThread(() -> cut.complete(connection.leaveUnfinished(each)));
     }

@@ -44,6 +44,7 @@ class StormTest {
     Routes routes =
         new Routes()
             .get("/", _ -> Response.text(200, Thread.currentThread().getName()).now())
+            .get("/cpu", _ -> Response.text(200, "" + HandshakeQueue.threadCpu()).now())
             .get("/hold", _ -> hold())
             .get("/block", _ -> hold().join().now());
     ListenOptions options =
@@ -73,6 +74,31 @@ class StormTest {
         .limit(200)
         .toList()
         .forEach(call -> assertEquals(200, call.join().status()));
+  }
+
+  /** A busy machine only lowers the share, so it cannot fail this. */
+  @Test
+  void aCrowdedServersHandshakesLeaveMostOfItsThreadFree() {
+    Endpoint to = listen(new ConnectionLimit(10_000));
+    burst(to);
+    long start = System.nanoTime();
+    long before = cpuOf(to);
+    burst(to);
+    double share = (cpuOf(to) - before) / (double) (System.nanoTime() - start);
+    assertTrue(share < 0.5, "the thread was busy for " + share + " of the time");
+  }
+
+  private void burst(Endpoint to) {
+    try (HttpNetwork crowd = HttpNetwork.client(4)) {
+      Stream.generate(() -> crowd.withOwnConnections().send(to, GET, PATIENT))
+          .limit(200)
+          .toList()
+          .forEach(call -> call.exceptionally(_ -> null).join());
+    }
+  }
+
+  private long cpuOf(Endpoint to) {
+    return Long.parseLong(client.send(to, Request.get("/cpu"), PATIENT).join().text());
   }
 
   @Test

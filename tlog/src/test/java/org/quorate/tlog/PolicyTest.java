@@ -49,7 +49,10 @@ class PolicyTest {
   void strangersSignaturesAreIgnored() {
     String stranger = "\u2014 witness.example AAAAAAAA\n";
     assertEquals(Set.of(1, 2, 4), policy.verify((note + stranger).getBytes(UTF_8)).signers());
-    refused(note + stranger.repeat(Note.MAX_SIGNATURES));
+    int room = 128 - (int) note.lines().filter(line -> line.startsWith("\u2014 ")).count();
+    assertEquals(
+        Set.of(1, 2, 4), policy.verify((note + stranger.repeat(room)).getBytes(UTF_8)).signers());
+    refused(note + stranger.repeat(room + 1));
   }
 
   @Test

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine.Command;
 
 /** The bench, crowd, coercion and secrecy commands. */
 class LabCommandsTest {
@@ -17,6 +19,21 @@ class LabCommandsTest {
   private static final String CLAIMED = "000000000111111111";
 
   @TempDir Path dir;
+
+  /** The launcher must know the names without the lab, whose folder a release may lack. */
+  @Test
+  void theLauncherAddsTheLabForJustItsCommands() throws IOException {
+    String launcher = Files.readString(Path.of(System.getProperty("quorate.home"), "quorate"));
+    assertEquals(
+        new LabCommands()
+            .commands().stream()
+                .map(command -> command.getAnnotation(Command.class).name())
+                .sorted()
+                .toList(),
+        Stream.of(launcher.replaceFirst("(?s).*\n  (demo [^)]*)\\).*", "$1").split(" \\| "))
+            .sorted()
+            .toList());
+  }
 
   @Test
   void benchPrintsOneObjectWithItsFiveFigures() {

@@ -17,8 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Explanations.Explanation;
-import org.quorate.election.AuthorityKeyring;
-import org.quorate.election.ReplicaKeyring;
 import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Majority;
@@ -59,9 +57,7 @@ class BallotPaperTest {
 
   @BeforeAll
   static void writeCards() throws IOException {
-    AuthorityKeyring.generate().card().write(dir.resolve("a1"));
-    AuthorityKeyring.generate().card().write(dir.resolve("a2"));
-    ReplicaKeyring.generate().card().write(dir.resolve("r1"));
+    SampleCards.writeTo(dir);
   }
 
   @Test

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.protocol.Definition;
 
@@ -55,9 +54,7 @@ class ElectionFileTest {
 
   @BeforeAll
   static void writeCards() throws IOException {
-    AuthorityKeyring.generate().card().write(dir.resolve("a1"));
-    AuthorityKeyring.generate().card().write(dir.resolve("a2"));
-    ReplicaKeyring.generate().card().write(dir.resolve("r1"));
+    SampleCards.writeTo(dir);
   }
 
   private static Definition read(String text) throws IOException {
