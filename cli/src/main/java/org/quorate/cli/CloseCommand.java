@@ -7,7 +7,7 @@ import org.quorate.client.orders.ClosingOrder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.net.Network;
-import org.quorate.organiser.Backup;
+import org.quorate.organiser.operators.Backup;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import picocli.CommandLine.Command;

@@ -13,7 +13,7 @@ import org.quorate.election.Card;
 import org.quorate.election.KeyFile;
 import org.quorate.election.Keyring;
 import org.quorate.election.Passphrase;
-import org.quorate.organiser.Backup;
+import org.quorate.organiser.operators.Backup;
 import org.quorate.organiser.registrar.RegisterLines;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

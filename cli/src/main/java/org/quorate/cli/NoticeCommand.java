@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import org.quorate.election.Keyring;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.NoticeDesk;
+import org.quorate.organiser.operators.NoticeDesk;
 import org.quorate.protocol.Notice;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -25,8 +25,8 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.organiser.ClusterStatus;
-import org.quorate.organiser.StatusProbe;
+import org.quorate.organiser.operators.ClusterStatus;
+import org.quorate.organiser.operators.StatusProbe;
 import org.quorate.protocol.Manifest;
 
 /** What keeps an election from starting, closing or opening, and how operators get past it. */

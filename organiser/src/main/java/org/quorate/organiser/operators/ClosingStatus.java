@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import static java.util.stream.Collectors.joining;
 
@@ -18,7 +18,8 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.organiser.ClusterStatus.Phase;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.operators.ClusterStatus.Phase;
 import org.quorate.protocol.Definition;
 
 /** The part of the status that tells who has signed which deadline, and whom the end waits for. */

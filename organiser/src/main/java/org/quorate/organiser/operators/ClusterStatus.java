@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import static java.util.stream.Collectors.joining;
 
@@ -10,8 +10,9 @@ import java.util.stream.Stream;
 import org.quorate.client.health.LineStatus;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
-import org.quorate.organiser.ClusterStatus.Node;
-import org.quorate.organiser.ClusterStatus.Part;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.operators.ClusterStatus.Node;
+import org.quorate.organiser.operators.ClusterStatus.Part;
 import org.quorate.protocol.Definition;
 
 /** A cluster's status for a terminal, with a line for each process. */

@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -31,7 +31,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
 import org.quorate.net.Unreachable;
-import org.quorate.organiser.ClusterStatus.State;
+import org.quorate.organiser.operators.ClusterStatus.State;
 import org.quorate.protocol.Manifest;
 
 /** What status makes of members who wait, and of nodes that are too busy to answer. */

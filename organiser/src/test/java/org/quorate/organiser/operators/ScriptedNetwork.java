@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import java.time.Duration;
 import java.util.Map;

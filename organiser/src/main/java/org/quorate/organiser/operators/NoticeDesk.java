@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +20,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.organiser.BrowserAddress;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Notice;

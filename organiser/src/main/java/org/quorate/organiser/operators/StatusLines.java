@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import static java.util.stream.Collectors.joining;
 
@@ -11,9 +11,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.quorate.client.health.LineStatus;
-import org.quorate.organiser.ClusterStatus.Node;
-import org.quorate.organiser.ClusterStatus.Part;
-import org.quorate.organiser.ClusterStatus.Phase;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.operators.ClusterStatus.Node;
+import org.quorate.organiser.operators.ClusterStatus.Part;
+import org.quorate.organiser.operators.ClusterStatus.Phase;
 import org.quorate.protocol.Definition;
 
 /**

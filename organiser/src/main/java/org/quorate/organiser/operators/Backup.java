@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +12,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
+import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.StandbyTable;
 

@@ -1,4 +1,4 @@
-package org.quorate.organiser;
+package org.quorate.organiser.operators;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,10 +27,10 @@ import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.organiser.ClusterStatus.Node;
-import org.quorate.organiser.ClusterStatus.Part;
-import org.quorate.organiser.ClusterStatus.Phase;
-import org.quorate.organiser.ClusterStatus.State;
+import org.quorate.organiser.operators.ClusterStatus.Node;
+import org.quorate.organiser.operators.ClusterStatus.Part;
+import org.quorate.organiser.operators.ClusterStatus.Phase;
+import org.quorate.organiser.operators.ClusterStatus.State;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
 
