@@ -73,3 +73,7 @@ A drill on an overloaded AVX2 machine had put 0.3.0's voter 24% above 0.2.0's. I
 
 So 0.3.0 cost more only under overload, where its client raced new sessions against slow ones and went without slow authorities. That is the
 likely cause, but it gave 9% here and not 24%.
+
+Today a booth gets wrapped masks through the sealer, as a member at home does. Her keys and seven decapsulations add 0.73 ms on AVX2, and 0.35 on
+AVX-512. In one drill beside 0.2.0's, at 700 a second in booths, her CPU was 2,477 µs against 1,985. So **the target of 0.2.0's figure is missed**,
+by less than the wrapping costs.
