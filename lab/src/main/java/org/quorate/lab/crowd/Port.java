@@ -14,12 +14,12 @@ import org.quorate.protocol.Beat;
 /** A model of a process's public port: the transport's rules for handshakes and for sockets. */
 final class Port {
   private static final double SHARE = 0.5;
-  private static final double CROWDED_SHARE = 0.25;
+  private static final double CROWDED_SHARE = 1 / 6.0;
   private static final int PERIOD = 10;
   private static final int LONGEST_WAIT = 3_000;
   private static final int LEAST_BACKLOG = 256;
   private static final int BACKLOG_PER_LOOP = 64;
-  private static final int HELLOS_PER_LOOP = 8;
+  private static final int HELLOS_PER_LOOP = 16;
   private static final int ACCEPT_PAUSE = 5;
 
   /** When her kernel first tries again, if the server's has no room. The gaps double. */
@@ -42,6 +42,7 @@ final class Port {
   private final LinkedHashSet<Connection> idle = new LinkedHashSet<>();
   private final LinkedHashSet<Connection> all = new LinkedHashSet<>();
   private int open;
+  private int onTheirWay;
   private double credit;
   private boolean earning;
   private boolean accepting;
@@ -91,7 +92,7 @@ final class Port {
       return;
     }
     accepting = true;
-    if (knocking.size() >= HELLOS_PER_LOOP * machine.cores && isPaced()) {
+    if (onTheirWay + knocking.size() >= HELLOS_PER_LOOP * machine.cores && isPaced()) {
       crowd.time.after(ACCEPT_PAUSE, this::resume);
       return;
     }
@@ -99,6 +100,7 @@ final class Port {
         Costs.ACCEPT / 2,
         () -> {
           Connection connection = backlog.remove();
+          onTheirWay++;
           loops.run(Costs.ACCEPT / 2, () -> accept(connection));
           resume();
         });
@@ -110,8 +112,7 @@ final class Port {
   }
 
   private boolean isPaced() {
-    return crowd.has(Variant.PACES_ALWAYS)
-        || (crowded.getAsBoolean() && !crowd.has(Variant.ACCEPTS_ALL));
+    return !crowd.has(Variant.ACCEPTS_ALL) && !crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
   }
 
   void request(HeldCall call) {
@@ -170,6 +171,7 @@ final class Port {
   }
 
   private void accept(Connection connection) {
+    onTheirWay--;
     connection.accepted = true;
     if (connection.abandoned || crowd.now() - connection.knockedAt > LONGEST_WAIT) {
       shed(connection);
@@ -207,8 +209,7 @@ final class Port {
 
   private void earn() {
     earning = false;
-    double share =
-        !crowded.getAsBoolean() ? SHARE : crowd.has(Variant.A_SIXTH) ? 1.0 / 6 : CROWDED_SHARE;
+    double share = crowded.getAsBoolean() ? CROWDED_SHARE : SHARE;
     credit = Math.min(saved(), credit + share * PERIOD * machine.cores * machine.pace());
     while (!knocking.isEmpty() && crowd.now() - knocking.getFirst().knockedAt > LONGEST_WAIT) {
       shed(knocking.getFirst());

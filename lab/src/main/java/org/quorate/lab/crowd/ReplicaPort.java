@@ -15,9 +15,7 @@ final class ReplicaPort {
 
   ReplicaPort(Crowd crowd) {
     this.crowd = crowd;
-    // The other half of its cores is taken to be busy with the log.
-    Processor machine = new Processor(crowd, Math.max(1, crowd.setting.cores / 2));
-    port = new Port(crowd, machine, this::serve, () -> false);
+    port = new Port(crowd, new Processor(crowd, crowd.setting.cores), this::serve, () -> true);
     tick();
   }
 

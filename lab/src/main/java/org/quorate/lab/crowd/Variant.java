@@ -10,10 +10,6 @@ public enum Variant {
   NO_AHEAD_GATHER,
   /** A server accepts every connection, and closes those that it cannot pay for. */
   ACCEPTS_ALL,
-  /** A server leaves excess connections to the kernel even when it has no line. */
-  PACES_ALWAYS,
-  /** Handshakes get a sixth of a crowded server's CPU. */
-  A_SIXTH,
   /** A bug: after two seconds of waiting she starts afresh, with a new budget. */
   NO_BUDGET,
   /** A bug: a server does every handshake, at once. */
