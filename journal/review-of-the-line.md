@@ -40,7 +40,7 @@ measures how long a link has been silent without a break, and a liar chooses the
 | Standby slots are fixed before she reads a mask | Holds both ways: she can neither add one nor fill one by a fetch | `SessionTest`, and `CoercionTest` in the lab |
 | No ticket covers anything of hers | Holds. The same greeting serves the true and the forged transcript | `LineTest`, `CoercionTest` |
 | A peer that answers just inside the limit costs wait, not throughput | Holds by reading: a gate slot is freed at the `t`-th mask | none here |
-| Three lying sealers cannot hold her past a few minutes | Failed twice, above. Three that each quote a long wait hold her for 30 + 60 + 120 s, by reading | `HomeTest`: endless beats at each step |
+| Three lying sealers cannot hold her past a few minutes | Failed twice, above. Three that each quote a long wait hold her for 10 + 20 + 40 s, by reading | `HomeTest`: endless beats at each step |
 | The close proves itself, and she is told at once | Holds at the gate and for those who await masks | `LineTest`, `BoothTest` |
 | "You have not voted" needs replicas' agreement, and nothing waits for it | Holds. A greeter checks a replica's proof before it passes it on | `HomeTest`, `PostingTest` |
 | A backlog of a million shrinks, and nobody sleeps while servers are idle | Not reviewed: it takes the simulator | |

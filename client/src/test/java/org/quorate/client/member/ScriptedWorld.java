@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.quorate.client.member.Observer.Delay;
 import org.quorate.protocol.Ticket;
 
 /** A world that only notes what she does, and keeps her alarm. */
 final class ScriptedWorld implements World {
   final List<Ask> asks = new ArrayList<>();
   final List<Object> ends = new ArrayList<>();
+  int servers = 1;
 
   private final RandomGenerator random = new SplittableRandom(1);
   private long now;
@@ -72,7 +74,7 @@ final class ScriptedWorld implements World {
 
   @Override
   public int servers(int authority) {
-    return 1;
+    return servers;
   }
 
   @Override
