@@ -3,7 +3,7 @@
 ## The problem
 
 Version 0.3.0 collapsed under load in ways that no unit test showed, and a run at Kestrel's size costs about 100 core-hours. [The line](../docs/spec/casting.md) was therefore
-written as classes with no clock, thread or socket. `quorate crowd` runs those very classes with millions of members. An evening of 2.2 million takes under two minutes on one thread.
+written as classes with no clock, thread or socket. `quorate crowd` runs those very classes with millions of members. An evening of 2.2 million takes about two minutes.
 
 ## What is real, and what is a model
 
@@ -18,7 +18,7 @@ The member (`client.member`) and the sealer's gate, rounds, detector and relay (
 | Members | They read for 12 to 37 s, of which the last 5 are review. In a burst they press Cast at once, and a fifth reload every 20 s |
 
 The table divides up a profile of 0.3.0's servers, which spent 3.3 to 4.7 ms on a ballot, and [the cost of a handshake](handshakes-and-sockets.md). It sums to 3.2 ms with full batches. *Capacity* is the cores divided
-by that, so no run can hold it: a steady run reaches about 94%. The simulator has no collector's pauses, packet loss, repeated votes or limit on a ticket's uses. A peer's new connection is free, though it
+by that, so no run can hold it: a steady run reaches about 90%. The simulator has no collector's pauses, packet loss, repeated votes or limit on a ticket's uses. A peer's new connection is free, though it
 really shares the kernel's queue with strangers. So its counts and comparisons are worth more than its milliseconds.
 
 Figures below are from seven one-core servers (`--small`), seed 1, each with the rules of its moment. [Performance](../docs/performance.md) has the current ones.
@@ -53,7 +53,7 @@ Receipts as a share of capacity, during a burst:
 | The same with a half | 33% | | |
 | Leave the excess to the kernel while there is a line; a quarter | 75% | 75% | 0 for 45 s |
 | Always leave it to the kernel; a quarter | 75% | 75% | |
-| **Always; a sixth** | 82% | 82% | 82% |
+| **Always; a sixth** | 81% | 81% | 82% |
 
 She cannot tell a crowded server from a dead one, so she makes six or seven connections in her first half minute. At 0.1 ms each, closing them takes over half of the CPU at three times capacity. No share of handshakes can mend that.
 We twice guessed that pacing was needed only with a line. It is needed always, since a large enough storm keeps a line from forming. An eighth gave more again, but the line ran dry, so almost nobody held a ticket.

@@ -12,7 +12,7 @@ export const SHORTEST_ABSENCE = 4_000;
 export const LONGEST_ABSENCE = 50_000;
 export const QUOTE_SLACK = 5_000;
 export const PROBE_STALLED = 2_000;
-export const PROBE_MOVING = 30_000;
+export const PROBE_MOVING = 10_000;
 export const LONGEST_PROBE_GAP = 240_000;
 
 /** The gap before a request's next beat, when it has had so many. */
