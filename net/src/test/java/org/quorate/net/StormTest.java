@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,9 +143,15 @@ class StormTest {
         mute.add(
             new Socket(InetAddress.getLoopbackAddress(), Addresses.parse(to.address()).port()));
       }
-      // Short of the time that a first request may take.
-      mute.get(200).setSoTimeout(8000);
-      assertEquals(-1, mute.get(200).getInputStream().read());
+      // The kernel hands them over in no fixed order. All but the few that fit must be closed,
+      // short
+      // of the time that a first request may take.
+      long until = System.nanoTime() + Duration.ofSeconds(8).toNanos();
+      List<Socket> open = new ArrayList<>(mute);
+      while (open.size() > 40 && System.nanoTime() < until) {
+        open.removeIf(StormTest::isClosed);
+      }
+      assertTrue(open.size() <= 40, open.size() + " are still open");
       assertEquals(200, peer.send(to, GET, PATIENT).join().status());
       assertEquals(200, client.send(to, GET, PATIENT).join().status());
       reader.send(to, GET, PATIENT).join();
@@ -153,6 +160,15 @@ class StormTest {
       for (Socket socket : mute) {
         socket.close();
       }
+    }
+  }
+
+  private static boolean isClosed(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      return socket.getInputStream().read() < 0;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
     }
   }
 }
