@@ -37,6 +37,11 @@ over eleven machines, so the percentiles are ranges over the parts.
 | liars who go on lying | 50,448 | 799–816 | 1,439–1,524 | 3,310 | 10,000 |
 | `f` liars, a lost disk, and a grace of 8 s | 12,509 | 807–850 | 7,871–8,062 | 9,064 | 26,000 |
 
+### With [fewer rounds](fewer-rounds.md)
+
+Seeds 0 to 99,999 **all passed** at `97e0c90`: 4.3M rounds, 13.1M entries, 214,812 lost disks and 171 forgotten finalize votes. The longest times
+from healing were 2,809 ms with no liars, 2,627 with liars, and 9,066 with the long grace.
+
 ## Faults found
 
 Seed numbers hold only for the code of their time, since any change to the messages changes the runs.

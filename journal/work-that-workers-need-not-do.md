@@ -19,7 +19,7 @@ neighbour, so the origin asks those that it asked longest ago.
 ## Polls that grow with the workers: changed
 
 Every worker polled its sequencer for each commit and each head, and checked and synced that head. With the rota, most workers have no voter at any moment.
-Those now rest for 100 ms, or until a request waits. With four workers a replica at 1,000 a second, polls fell from 375 for each 100 ballots to 42.
+Those now rest for 250 ms (100 in these runs), or until a request waits. With four workers a replica at 1,000 a second, polls fell from 375 for each 100 ballots to 42.
 Side by side at 600 a second, the two had the same waits within the noise. A quiet board is still followed at once.
 
 ## Small runs and bad ballots: left
@@ -43,5 +43,5 @@ bundles and retiring segments 4%. Serving the log from batches would save part o
 
 ## What is left
 
-Sequencers send each other 14,000 to 16,000 messages a second at any rate from 600 ballots a second to 2,000. At 2,000 that is 790 of every 940 requests.
-[A longer beat, or votes collected by the leader](batch-size-against-wait.md#what-is-left), is where the next large saving lies.
+Sequencers sent each other 14,000 to 16,000 messages a second at any rate from 600 ballots a second to 2,000. At 2,000 that was 790 of every 940 requests.
+[Fewer rounds](fewer-rounds.md) have since cut that by more than half.
