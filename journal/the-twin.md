@@ -13,7 +13,7 @@ failed. Their time-outs, hedges and pauses were separate tables, so a drill unde
 | Port it, and compare requests on a real cluster | Kept for one healthy visit, since it checks sizes and paths. It takes seconds a case, and cannot time a fault. |
 | Port it, and replay Java's traces | Chosen. The decisions have no clock, I/O or cryptography, so 64 visits replay in a third of a second. |
 
-[A trace](../testdata/traces/README.md) holds each event and all that she does after it, her alarms and random draws too. The test is therefore exact, and the page must draw
+A trace (`testdata/traces/README.md`) holds each event and all that she does after it, her alarms and random draws too. The test is therefore exact, and the page must draw
 in Java's order. It starts each errand from the JSON that the tab would have stored, so a reload is tested as well.
 
 On their first run the traces failed, rightly: Java's rule for asking a replica had changed during the port. To see what they miss, we deleted each of 143 statements of
