@@ -71,6 +71,11 @@ class SocketsTest {
 
     for (int member = 0; member < 14; member++) {
       int sealer = 1 + member % 7;
+      // A server that started earlier has found the others silent, and this voter fetches nothing.
+      Endpoint hers = Endpoints.server(fixture.definition, sealer, member);
+      eventually(
+          "links to every authority",
+          () -> send(hers, Request.get("/line")).text().matches("(?s).*\"silent\": ?\\[\\s*].*"));
       Attempt voter = attempt(member, sealer);
       board.append(voter.finishFrom(voter.ask("/open", voter.openRequest())));
     }
