@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -191,7 +192,9 @@ public final class PageWatch implements AutoCloseable {
     try {
       return call.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
+      boolean unreached = e.getCause() instanceof ConnectException;
+      throw new IOException(
+          unreached ? "cannot connect to the host" : String.valueOf(e.getCause()), e);
     } catch (TimeoutException e) {
       throw new IOException("no whole answer in " + TIMEOUT.toSeconds() + " s", e);
     } finally {

@@ -39,7 +39,8 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  quorate monitor election/ --out evidence/",
-      "  quorate monitor election/ --page https://vote.example.org/",
+      "  quorate monitor election/ --page https://vote.example.org/ \\",
+      "    --election-file election.toml",
       "  quorate monitor election/ --once --head record/checkpoint"
     })
 final class MonitorCommand implements Callable<Integer> {
@@ -89,6 +90,11 @@ final class MonitorCommand implements Callable<Integer> {
       manifest = ElectionFiles.manifest(record, id.get());
     }
     Consumer<String> log = System.out::println;
+    if (page != null && !site.hasElectionFile()) {
+      log.accept(
+          "note: you gave no --election-file. If the site was written with one that has"
+              + " descriptions, links or a contact, every page will differ.");
+    }
     try (Network network = Directory.of(HttpNetwork.client(1), manifest);
         Monitor monitor = new Monitor(manifest, network, out, log);
         PageWatch pages =

@@ -30,6 +30,10 @@ final class SiteOptions {
               + " Repeat it for each, the default first.")
   private List<String> languages = new ArrayList<>();
 
+  boolean hasElectionFile() {
+    return explanations.isGiven();
+  }
+
   Site site(Manifest manifest) throws IOException {
     return site(manifest, _ -> {});
   }
@@ -73,7 +77,7 @@ final class SiteOptions {
                 .formatted(language));
       }
     }
-    if (!explanations.isGiven()) {
+    if (!hasElectionFile()) {
       notes.accept("Without --election-file, the pages show no descriptions, links or contact.");
     }
     return Site.direct(manifest, translations, explanations.read(manifest.definition()));

@@ -128,7 +128,14 @@ class PageMonitorTest {
     refreshes = true;
     assertHolds("Refresh header", Cli.run(3, monitor));
     stopHosts();
-    assertHolds("cannot check", Cli.run(1, monitor));
+    String unreachable = Cli.run(1, monitor);
+    assertHolds("cannot check", unreachable);
+    assertHolds("cannot connect to the host", unreachable);
+  }
+
+  @Test
+  void itSaysThatASiteMadeWithAnElectionFileWillDiffer() {
+    assertHolds("every page will differ", Cli.run(1, monitor("http://127.0.0.1:1/")));
   }
 
   @Test

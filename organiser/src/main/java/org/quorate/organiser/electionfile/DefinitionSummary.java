@@ -190,7 +190,7 @@ public final class DefinitionSummary {
     LocalDateTime closes = Zones.at(d.closes(), d.zone()).toLocalDateTime();
     if (closes.toLocalTime().equals(LocalTime.MIDNIGHT)) {
       lines.add(
-          "Warning: 00:00 starts the day, so the last day to vote is %s. 24:00 ends a day."
+          "Warning: voting ends at midnight, so the last day to vote is %s."
               .formatted(
                   DateTimeFormatter.ofPattern("EEEE d MMMM", Locale.ENGLISH)
                       .format(closes.minusDays(1))));

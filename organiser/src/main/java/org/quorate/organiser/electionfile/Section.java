@@ -117,6 +117,9 @@ final class Section {
   }
 
   private JsonNode get(String name, Predicate<JsonNode> valid, String form) {
+    if (has(name) && table.get(name).isString() && table.get(name).asString().isBlank()) {
+      throw wrong(name, "is empty. Give it as " + form + ".");
+    }
     if (!has(name) || !valid.test(table.get(name))) {
       throw wrong(name, (has(name) ? "must be " : "is missing. Give it as ") + form + ".");
     }

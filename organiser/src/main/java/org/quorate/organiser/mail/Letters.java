@@ -74,8 +74,8 @@ public final class Letters {
       lines.add("No member needs a letter.");
     } else {
       lines.add(
-          "%d letters are in %s. Print them from a browser, and then delete them: they hold codes."
-              .formatted(written, folder));
+          "Letters in %s: %d. Print them from a browser, and then delete them: they hold codes."
+              .formatted(folder, written));
       lines.add(postal.describe());
       unaddressed.line("Letters with no postal address").ifPresent(lines::add);
     }

@@ -127,10 +127,12 @@ public final class MailMerge {
         .limit(20)
         .map(
             e ->
-                "%s members with the language %s get %s"
+                "%s %s with the language %s %s %s"
                     .formatted(
                         DisplayText.count(e.getValue()),
+                        e.getValue() == 1 ? "member" : "members",
                         DisplayText.quoted(e.getKey()),
+                        e.getValue() == 1 ? "gets" : "get",
                         messages.usual().template().source()))
         .toList();
   }

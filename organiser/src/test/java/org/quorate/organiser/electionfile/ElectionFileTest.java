@@ -166,8 +166,16 @@ class ElectionFileTest {
     String summary =
         DefinitionSummary.of(read(FILE.replace("18:00:00", "00:00:00")), Instant.EPOCH);
     assertTrue(
-        summary.contains("00:00 starts the day, so the last day to vote is Sunday 31 March"),
+        summary.contains("voting ends at midnight, so the last day to vote is Sunday 31 March"),
         summary);
+  }
+
+  @Test
+  void anEmptyTextIsCalledEmpty() {
+    var refusal =
+        assertThrows(IllegalArgumentException.class, () -> read("contact = \" \"\n" + FILE));
+    assertTrue(
+        String.valueOf(refusal.getMessage()).contains("contact is empty"), refusal::toString);
   }
 
   @Test

@@ -46,7 +46,7 @@ class LettersTest extends MailFixture {
   @Test
   void aMemberWithoutAnAddressGetsALetterWhoseQrCodeIsHerLink() throws Exception {
     rows.set(4, row(4, "<b>Di\0", "none", ""));
-    assertHolds("1 letters", write(false));
+    assertHolds(": 1. Print them", write(false));
     String html = html();
     assertTrue(html.contains(">&lt;b&gt;Di\n1 Mill Lane</address>"), html);
     assertFalse(html.contains("\0"));
@@ -111,7 +111,7 @@ class LettersTest extends MailFixture {
     rows.set(2, row(2, "Bo", "", ""));
     voting.revoked().set(2);
     String report = write(false);
-    assertHolds("1 letters", report);
+    assertHolds(": 1. Print them", report);
     assertHolds("no postal address: 1 (\"101\")", report);
     assertFalse(html().contains(codes.get(2)));
   }
