@@ -16,8 +16,10 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
+| [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |
 | [one-log](one-log.md) | Why a board that loses its disks begins no second log |
-| [closing-by-clock](closing-by-clock.md) | Five ways to close by the clock, and how an extension wins after an outage |
+| [going-back](going-back.md) | Keeping one tally when a board is put back from backups |
+| [closing-by-clock](closing-by-clock.md) | Five ways to close by the clock, how an extension wins after an outage, and mistyped extensions |
 | [group-arithmetic](group-arithmetic.md) | A ristretto255 of our own, shaped for batches |
 | [scalar-against-vector](scalar-against-vector.md) | What the Vector API gains, and its traps |
 
@@ -25,13 +27,22 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 
 | file | subject |
 |---|---|
+| [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
+| [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
 | [relay](relay.md) | One connection for a member: her sealer carries her masks |
-| [silent-authorities](silent-authorities.md) | Going without an authority, with no time-out for each voter |
-| [retries-and-hedging](retries-and-hedging.md) | The client's retries, and the collapse that shaped them |
-| [booth-batching-and-overload](booth-batching-and-overload.md) | How an authority batches requests, and whom it refuses |
+| [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |
+| [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |
 | [prepared-sessions](prepared-sessions.md) | What a seal costs, and what can be done before she arrives |
 | [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
 | [counting-cost](counting-cost.md) | Why larger batches do not help a counter, and skipping proofs does |
+
+The line replaced these three designs. They show what it had to avoid.
+
+| file | subject |
+|---|---|
+| [silent-authorities](silent-authorities.md) | Judging an authority by its own best speed, and how that punished the survivors |
+| [retries-and-hedging](retries-and-hedging.md) | A client that raced its requests, and the first collapse |
+| [booth-batching-and-overload](booth-batching-and-overload.md) | A server that refused members when its queue grew |
 
 ## The board
 
@@ -41,6 +52,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
+| [fewer-rounds](fewer-rounds.md) | A slower pace that cuts a busy board's CPU, and what many workers cost |
+| [work-that-workers-need-not-do](work-that-workers-need-not-do.md) | Spreading the verifying evenly, and polling less |
 | [ordering-without-certificates](ordering-without-certificates.md) | Two hops saved for more CPU: built, measured and reverted |
 | [passing-over-slow-replicas](passing-over-slow-replicas.md) | Getting round slow workers, verifiers and leaders |
 | [stale-answers-and-echoes](stale-answers-and-echoes.md) | Asking a quorum before saying "not yet", and holding back echoed ballots |
@@ -64,19 +77,24 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | file | subject |
 |---|---|
 | [transport-on-netty](transport-on-netty.md) | The transport's rewrite, its costs, and overload at the socket |
+| [handshakes-and-sockets](handshakes-and-sockets.md) | A share of the CPU for handshakes, whom to close for room, and what a member costs |
 | [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
 | [honest-health](honest-health.md) | How a node learns that it is cut off, halted or on the wrong election |
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
 | [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
+| [package-and-proxies](package-and-proxies.md) | The Debian package, proxies and private metrics |
 
 ## The voting page
 
 | file | subject |
 |---|---|
 | [voting-in-a-browser](voting-in-a-browser.md) | The voter's side in a page, with never a second ballot |
-| [one-device](one-device.md) | Double taps, second tabs and shared devices |
+| [the-twin](the-twin.md) | How the page is held to the decisions of Java's member, and where it differs |
+| [one-device](one-device.md) | Double taps, second tabs, shared devices, and who posts a saved ballot |
 | [page-on-a-phone](page-on-a-phone.md) | What runs in the worker, and how a slow phone is timed |
 | [site-after-the-close](site-after-the-close.md) | Showing the result and checking receipts once the nodes are off |
+| [words-for-members](words-for-members.md) | Descriptions, languages, the preview and the printed result |
+| [watching-the-page](watching-the-page.md) | How the monitor checks the hosted page, and what it cannot see |
 
 ## Organising
 
@@ -86,7 +104,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [set-up-by-a-coordinator](set-up-by-a-coordinator.md) | A mailbox that is trusted for nothing |
 | [member-lists](member-lists.md) | Telling members from footers and twins, and never dropping a row |
 | [time-zones](time-zones.md) | Shipping zone rules that are newer than the JDK's |
-| [sending-mail](sending-mail.md) | Mail that is never sent twice |
+| [sending-mail](sending-mail.md) | Mail that is never sent twice, and servers that refuse or limit it |
+| [mail-and-letter-words](mail-and-letter-words.md) | What mails and letters say, in which language, and how the postal address is found |
 | [new-user-trial](new-user-trial.md) | What went wrong when the docs were followed from the start |
 
 ## Load and speed
@@ -97,6 +116,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [one-machine-limit](one-machine-limit.md) | What limits one machine, the baseline, and a connection for each voter |
 | [kestrel-on-many-machines](kestrel-on-many-machines.md) | Voters in booths: from a p99 of 905 ms to 245, power loss, and 30,000 a second |
 | [home-on-many-machines](home-on-many-machines.md) | Voters at home at the peak, with faults and overload |
+| [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
 
 ## Structure and checks
 

@@ -1,5 +1,7 @@
 # 9,000 members a second from home, on separate machines
 
+> These runs are of 0.3.0 and the builds before it. Their client and sealer, with hedges, refusals and `/ready`, have been replaced by [the line](../docs/spec/casting.md).
+
 [The honest load](honest-load.md) showed that 0.2.0's design could not serve members at home. This is what the
 [relay](relay.md), the [new transport](transport-on-netty.md) and the [board's beat](batch-size-against-wait.md) did on real
 machines. Each row is one run. Waits are p50 and p99 from Cast, in ms. Runs under three minutes are on cold JVMs, so their CPU

@@ -64,7 +64,7 @@ client's private parts, so moving them would mean making those public.
 
 ## Names
 
-No two classes share a name, which `ModuleRulesTest` also checks. A name says what the class does: `HedgedRequest`, `ReplyJudge`,
+No two classes share a name, which `ModuleRulesTest` also checks. A name says what the class does: `BallotMaker`, `ReplyJudge`,
 `EnvelopeBuilder` and `VoterArithmetic` were `Inquiry`, `Testimony`, `Mailbag` and `Curve`. A booth is a place where many voters share
 connections. The `quorate_booth_*` metrics and the folder `web/booth` keep the older, wider sense, since operators' files name them.
 

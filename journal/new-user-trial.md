@@ -1,10 +1,67 @@
-# A new user's trial
+# A new user's trials
 
-**This is a model's trial, and no person's.** A model that had written none of the code ran one election from a release
+**These trials are model-run. No person took part.** Each time, a model that had written none of the code followed the manual and played every party on one machine.
+
+## 0.4.0, from the Debian package
+
+The model read the manual, the casting specification and the authors' notes on what they had changed. It opened the source only to mend what it had found.
+The package was unpacked with `dpkg -x`, so this trial did not run its install scripts or its units. It did not try XOAUTH2 or the Grafana dashboard.
+
+### The election
+
+- 3 authorities, 4 replicas, an officer and two registrars, all set up through the coordinator. The second registrar's list was in reverse order.
+- English, French and Welsh. A merger with abstention and a two-thirds majority, and two directors out of three, with descriptions, links and a contact.
+- 8 members with six languages between them, two of them with one name. A preview, 14 mails with `Reply-To` to a mock relay, and a letter.
+- One authority behind the HAProxy recipe and one behind nginx's, with their addresses, paths and sizes changed. Prometheus scraped all seven private ports, with the shipped rules.
+- Two ballots in Chromium, in French at 360 px and in Welsh at 320 px, and two at the terminal. The last was made with one authority and two replicas stopped, and got its receipt when the replicas came back.
+- The help desk's searches, a code replaced by both registrars, an early close, and the result printed to A4 in two languages. The figures were those of the four ballots.
+
+### What was wrong
+
+| found | what became of it |
+|---|---|
+| The manual's `monitor --page` said that every page **differs** on a true site. The manual's `site` command has `--election-file`, and this one had not. | The example has the option, and without it the command says what will happen. `PageMonitorTest` |
+| With the host down, the monitor said only `java.net.ConnectException`. | It says that it cannot connect. `PageMonitorTest` |
+| `contact = ""` was told that it "must be text in quotes". | An empty text is called empty. `ElectionFileTest` |
+| A close that was written and shown as 24:00 got a warning about 00:00. | The warning only names the last day. `ElectionFileTest` |
+| In the printed result, 4 votes and 100.0% ran together. | The column is wider. |
+| "1 members" and "1 letters". | Reworded. |
+| The preview needs authorities and replicas in the file, and the terminal does not take `oui`. The manual said neither. It also still said that an overloaded node turns members away. | The manual is corrected. |
+
+As in the trial before, the worst fault lay where two features meet.
+
+### Left as it is
+
+- The terminal's own words are English, and it shows no descriptions.
+- The help desk finds Müller as `muller` but not as `mueller`, and the postcode LS1 1AA only with its space.
+- With two of four replicas stopped, `status` says that the board "has 0". It counts ready replicas, and its table shows the other two as cut off.
+- Chromium has no Welsh month names, so a Welsh date reads 5/01/2027.
+
+### What held
+
+Twelve faulty election files each got a plain error. One of them had a `javascript:` link. Markup in a description stayed text in the page, the mail and the letter.
+The page refused one code given twice, and two members' codes given together. It took the two links one after the other in one tab. The monitor caught Oui changed to Non in the French texts.
+`/metrics` was gone from the public port. `QuorateDown` fired for the three stopped nodes, and the alerts for a stalled board and a silent authority were pending when the replicas were started again.
+
+### Upgrading while voting is open
+
+Two more elections were begun on 0.3.0, each with 3 authorities and 4 replicas. All nodes were stopped, and started on 0.4.0 with the same folders. In the first, `status` found them ready 6 s after the stop.
+
+| tried | what happened |
+|---|---|
+| Each release's `vote` against the other's nodes | "Too few authorities answer", until it was stopped. The new one then cast the ballot once the nodes were upgraded. |
+| An old page left open | It said that too few servers answer. After a reload she answered again, and got her receipt. |
+| A ballot that the old page had saved while the board was down | The new page posted it, with no code. |
+| Old codes, a receipt and the registrar's file | All worked. After a replaced code, an extension and a close, the audit counted the two ballots from before and the two from after. |
+| `quorate site` into the old site's folder | Refused, since the folder is not empty. The changelog's steps now name a new one. |
+
+## 0.3.0, from the archive
+
+A model that had written none of the code ran one election from a release
 archive, by the README and `docs/`. It had also read the wanted commands' names and the author's notes on set-up and mail. It opened the source only after
 the ballots were cast. It played every party on one machine, so nothing here shows how long real parties take to reach each other.
 
-## The election
+### The election
 
 - 7 authorities and 10 replicas, set up over the network, with a certificate for `localhost` that only the trial's browser and commands trusted.
 - A plain question, a merger with abstention and a two-thirds majority, and two directors out of three. Three spare codes.
@@ -16,7 +73,7 @@ the ballots were cast. It played every party on one machine, so nothing here sho
 - With all 17 nodes stopped, the status page, `audit` and the second verifier gave the figures that the seven ballots should:
   5 to 2; 4 to 1 with 2 abstaining; and 5, 1 and 4 with 1 abstaining.
 
-## Commands
+### Commands
 
 The way from the member list to a published result, leaving out the trial's mistakes and repeats:
 
@@ -33,7 +90,7 @@ second time with the record. The trial of 0.2.0 took 121 commands and 67 hand-ov
 Not in the 60: copying a key file, getting a certificate, hosting the site, and `authority erase`, which was not run and is 7 more. An extension is 4 commands,
 an amendment 1, a reminder 2, and a vote at the terminal 1. An auditor needs 1, or 3 for the second verifier.
 
-## What was wrong
+### What was wrong
 
 Worst first. The tests are in `NewUserTest` unless another is named.
 
@@ -54,7 +111,7 @@ Worst first. The tests are in `NewUserTest` unless another is named.
 
 The first five are all where two features meet: receipts in words and the second verifier, mail and extensions, the site's mirror and the commands.
 
-## Left as it is
+### Left as it is
 
 - `codes.csv` keeps its byte-order mark, which spreadsheets need to show accents. Go's `encoding/csv` reads all 1,001 rows, with the mark in the first heading.
 - The terminal says "the board" where the pages say "public record". Scripts may read those lines.
@@ -62,7 +119,7 @@ The first five are all where two features meet: receipts in words and the second
 - In a zone that equals UTC, each time is still printed twice.
 - A receipt that does not check makes the second verifier answer `"ok": false` for the whole run. The cause names the receipt's file.
 
-## What held
+### What held
 
 An unknown member, no spares, a member who had voted, an earlier close, orders after the close and six kinds of wrong answer each got a plain error.
 Of 17 awkward member lists, `roll check` refused nine by line, warned about two, and read six as they were.

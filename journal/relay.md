@@ -1,5 +1,9 @@
 # One connection: the sealer as the relay
 
+> **Partly replaced in 0.4.0** by [the line](../docs/spec/casting.md). The sealer still carries her wrapped masks and her ballot, and frames still hold no signature.
+> A hello and a signed ticket have replaced `/ready` and the pass for the grace period. She opens her session at review, and not on arrival. Attempts no longer race.
+> She never asks an authority directly: another one fetches a missing mask for her. Booths get wrapped masks too.
+
 ## The problem
 
 A member at home opened about twelve TLS connections: seven authorities and several replicas. A handshake

@@ -1,5 +1,8 @@
 # The client's retries and hedges
 
+> **Replaced in 0.4.0** by [the line](../docs/spec/casting.md). A member no longer races or retries her requests. She waits at one server, tries a second only when
+> she doubts the first, and takes each new connection from one budget. The classes that this entry names are gone. Its account of the collapse still holds.
+
 A voter must get past any t - 1 faulty authorities and f faulty replicas within about 3 s, and never
 give up. The same code must not multiply the load when nothing is faulty and everything is slow. From
 one voter's side the two look alike. The waits are in `Timing.java`.

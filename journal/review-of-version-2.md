@@ -1,5 +1,7 @@
 # A review of version 2
 
+> This is a review of 0.3.0. The queue, the passes and `/ready`, which some of its fixes changed, have been replaced by [the line](../docs/spec/casting.md). That has [its own review](review-of-the-line.md).
+
 A model that wrote none of the code read the changes since 0.2.0 (f9da2a5) against the rules that they were meant to keep. It looked for
 lost ballots, wrong tallies, leaked votes, receipts for a coercer, and ways for `f` replicas or three authorities to
 stop a member. So this is model-reviewed, and no person has audited it. The faults below were found by reading, and

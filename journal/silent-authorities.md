@@ -1,5 +1,9 @@
 # Silent authorities, without a time-out for each voter
 
+> **Replaced in 0.4.0** by [the line](../docs/spec/casting.md). She still needs the word of `t` authorities to go without a mask. But an authority is now silent when it is
+> [behind the others](../docs/spec/authority-api.md#silent-authorities), and not when it is slower than its own best. `/ready`, direct masks, hedges and a booth's memory are gone.
+> So is the allowance for a link, which was cut to 100 masks and then put back to 256. Each authority now has a fixed share of every round.
+
 ## The problem
 
 With one authority paused, every voter waited 400 ms for its mask: a median of 460 ms against 57, for as

@@ -1,5 +1,8 @@
 # What the simulator found
 
+> This is the board's simulator. Of a worker it runs only the code that asks for acks and gives them. Intake, the storage of batches and fetching are not simulated, and
+> have ordinary tests and drills. Casting has [a simulator of its own](crowd-in-virtual-time.md).
+
 ## Why it runs the files too
 
 The sequencer's promises rest on the order of writes, syncs and sends. So the simulator does not stop at the
@@ -27,7 +30,7 @@ These times include a simulated worker's 1 s between resubmissions, and leave ou
 
 ### On version 2
 
-The simulator now runs the workers' code too. Seeds 0 to 99,999 **all passed** at `97da898`, and again at `919308d` with the same
+The simulator now runs the workers' code for acks too. Seeds 0 to 99,999 **all passed** at `97da898`, and again at `919308d` with the same
 totals: 4.5M rounds, 13.1M entries, 214,686 lost disks and 194 forgotten finalize votes. The first took 58 minutes of CPU. Each was split
 over eleven machines, so the percentiles are ranges over the parts.
 
