@@ -15,6 +15,7 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,14 @@ import org.slf4j.LoggerFactory;
 
 /** Makes a network's outgoing connections: it finds the addresses, connects and checks the key. */
 final class Dialer {
+  /**
+   * A node dials afresh this often, since a busy port's kernel drops most attempts. Nobody does so
+   * sooner after the first.
+   */
+  private static final Duration NODES_GAP = Duration.ofMillis(250);
+
   private static final int CONNECT_TIMEOUT_MS = 1500;
+  private static final int MAX_REDIALS_AT_ONCE = 16;
   private static final int LOOPBACK_SOURCES = 250;
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
 
@@ -41,6 +49,7 @@ final class Dialer {
   private final @Nullable TlsIdentity identity;
   private final Resolver resolver;
   private final ConnectionLimit crowd;
+  private final @Nullable Duration redialGap;
   private final Map<Pin, SslContext> contexts = new ConcurrentHashMap<>();
 
   /** For each name, the address that last worked, which is tried first. */
@@ -53,6 +62,16 @@ final class Dialer {
   }
 
   Dialer(@Nullable TlsIdentity identity, Resolver resolver, ConnectionLimit crowd) {
+    this(identity, resolver, crowd, identity == null ? null : NODES_GAP);
+  }
+
+  /** With a gap it dials afresh that often, side by side, until one attempt connects. */
+  Dialer(
+      @Nullable TlsIdentity identity,
+      Resolver resolver,
+      ConnectionLimit crowd,
+      @Nullable Duration redialGap) {
+    this.redialGap = redialGap;
     this.crowd = crowd;
     this.identity = identity;
     this.resolver = resolver;
@@ -95,7 +114,11 @@ final class Dialer {
     private final boolean inCrowd;
     private final Consumer<Channel> made;
     private final Consumer<Unreachable> failed;
-    private @Nullable Channel socket;
+
+    /** The sockets to the address that is being tried, oldest first. One, once it has connected. */
+    private final List<Channel> sockets = new ArrayList<>(1);
+
+    private Cancel redial = () -> {};
     private boolean cancelled;
 
     Attempt(
@@ -114,9 +137,14 @@ final class Dialer {
     @Override
     public void cancel() {
       cancelled = true;
-      if (socket != null) {
-        EventLoops.cut(socket);
-      }
+      cutAll();
+    }
+
+    private void cutAll() {
+      redial.cancel();
+      List<Channel> all = List.copyOf(sockets);
+      sockets.clear();
+      all.forEach(EventLoops::cut);
     }
 
     void resolve(Addresses.HostAndPort address) {
@@ -136,6 +164,7 @@ final class Dialer {
       if (cancelled) {
         return;
       }
+      cutAll();
       InetAddress address = addresses.getFirst();
       Consumer<Throwable> next =
           failure -> {
@@ -145,6 +174,14 @@ final class Dialer {
               fail(failure);
             }
           };
+      open(address, port, next, NODES_GAP);
+    }
+
+    /**
+     * Adds a socket, and plans the next. The first outcome of any of them is the address's, so the
+     * first socket's time limit holds for all.
+     */
+    private void open(InetAddress address, int port, Consumer<Throwable> next, Duration gap) {
       // A crowd leaves the process some files.
       if (inCrowd && !crowd.tryOpen()) {
         fail(new IOException("Too many open files"));
@@ -157,20 +194,34 @@ final class Dialer {
         if (inCrowd) {
           crowd.closed();
         }
-        fail(e);
+        if (sockets.isEmpty()) {
+          fail(e);
+        }
         return;
       }
       channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
       var _ = loop.register(channel);
-      socket = channel;
+      sockets.add(channel);
+      if (sockets.size() > 1 + MAX_REDIALS_AT_ONCE) {
+        // The first stays, for a link whose round trip is longer than the others last.
+        EventLoops.cut(sockets.remove(1));
+      }
+      Duration later = redialGap;
       if (inCrowd) {
         var _ = channel.closeFuture().addListener(_ -> crowd.closed());
+      } else if (later != null) {
+        redial = EventLoops.after(loop, gap, () -> open(address, port, next, later));
       }
       channel
           .connect(new InetSocketAddress(address, port), source(channel, address))
           .addListener(
               connected -> {
+                if (!sockets.remove(channel)) {
+                  return;
+                }
+                cutAll();
                 if (connected.isSuccess()) {
+                  sockets.add(channel);
                   shakeHands(channel, address, port, next);
                 } else {
                   var _ = channel.close();

@@ -38,6 +38,17 @@ public final class HttpNetwork implements Network {
   }
 
   /**
+   * For an operator's brief look at nodes that may be overloaded. While a connection gets no
+   * answer, it tries 40 more each second. Members must never use it.
+   */
+  public static HttpNetwork knocking() {
+    Dialer dialer =
+        new Dialer(
+            null, InetAddress::getAllByName, ConnectionLimit.forCrowd(), Duration.ofMillis(25));
+    return new HttpNetwork(dialer, 1, 0);
+  }
+
+  /**
    * For a node, which proves its key to every server. Its public ports get a thread for each core.
    * Its peers, at any port, and its own requests have other threads, so that a crowd cannot hold
    * them up.

@@ -15,6 +15,8 @@ public final class Unreachable extends IOException {
   private static final Pattern DROPPED =
       Pattern.compile("the connection was closed|Connection reset|Broken pipe");
 
+  private static final Pattern IGNORED = Pattern.compile("(onnection|handshake) timed out");
+
   private final boolean timedOut;
 
   public Unreachable(String message, boolean timedOut) {
@@ -43,6 +45,11 @@ public final class Unreachable extends IOException {
   /** True if something listens at the address, and closed the connection that it had accepted. */
   public boolean dropped() {
     return DROPPED.matcher(String.valueOf(getMessage())).find();
+  }
+
+  /** True if nothing answered the connection or the request: the server is overloaded, or gone. */
+  public boolean ignored() {
+    return timedOut || IGNORED.matcher(String.valueOf(getMessage())).find();
   }
 
   /** True if the server was silent; false if the connection was refused, lost or not trusted. */

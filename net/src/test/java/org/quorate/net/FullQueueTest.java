@@ -1,0 +1,122 @@
+package org.quorate.net;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Dialling a port whose queue is full, so that the kernel drops each attempt without a word. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(30)
+class FullQueueTest {
+  private static final int TLS_HANDSHAKE = 0x16;
+
+  private final List<Socket> queued = new ArrayList<>();
+  private ServerSocket port;
+
+  @BeforeEach
+  void fill() throws IOException {
+    port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    // Linux holds one more than it is asked to.
+    for (int i = 0; i < 2; i++) {
+      queued.add(new Socket(port.getInetAddress(), port.getLocalPort()));
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    port.close();
+    for (Socket socket : queued) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void aNodeDialsSideBySideAndShakesHandsOnTheOneThatGetsIn() throws Exception {
+    try (HttpNetwork node = HttpNetwork.node(TlsIdentity.generate(), 1)) {
+      CompletableFuture<Response> reply = ask(node);
+      while (dialling().size() < 2) {
+        assertFalse(reply.isDone(), "it never had two attempts at once");
+        Thread.sleep(5);
+      }
+      port.accept().close();
+      port.accept().close();
+      var _ = reply.exceptionallyCompose(_ -> ask(node));
+      int first = -1;
+      while (first == -1) {
+        try (Socket caller = port.accept()) {
+          first = caller.getInputStream().read();
+        } catch (IOException cutForAnother) {
+          first = -1;
+        }
+      }
+      assertEquals(TLS_HANDSHAKE, first);
+    }
+  }
+
+  @Test
+  void anOperatorKnocksManyTimesAndAMemberOnce() throws Exception {
+    try (HttpNetwork operator = HttpNetwork.knocking();
+        HttpNetwork members = HttpNetwork.client(1)) {
+      int knocks = attemptsUntilItFails(operator);
+      assertTrue(knocks > 8, knocks + " attempts");
+      assertEquals(1, attemptsUntilItFails(members));
+      assertEquals(1, attemptsUntilItFails(members.withOwnConnections()));
+    }
+  }
+
+  private int attemptsUntilItFails(Network network) throws Exception {
+    Set<String> seen = new HashSet<>();
+    CompletableFuture<Response> reply = ask(network);
+    while (!reply.isDone()) {
+      seen.addAll(dialling());
+      Thread.sleep(5);
+    }
+    Throwable failure = assertThrows(CompletionException.class, reply::join).getCause();
+    assertTrue(assertInstanceOf(Unreachable.class, failure).ignored(), failure.toString());
+    while (!dialling().isEmpty()) {
+      Thread.sleep(5);
+    }
+    return seen.size();
+  }
+
+  private CompletableFuture<Response> ask(Network network) {
+    Endpoint to = new Endpoint("127.0.0.1:" + port.getLocalPort(), TlsIdentity.generate().pin());
+    return network.send(to, Request.get("/"), Duration.ofSeconds(20));
+  }
+
+  /** The sockets that have sent this port a SYN, and have had no answer. */
+  private Set<String> dialling() throws IOException {
+    String synSent = ":%04X 02 ".formatted(port.getLocalPort());
+    Set<String> sources = new HashSet<>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      for (String row : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+        if (row.contains(synSent)) {
+          sources.add(row.strip().split(" +", 3)[1]);
+        }
+      }
+    }
+    return sources;
+  }
+}
