@@ -30,4 +30,9 @@ It now asks again for 3 s, and then says `busy`. Counting a busy node as up was 
 its node is dead, and `status` would have exited with 0 for a dead cluster. So a busy node counts for neither side: if too few others answer, the message
 names both causes. The other authorities' links are not shed, so their lists of who is silent settle it for a server.
 
+Servers then began to let the kernel shed, and an overloaded port stopped closing connections: it ignores them. Against a full queue, `status` said `down` again after one try.
+The simulator puts the odds of a try at 1 in 15 to 1 in 70. So `status` now adds a fresh connection every 25 ms, which is up to 150 in 5 s. By arithmetic that gets in 88 times in 100
+at the worst odds, and it has not been measured in a real storm. Silence alone is now `unknown`, and only the other authorities' word makes it `busy` or `down`. Replicas do not report on each other,
+so a lost replica's machine stays `unknown`. Nodes redial every 250 ms in the same way, since the kernel's own retry comes only after a second. Members do not, or they would worsen everybody's odds.
+
 The advice to extend follows the middle authority's wait. The longest would let one liar call for an extension, and the shortest would let one hide the need.

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import org.quorate.base.Json;
 import org.quorate.client.addresses.Directory;
 import org.quorate.election.ElectionFolder;
+import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.operators.ClusterStatus;
 import org.quorate.organiser.operators.StatusProbe;
@@ -35,7 +36,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(folder.dir);
-    try (Network network = Directory.open(manifest, folder.dir)) {
+    try (Network network = Directory.open(HttpNetwork.knocking(), manifest, folder.dir)) {
       ClusterStatus status = new StatusProbe(manifest, network).ask(Instant.now());
       System.out.println(
           json

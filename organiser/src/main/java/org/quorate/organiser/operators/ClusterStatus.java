@@ -48,7 +48,10 @@ public record ClusterStatus(
     }
   }
 
-  /** Up, down, busy, or answering but not ready, for one of the reasons of {@link Health.State}. */
+  /**
+   * Up, down, busy, unknown, or answering but not ready, for one of the reasons of {@link
+   * Health.State}.
+   */
   public enum State {
     UP,
     STARTING,
@@ -58,8 +61,10 @@ public record ClusterStatus(
     DAMAGED,
     WRONG_ELECTION,
     HALTED,
-    /** It accepts connections and closes them, so nothing more is known of it. */
+    /** It closes connections, or ignores them while its peers hear it. No more is known. */
     BUSY,
+    /** It ignores connections, as an overloaded node and a lost machine both do. */
+    UNKNOWN,
     DOWN;
 
     static State of(Health.State state) {
@@ -90,6 +95,10 @@ public record ClusterStatus(
       @Nullable Long behind,
       @Nullable String cause,
       @Nullable LineStatus line) {
+    Part with(State other, String why) {
+      return new Part(role, address, other, behind, why, line);
+    }
+
     Part with(@Nullable LineStatus other) {
       return new Part(role, address, state, behind, cause, other);
     }

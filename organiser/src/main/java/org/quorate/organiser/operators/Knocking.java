@@ -10,17 +10,22 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
 
-/** Asks a node again while it accepts connections and closes them, as an overloaded one does. */
+/** Asks a node again while it ignores connections or closes them, as an overloaded one does. */
 record Knocking(Network network) {
   /** Room for a first TLS handshake across an ocean, from a JVM that has just started. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final Duration PAUSE = Duration.ofMillis(150);
 
   /** Whether a request ended with the node still turning connections away. */
   static boolean foundBusy(Throwable failure) {
     return Futures.cause(failure) instanceof Unreachable e && e.dropped();
+  }
+
+  /** Whether a request ended with no sign of anything at the address. */
+  static boolean wasIgnored(Throwable failure) {
+    return Futures.cause(failure) instanceof Unreachable e && e.ignored();
   }
 
   CompletableFuture<Response> get(Endpoint node, String path) {
@@ -41,12 +46,12 @@ record Knocking(Network network) {
             .thenAccept(answer::complete)
             .exceptionally(
                 failure -> {
-                  if (foundBusy(failure) && System.nanoTime() - until < 0) {
-                    network.after(PAUSE, () -> knock(node, request, until, failure, answer));
+                  // Slowness from a node that has just closed a connection is the same overload.
+                  Throwable why = wasIgnored(failure) && earlier != null ? earlier : failure;
+                  if ((foundBusy(why) || wasIgnored(why)) && System.nanoTime() - until < 0) {
+                    network.after(PAUSE, () -> knock(node, request, until, why, answer));
                   } else {
-                    // Slowness from a node that has just closed a connection is the same overload.
-                    boolean slow = Futures.cause(failure) instanceof Unreachable e && e.timedOut();
-                    answer.completeExceptionally(slow && earlier != null ? earlier : failure);
+                    answer.completeExceptionally(why);
                   }
                   return null;
                 });

@@ -61,12 +61,21 @@ record StatusLines(List<Node> authorities) {
 
   /** Whether most of the other authorities that answered find this one silent. */
   boolean mostFindSilent(int authority) {
+    return mostSay(authority, true);
+  }
+
+  /** Whether most of the other authorities that answered hear this one. */
+  boolean mostHear(int authority) {
+    return mostSay(authority, false);
+  }
+
+  private boolean mostSay(int authority, boolean silent) {
     List<Boolean> reports =
         authorities.stream()
             .filter(a -> a.number() != authority && lines(a).findAny().isPresent())
             .map(a -> lines(a).allMatch(line -> line.silent().contains(authority)))
             .toList();
-    return 2 * reports.stream().filter(silent -> silent).count() > reports.size();
+    return 2 * reports.stream().filter(report -> report == silent).count() > reports.size();
   }
 
   /** Says so if the members who wait will not all be served in time. */

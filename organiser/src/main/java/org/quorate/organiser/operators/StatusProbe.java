@@ -90,7 +90,7 @@ public final class StatusProbe {
       asTheySay.add(new Node(j, definition.authority(j).name(), parts));
     }
     StatusLines lines = new StatusLines(asTheySay);
-    List<Node> authorities = asTheySay.stream().map(a -> downIfSilent(a, lines)).toList();
+    List<Node> authorities = asTheySay.stream().map(a -> asPeersSee(a, lines)).toList();
     Instant deadline =
         board.isEmpty()
             ? definition.closes()
@@ -197,27 +197,41 @@ public final class StatusProbe {
 
   private <T> Reply<T> unanswered(Endpoint node, Throwable failure) {
     Endpoint place = network.book().place(node);
+    if (Knocking.wasIgnored(failure)) {
+      return new Reply<>(place, State.UNKNOWN, null, "no answer: it may be overloaded or down");
+    }
     return Knocking.foundBusy(failure)
         ? new Reply<>(place, State.BUSY, null, "it closes new connections")
         : new Reply<>(place, State.DOWN, null, cause(failure));
   }
 
-  /** A proxy closes connections for a dead node too. The other authorities' links tell which. */
-  private static Node downIfSilent(Node authority, StatusLines lines) {
-    if (!lines.mostFindSilent(authority.number())) {
-      return authority;
+  /**
+   * The other authorities' standing links tell an overloaded server from a dead one. They hear an
+   * authority through any one of its servers, so their hearing it clears only a lone server.
+   */
+  private static Node asPeersSee(Node authority, StatusLines lines) {
+    int j = authority.number();
+    boolean lone = authority.parts().stream().filter(StatusProbe::isServer).count() == 1;
+    List<Part> parts = new ArrayList<>();
+    for (Part part : authority.parts()) {
+      boolean unreached = isServer(part) && isUnreached(part);
+      if (unreached && lines.mostFindSilent(j)) {
+        parts.add(part.with(State.DOWN, "no answer, and the other authorities find it silent"));
+      } else if (unreached && lone && lines.mostHear(j)) {
+        parts.add(part.with(State.BUSY, "no answer, but the other authorities hear it"));
+      } else {
+        parts.add(part);
+      }
     }
-    String cause = "it closes new connections, and the other authorities find it silent";
-    return new Node(
-        authority.number(),
-        authority.name(),
-        authority.parts().stream()
-            .map(
-                part ->
-                    part.state() == State.BUSY && part.role().contains("server")
-                        ? new Part(part.role(), part.address(), State.DOWN, null, cause, null)
-                        : part)
-            .toList());
+    return new Node(j, authority.name(), parts);
+  }
+
+  private static boolean isServer(Part part) {
+    return part.role().contains("server");
+  }
+
+  private static boolean isUnreached(Part part) {
+    return part.state() == State.BUSY || part.state() == State.UNKNOWN;
   }
 
   private <T> Reply<T> read(
@@ -355,11 +369,14 @@ public final class StatusProbe {
   }
 
   private static String busy(List<Node> nodes, String role) {
-    long busy = nodes.stream().filter(n -> !anyUp(n, role) && any(n, role, State.BUSY)).count();
+    long busy =
+        nodes.stream()
+            .filter(n -> !anyUp(n, role))
+            .filter(n -> any(n, role, State.BUSY) || any(n, role, State.UNKNOWN))
+            .count();
     return busy == 0
         ? ""
-        : " Another %d close new connections: they are too busy to answer, or only a proxy is up."
-            .formatted(busy);
+        : " Another %d take no new connection, and may only be too busy to answer.".formatted(busy);
   }
 
   private static IntStream numbers(List<?> nodes) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,9 @@ class StatusLinesTest {
     return manifest.definition().authority(authority).counter();
   }
 
+  /** Addresses whose requests go to a real port. */
+  private final Map<String, Supplier<CompletableFuture<Response>>> real = new ConcurrentHashMap<>();
+
   private ClusterStatus ask(Duration beforeDeadline, LineStatus... each) {
     for (int j = 1; j <= each.length; j++) {
       lines.put(address(j), each[j - 1]);
@@ -66,6 +70,9 @@ class StatusLinesTest {
         new ForwardingNetwork(nodes) {
           @Override
           public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            if (real.containsKey(to.address())) {
+              return real.get(to.address()).get();
+            }
             if (drops.getOrDefault(to.address(), new AtomicInteger()).getAndDecrement() > 0) {
               return CompletableFuture.failedFuture(new Unreachable("Connection reset", false));
             }
@@ -132,7 +139,7 @@ class StatusLinesTest {
     LineStatus missesThird = new LineStatus(0, 0, 0, 0, "", false, List.of(3));
     ClusterStatus status = ask(Duration.ofMinutes(10), missesThird, EMPTY, EMPTY);
     assertEquals(List.of(State.UP, State.BUSY, State.DOWN), states(status));
-    assertTrue(table(status).contains("and has 1. Another 1 close new"), table(status));
+    assertTrue(table(status).contains("and has 1. Another 1 take no new"), table(status));
   }
 
   @Test
@@ -145,6 +152,26 @@ class StatusLinesTest {
         assertTrue(Knocking.foundBusy(failure(network, node)));
       }
       assertFalse(Knocking.foundBusy(failure(network, node)));
+    }
+  }
+
+  @Test
+  void aNodeWhoseQueueIsFullIsBusyIfItsPeersHearItAndElseStatusSaysThatItCannotTell()
+      throws Exception {
+    try (HttpNetwork network = HttpNetwork.knocking();
+        ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket _ = new Socket(port.getInetAddress(), port.getLocalPort());
+        Socket _ = new Socket(port.getInetAddress(), port.getLocalPort())) {
+      var full = new Endpoint("127.0.0.1:" + port.getLocalPort(), TlsIdentity.generate().pin());
+      String worker = manifest.definition().replica(1).workers().getFirst().address();
+      for (String address : List.of(address(2), address(3), worker)) {
+        real.put(address, () -> network.send(full, Request.get("/"), Duration.ofSeconds(5)));
+      }
+      LineStatus missesThird = new LineStatus(0, 0, 0, 0, "", false, List.of(3));
+      ClusterStatus status = ask(Duration.ofMinutes(10), missesThird, EMPTY, EMPTY);
+      assertEquals(List.of(State.UP, State.BUSY, State.DOWN), states(status));
+      assertEquals("UNKNOWN", status.replicas().getFirst().parts().getFirst().state().name());
+      assertTrue(table(status).contains("it may be overloaded or down"), table(status));
     }
   }
 
