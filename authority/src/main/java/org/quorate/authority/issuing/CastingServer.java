@@ -135,11 +135,11 @@ public final class CastingServer implements AutoCloseable {
         holding("hello", (request, waiting) -> pass(greeter.greet(request.path()), waiting)));
     for (Step step : Step.values()) {
       String name = step.name().toLowerCase(Locale.ROOT);
-      Lane lane = step == Step.OPEN ? Lane.ARRIVING : Lane.STARTED;
+      Lane lane = Lane.of(step, false);
+      Lane ahead = Lane.of(step, true);
       routes.post("/" + name, holding(name, (http, waiting) -> take(step, lane, http, waiting)));
       routes.post(
-          "/ahead/" + name,
-          holding(name, (http, waiting) -> take(step, Lane.AHEAD, http, waiting)));
+          "/ahead/" + name, holding(name, (http, waiting) -> take(step, ahead, http, waiting)));
     }
     routes.post("/ballots", holding("post", this::post));
     routes.post(AuthorityLinks.PATH, counted("relay", this::relay));

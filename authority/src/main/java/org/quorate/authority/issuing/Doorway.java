@@ -45,11 +45,15 @@ final class Doorway {
     }
   }
 
-  /** Gives her a place. With no ticket, or a bad one, she has just arrived. */
+  /**
+   * Gives her a place. With no ticket, or a bad one, she has just arrived. Nobody counts as having
+   * come before the opening.
+   */
   void enter(Entrant entrant) {
     int member = entrant.request().request().member();
     long now = uptime.getAsLong();
     long time = hours.now().toEpochMilli();
+    long opens = self.definition().opens().toEpochMilli();
     Ticket ticket = entrant.open().ticket();
     boolean counts =
         ticket != null
@@ -64,7 +68,7 @@ final class Doorway {
         new Gate.Spot<>(
             member,
             entrant.open().stamp(),
-            ticket != null && counts ? rank(member, ticket, time) : time,
+            Math.max(opens, ticket != null && counts ? rank(member, ticket, time) : time),
             now,
             entrant);
     entrant

@@ -56,7 +56,10 @@ public final class Gate<T> {
   private final int maxPosting;
   private final RandomGenerator random;
   private final TreeSet<Spot<T>> line =
-      new TreeSet<>(Comparator.<Spot<T>>comparingLong(Spot::ticket).thenComparingInt(Spot::member));
+      new TreeSet<>(
+          Comparator.<Spot<T>>comparingLong(Spot::ticket)
+              .thenComparingLong(Spot::since)
+              .thenComparingInt(Spot::member));
 
   /** The longest held first. */
   private final LinkedHashMap<Integer, Spot<T>> byMember = new LinkedHashMap<>();

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.quorate.protocol.CastingRequest.Step;
 
 /**
  * The order of a server's work. Each round takes a fixed share from each lane, and lets a few
@@ -19,6 +20,9 @@ public final class Rounds<J> {
 
   /** Requests, or masks, that a round takes from a lane. */
   private static final int SHARE = 8 * OPENS;
+
+  /** A fetch costs about what an open does, and a lying sealer can make her send three. */
+  private static final int FETCHES_SHARE = 3 * OPENS;
 
   /** Forgeries are checked one by one, at several times the cost. */
   private static final int SUSPECTS_SHARE = 2;
@@ -40,8 +44,26 @@ public final class Rounds<J> {
     ARRIVING,
     /** Any step of a member who has not pressed Cast. */
     AHEAD,
+    /** Fetches of missing masks, which need no session and do not pass the gate. */
+    FETCHING,
     /** Requests from a connection that has sent many forgeries. */
-    SUSPECT
+    SUSPECT;
+
+    /** {@code ahead} says that she has not pressed Cast. */
+    public static Lane of(Step step, boolean ahead) {
+      if (step == Step.MASK) {
+        return FETCHING;
+      }
+      return ahead ? AHEAD : step == Step.OPEN ? ARRIVING : STARTED;
+    }
+
+    private int share() {
+      return switch (this) {
+        case STARTED, ARRIVING, AHEAD -> SHARE;
+        case FETCHING -> FETCHES_SHARE;
+        case SUSPECT -> SUSPECTS_SHARE;
+      };
+    }
   }
 
   private record Queued<J>(J job, int size) {}
@@ -66,7 +88,7 @@ public final class Rounds<J> {
 
   public Rounds(int authorities) {
     for (Lane lane : Lane.values()) {
-      sources.add(new Source<>(lane == Lane.SUSPECT ? SUSPECTS_SHARE : SHARE));
+      sources.add(new Source<>(lane.share()));
     }
     for (int j = 1; j <= authorities; j++) {
       sources.add(new Source<>(SHARE));

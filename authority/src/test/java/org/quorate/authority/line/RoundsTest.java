@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.line.Rounds.Lane;
+import org.quorate.protocol.CastingRequest.Step;
 
 final class RoundsTest {
   private final Rounds<String> rounds = new Rounds<>(7);
@@ -30,6 +31,18 @@ final class RoundsTest {
     assertTrue(rounds.add(Lane.AHEAD, "second"));
     assertEquals(List.of(), rounds.take(139));
     assertEquals(List.of("second"), rounds.take(140));
+  }
+
+  @Test
+  void aFloodOfFetchesNeitherDelaysNorRefusesACommitOrARespond() {
+    for (boolean ahead : List.of(false, true)) {
+      while (rounds.add(Lane.of(Step.MASK, ahead), "fetch")) {}
+      assertTrue(rounds.add(Lane.of(Step.COMMIT, ahead), "commit"));
+      assertTrue(rounds.add(Lane.of(Step.RESPOND, false), "respond"));
+      List<String> taken = rounds.take(0);
+      assertTrue(taken.containsAll(List.of("commit", "respond")));
+      assertEquals(3 * Rounds.OPENS, Collections.frequency(taken, "fetch"));
+    }
   }
 
   @Test

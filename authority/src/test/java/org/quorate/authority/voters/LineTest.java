@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -34,6 +35,9 @@ class LineTest extends ClusterFixture {
   private static final int OPENING = 96;
   private static final int POSTING = 128;
 
+  /** The gate lets nobody in at this time. */
+  private static final Instant SHUT = Parties.CLOSES.plus(Parties.GRACE);
+
   /** A request that the server may hold. */
   private record Sent(Hold hold, CompletableFuture<Response> reply, Deque<Beat> beats) {
     void awaitBeat(Beat.Cause cause) {
@@ -57,12 +61,12 @@ class LineTest extends ClusterFixture {
 
   @Test
   void theOldestTicketGoesFirstAndABadOneCountsAsArrivingNow() {
-    Ticket oldest = ticketAt(-60, 2, 15);
-    Ticket older = ticketAt(-50, 7, 14);
-    Ticket old = ticketAt(-40, 1, 13);
-    Ticket own = ticketAt(-30, 2, 11);
+    Ticket oldest = ticketAt(10, 2, 15);
+    Ticket older = ticketAt(20, 7, 14);
+    Ticket old = ticketAt(30, 1, 13);
+    Ticket own = ticketAt(40, 2, 11);
     Ticket backdated = new Ticket(own.authority(), oldest.time() - 1, own.signature());
-    cluster.clock.now = Parties.OPENS.minusSeconds(1);
+    cluster.clock.now = SHUT;
     List<Sent> line =
         List.of(
             join(10, null),
@@ -71,7 +75,7 @@ class LineTest extends ClusterFixture {
             join(13, old),
             join(14, older),
             join(15, oldest));
-    line.forEach(sent -> sent.awaitBeat(Beat.Cause.EARLY));
+    line.forEach(sent -> sent.awaitBeat(Beat.Cause.LATE));
 
     cluster.clock.now = Parties.OPENS;
     line.forEach(sent -> assertEquals(200, sent.status()));
@@ -79,14 +83,30 @@ class LineTest extends ClusterFixture {
   }
 
   @Test
+  void aTicketCountsFromTheOpeningAtTheEarliest() {
+    Ticket weekOld = ticketAt(-7 * 86_400, 2, 10);
+    Ticket onTime = ticketAt(0, 2, 11);
+    cluster.clock.now = SHUT;
+    Sent first = join(11, onTime);
+    first.awaitBeat(Beat.Cause.LATE);
+    Sent second = join(10, weekOld);
+    second.awaitBeat(Beat.Cause.LATE);
+
+    cluster.clock.now = Parties.OPENS;
+    assertEquals(List.of(200, 200), List.of(first.status(), second.status()));
+    assertEquals(List.of(11, 10), ordered());
+  }
+
+  @Test
   void anOldTicketDoesNotLetOneCredentialGoFirstAgainAndAgain() {
-    Ticket old = ticketAt(-60, 2, 20);
+    Ticket old = ticketAt(10, 2, 20);
     int first = 0;
     for (int turn = 0; turn < 16; turn++) {
       cluster.calls.clear();
-      cluster.clock.now = Parties.OPENS.minusSeconds(1);
-      List<Sent> line = List.of(join(turn, null), join(20, old));
-      line.forEach(sent -> sent.awaitBeat(Beat.Cause.EARLY));
+      Ticket younger = ticketAt(20, 2, turn);
+      cluster.clock.now = SHUT;
+      List<Sent> line = List.of(join(turn, younger), join(20, old));
+      line.forEach(sent -> sent.awaitBeat(Beat.Cause.LATE));
       cluster.clock.now = Parties.OPENS;
       line.forEach(sent -> assertEquals(200, sent.status()));
       first += ordered().getFirst() == 20 ? 1 : 0;
@@ -183,8 +203,8 @@ class LineTest extends ClusterFixture {
 
   @Test
   void pastItsSocketsTheYoungestIsToldWhenToComeBackAndHerOpenStillServes() {
-    Ticket old = ticketAt(-60, 2, 50);
-    cluster.clock.now = Parties.OPENS.minusSeconds(1);
+    Ticket old = ticketAt(10, 2, 50);
+    cluster.clock.now = SHUT;
     IntStream.range(1, PLACES).forEach(member -> join(member, null));
     byte[] open = attempt(40).openRequest();
     Sent youngest = send("/open", open);

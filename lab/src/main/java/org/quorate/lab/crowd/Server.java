@@ -174,6 +174,9 @@ final class Server {
   }
 
   private Lane lane(Ask.Question question) {
+    if (question instanceof Ask.Fetch) {
+      return Lane.FETCHING;
+    }
     boolean ahead =
         question instanceof Ask.Open open
             ? open.ahead()
