@@ -15,18 +15,26 @@ unless another place is given. They run the real client against eight real serve
 | Empty notes passed the trial order | The trial judged only the notes that came, so each member had to find the liar out with three fetches. | Never named in 90 s. The simulator found it too | Fixed. `RelayTest` |
 | A liar could draw a connection every 300 ms | "Come back" was believed for a post too, at any notice, and a return is outside her budget. | By reading | Fixed. It counts only for an open, and for 4 s at least |
 | `quorate secrecy` showed nothing | The ticket moved her keys within the open, so the control opened no note either. The command still passed. | The control opened 0 of 7 | Fixed, and the command now fails with its control. `SecrecyTest`, in the lab |
-| One greeter can cost a late member her vote | She checks her only ticket neither for its signature nor for its time. The liar gives her a bad one, she reads until after the deadline, and every honest sealer holds her as late. | By reading | Open. She should refuse a ticket that is not hers, and one dated past a deadline that her clock has not reached, unless she holds a good one |
+| One greeter can cost a late member her vote | She checks her only ticket neither for its signature nor for its time. The liar gives her a bad one, she reads until after the deadline, and every honest sealer holds her as late. | By reading | Fixed in both clients. A bad signature is a failed hello. A post-dated ticket sends her to another authority, until `t` have given her one. `TicketTest`, and the page's `relay.test.ts` |
+| A second ballot could leave a Java client in version 1 | She looked herself up once, and could then post for minutes. If she voted elsewhere meanwhile, two ballots with the same standby masks went out. Porting the member to the page showed it. | Two ballots left her devices | Fixed. She looks herself up before each post, as the page does. `HomeTest` |
+| A ticket from before the opening led every line | A hello is answered at any time, and a ticket never ages. | A week-old ticket passed a member who came at the opening | Fixed. It counts from the opening, and of equal tickets the one held longest goes first. The sealer does this and not the greeter, since the page reads a ticket's time as the server's clock. `LineTest` |
+| Fetches could starve commits and responds | `/mask` passes the gate and needs no session, and it shared their lane: 10 requests a second for each credential, with up to seven masks each. | By reading | Fixed. Fetches have a lane of their own, with 36 in a round. `RoundsTest` |
 
 The first and the third are the last review's lesson again: a reason to wait or start again that a liar can invent needs a count. The detector's clock
 measures how long a link has been silent without a break, and a liar chooses the breaks. Only a bound on the order itself holds.
+
+The obvious cure for the ticket, to refuse each one that looks post-dated, is wrong twice. A member with a slow clock and a good early ticket would fail every hello
+in the real grace period, so only her earliest ticket is judged. One with no early ticket would never reach a line, to be told that she is late or to be served after an extension,
+so she believes the `t`-th authority.
 
 ## Left as they are
 
 | finding | why it stays |
 |---|---|
 | A liar that refuses orders and is never late is not named. Each member at that sealer then pays three fetches and a second open | She gets through. The trial order could count refusals, but an honest server refuses too while its clock is short of the opening |
-| `/mask` passes the gate, and needs no session: 10 requests a second for each credential, with up to seven masks each | A helper cannot check another sealer's session. The lane has a fixed share of each round |
-| A hello is unsigned, so anyone can get any index's ticket, even before the opening. One lying authority can backdate tickets | A ticket is useless without the credential. It buys a few turns at the front, and a start in the grace period, whose end holds regardless |
+| A flood of fetches can still crowd out honest fetches, and takes up to 36 requests' work in each round | A helper cannot check another sealer's session. Only a member whose sealer has failed her fetches |
+| A member whose clock is already past the deadline believes a post-dated ticket | She cannot tell it from a true one. Checking would cost four connections for everyone who comes late |
+| A hello is unsigned, so anyone can get any index's ticket. One lying authority can backdate tickets to the opening | A ticket is useless without the credential. It buys a few turns at the front, and a start in the grace period, whose end holds regardless |
 | A hello's signature and the check of a look-up's proof run on an event loop | Each costs less than the handshake before it, but one connection can send many. Not measured |
 | With the authorities off after an early close, she needs seven hellos before she asks a replica | It took 25 s, which is inside the minute |
 | An exception between `Doorway.admit` and `AuthorityLinks.order` would leak those gate slots for good | No input was found that causes one. Malformed keys spoil only her own order: `RelayTest` |

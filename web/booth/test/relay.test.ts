@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { NO_REPLY, type Reply } from "../src/client/network.ts";
-import { at, type Bytes, concat, header, Tag, u8, u16, u32 } from "../src/protocol/bytes.ts";
+import { at, type Bytes, concat, header, Tag, u8, u16, u32, u64 } from "../src/protocol/bytes.ts";
+import { Point, randomScalar, sign } from "../src/protocol/group.ts";
+import { encodeTicket, readGreeting } from "../src/protocol/line.ts";
 import { readNote, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
 import { onStandby } from "./support/ballots.ts";
 import { answer, cast, launch, newDevice, press } from "./support/browser.ts";
@@ -266,6 +268,37 @@ test("a sealer that invents a line holds her only until its quote is broken", as
   });
   assert.deepEqual(await standbyOf(member), []);
   assert.ok(at(member.sent("/open"), 0).signal?.aborted, "she gives up her place there");
+});
+
+test("a ticket that is not hers, or is dated at the deadline, makes her get another", async () => {
+  for (const postDated of [false, true]) {
+    const [manifest, member] = [manifestOf(cluster), lastMember++];
+    const secret = randomScalar();
+    const key = { secret, publicKey: Point.BASE.multiply(secret).toBytes() };
+    let lie: Bytes | undefined;
+    let restore = () => {};
+    const greetFalsely: Meddler = async (call, send) => {
+      restore();
+      const reply = await send(call);
+      if (lie || !call.path.startsWith("/hello")) return reply;
+      const { ticket } = readGreeting(manifest, reply.body);
+      const time = postDated ? manifest.closes : ticket.time;
+      const signature = sign(key, "ticket", concat(manifest.id, u32(member), u64(time)));
+      lie = encodeTicket({ ...ticket, time, signature: [...signature] });
+      if (postDated) {
+        // The liar's key is the test's, until she sends her next request.
+        const liar = at(manifest.authorities, ticket.authority - 1);
+        const { signingKey } = liar;
+        Object.assign(liar, { signingKey: key.publicKey });
+        restore = () => Object.assign(liar, { signingKey });
+      }
+      return { ...reply, body: concat(header(Tag.greeting), lie, u8(0)) };
+    };
+    const visit = arrive(cluster, member, greetFalsely, manifest);
+    assert.deepEqual(await standbyOf(visit), []);
+    assert.equal(new Set(visit.sent("/hello").map(({ address }) => address)).size, 2);
+    assert.notDeepEqual(at(visit.sent("/open"), 0).body?.slice(-64 - 73, -64), lie);
+  }
 });
 
 test("a sealer that adds a server with every greeting restarts her only once", {

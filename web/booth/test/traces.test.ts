@@ -87,7 +87,7 @@ function replay(trace: string): void {
     votingEnds: () => votingEnds,
     servers: () => servers,
     workers: (replica) => replica,
-    isHers: ({ time }) => time % 2 === 0,
+    looksPostDated: ({ time }) => time % 2 === 1,
     random(bound) {
       const drawn = Number(/^draw \d+ (\d+)$/.exec(expected[done.length] ?? "")?.[1] ?? 0);
       act("draw", bound, drawn);

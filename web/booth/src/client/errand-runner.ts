@@ -1,6 +1,6 @@
 import { at, type Bytes, unlessInvalid } from "../protocol/bytes.ts";
 import { GIVE_UP } from "../protocol/casting-limits.ts";
-import { isTicketFor, readBeat, type Ticket } from "../protocol/line.ts";
+import { readBeat, type Ticket } from "../protocol/line.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import type { Verdict } from "./board.ts";
 import type { Ask, Peer } from "./member/ask.ts";
@@ -171,7 +171,8 @@ export class ErrandRunner<E extends Errand> implements World {
     return at(this.manifest.replicas, replica - 1).workers.length;
   }
 
-  isHers(ticket: Ticket): boolean {
-    return isTicketFor(this.manifest, this.judge.member, ticket);
+  looksPostDated({ time }: Ticket): boolean {
+    const { closes } = this.judge.board;
+    return time >= closes && Date.now() < closes;
   }
 }

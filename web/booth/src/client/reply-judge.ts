@@ -1,6 +1,6 @@
 import { type Bytes, check, equal, Invalid, Reader, Tag } from "../protocol/bytes.ts";
 import { readAmendment } from "../protocol/entries.ts";
-import { COME_BACK, readBeat, readGreeting } from "../protocol/line.ts";
+import { COME_BACK, isTicketFor, readBeat, readGreeting } from "../protocol/line.ts";
 import type { Board, Logged, Verdict } from "./board.ts";
 import type { Question } from "./member/ask.ts";
 import { type Answer, FAILED } from "./member/world.ts";
@@ -56,6 +56,7 @@ export class ReplyJudge {
 
   private greeted(body: Bytes): Answer {
     const { ticket, silent, extension } = readGreeting(this.board.manifest, body);
+    check(isTicketFor(this.board.manifest, this.member, ticket), "the ticket is not hers");
     if (extension.length > 0) this.board.takeExtension(extension);
     return { kind: "greeted", ticket, silent };
   }

@@ -23,6 +23,7 @@ export class BallotMaker extends Errand<Sitting> {
   private readonly lyingSealers = new Set<number>();
   private readonly sayUnrecognised = new Set<number>();
   private readonly movedWithin = new Set<number>();
+  private readonly sayLate = new Set<number>();
   private answers: boolean[] | undefined;
   private isCast = false;
   private sessions = 0;
@@ -158,13 +159,16 @@ export class BallotMaker extends Errand<Sitting> {
 
   private greeted(place: Sitting, ticket: Ticket, silent: number[]): void {
     this.unanswered = 0;
-    this.standing.offer(ticket, this.world);
+    const doubtful = this.world.looksPostDated(this.standing.offer(ticket));
     // A hint that names more than could be silent is a lie, or of no use.
     if (silent.length <= this.sizes.maxStandby) this.sealers.putLast(silent);
     const among = this.world.servers(place.peer.number);
     const moves =
       among > place.among && this.sealers.index(this.member, among) !== place.peer.index;
-    if (moves && !this.movedWithin.has(place.peer.number)) {
+    if (doubtful && this.sayLate.add(place.peer.number).size < this.enoughNodes()) {
+      // It lies, or her clock is slow. Once enough have said so, one of them is honest.
+      this.leave(place);
+    } else if (moves && !this.movedWithin.has(place.peer.number)) {
       // She has just learnt of more servers, and hers is among the others. A liar could say so for ever.
       this.movedWithin.add(place.peer.number);
       this.leave(place);

@@ -32,12 +32,12 @@ export class Standing {
     return this.kept.ticket;
   }
 
-  /** Keeps the earliest ticket that is hers. Her first is checked only if a second comes. */
-  offer(offered: Ticket, world: World): void {
+  /** Keeps the earliest ticket, and gives it. The world has checked that each is hers. */
+  offer(offered: Ticket): Ticket {
     const { ticket } = this;
-    if (!ticket || (offered.time < ticket.time ? world.isHers(offered) : !world.isHers(ticket))) {
-      this.change({ ticket: offered });
-    }
+    if (ticket && ticket.time <= offered.time) return ticket;
+    this.change({ ticket: offered });
+    return offered;
   }
 
   /** She is waiting for her session or her receipt, if she was not already. */

@@ -63,7 +63,8 @@ export interface World {
   votingEnds(): number;
   servers(authority: number): number;
   workers(replica: number): number;
-  isHers(ticket: Ticket): boolean;
+  /** Whether it is dated at or past a deadline that her own clock has not reached. */
+  looksPostDated(ticket: Ticket): boolean;
   /** Makes the request, and tells the errand `sent`, each `beat`, `landed` and at last `answered`. */
   send(ask: Ask): void;
   cancel(ask: Ask): void;

@@ -1,7 +1,9 @@
 package org.quorate.protocol;
 
+import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.group.Schnorr;
 
 /**
  * One authority's word on when a member arrived. It orders her in any sealer's line. It covers
@@ -19,9 +21,16 @@ public record Ticket(int authority, long time, byte[] signature) {
   }
 
   public boolean isFor(Manifest manifest, int member) {
-    return manifest
-        .signingKey(authority)
-        .verifies(Label.TICKET.text(), statement(manifest, member, time), signature);
+    return Schnorr.verifyAll(List.of(claim(manifest, member)))[0];
+  }
+
+  /** What {@link #isFor} checks, for a caller that checks many at once. */
+  public Schnorr.Claim claim(Manifest manifest, int member) {
+    return new Schnorr.Claim(
+        manifest.signingKey(authority),
+        Label.TICKET.text(),
+        statement(manifest, member, time),
+        signature);
   }
 
   static Ticket read(Parameters parameters, ByteReader in) {

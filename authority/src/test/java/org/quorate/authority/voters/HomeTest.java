@@ -32,8 +32,11 @@ import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.posting.LookUps;
 import org.quorate.lab.fixture.memory.Coalition;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Hold;
 import org.quorate.net.Network;
+import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.AuthoritySecrets;
 import org.quorate.protocol.BallotVerifier;
@@ -202,6 +205,43 @@ class HomeTest extends ClientFixture {
       assertInstanceOf(Verdict.AlreadyVoted.class, devices.post(0, saved, 1).join());
       assertEquals(1, nodes.distinctBallots(), "the second ballot never left her device");
       assertInstanceOf(Verdict.Receipt.class, devices.post(0, first, 1).join());
+    }
+  }
+
+  @Test
+  void inVersion1SheLooksHerselfUpAgainBeforeEachPost(@TempDir Path folder) throws IOException {
+    Parties old = new Parties(folder, 1);
+    try (Cluster nodes = new Cluster(old, capacity());
+        VotingClient devices = new VotingClient(old.manifest, nodes.from(0), 1)) {
+      Cluster.Conduct threeDown = Cluster.without(Set.of(1, 2, 3));
+      nodes.conduct = threeDown;
+      nodes.runClock();
+      Prepared laptop = devices.prepare(old.credential(0), new boolean[3]).join();
+      Prepared phone = devices.prepare(old.credential(0), Parties.answers()).join();
+      byte[] second = assertInstanceOf(Prepared.Ballot.class, laptop).bytes();
+
+      // The laptop's link is down for its first post, and comes back once the phone has voted.
+      CompletableFuture<Boolean> linkDown = new CompletableFuture<>();
+      CompletableFuture<Boolean> linkUp = new CompletableFuture<>();
+      Network link =
+          new ForwardingNetwork(nodes.from(0)) {
+            @Override
+            public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+              if (request.path().equals("/ballots") && linkDown.complete(true)) {
+                return linkUp.thenCompose(_ -> Cluster.dead());
+              }
+              return linkDown.isDone() && !linkUp.isDone()
+                  ? Cluster.dead()
+                  : super.send(to, request, limit);
+            }
+          };
+      CompletableFuture<Verdict> late = devices.atHome(link).post(0, second, 1);
+      linkDown.join();
+      assertInstanceOf(Verdict.Receipt.class, devices.post(0, phone).join());
+      linkUp.complete(true);
+
+      assertInstanceOf(Verdict.AlreadyVoted.class, late.join());
+      assertEquals(1, nodes.distinctBallots(), "the second ballot never left her device");
     }
   }
 

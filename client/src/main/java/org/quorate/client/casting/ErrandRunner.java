@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
@@ -67,6 +68,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   private final Map<Ask, Hold> holds = new HashMap<>(2);
   private final Map<Integer, SessionSteps> sessions = new HashMap<>(2);
   private final E errand;
+  private Supplier<CompletableFuture<Optional<Verdict>>> beforePost = ErrandRunner::noVerdict;
   private @Nullable CompletableFuture<MemberKey> key;
   private Cancel alarm = () -> {};
 
@@ -81,6 +83,15 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     this.credential = credential;
     this.observer = observer;
     this.errand = errand.apply(this);
+  }
+
+  /** Has each post wait for this check. A verdict from it ends the errand. Call it before start. */
+  void checkBeforeEachPost(Supplier<CompletableFuture<Optional<Verdict>>> check) {
+    beforePost = check;
+  }
+
+  private static CompletableFuture<Optional<Verdict>> noVerdict() {
+    return completedFuture(Optional.empty());
   }
 
   @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
@@ -116,8 +127,16 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   public void send(Ask ask) {
     Hold hold = new Hold(bytes -> beat(ask, bytes));
     holds.put(ask, hold);
+    var earlier = ask.question instanceof Ask.Post ? beforePost.get() : noVerdict();
+    if (!earlier.isDone()) {
+      hold.onLeave(() -> earlier.cancel(false));
+    }
     Futures.then(
-        exchange(ask).thenCompose(exchange -> perform(ask, hold, exchange)),
+        earlier.thenCompose(
+            known ->
+                known.isPresent()
+                    ? completedFuture(new Answer.Settled(known.get()))
+                    : exchange(ask).thenCompose(exchange -> perform(ask, hold, exchange))),
         (answer, failure) -> mailbox.put(() -> answered(ask, answer, failure)));
   }
 
@@ -175,7 +194,18 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   }
 
   private CompletableFuture<Answer> judged(Ask ask, Response reply) {
-    return parts.common().curve().judge.run(() -> judge.judge(ask.question, reply), false);
+    VoterArithmetic curve = parts.common().curve();
+    return curve
+        .judge
+        .run(() -> judge.judge(ask.question, reply), false)
+        .thenCompose(
+            answer ->
+                answer instanceof Answer.Greeted(Ticket ticket, var _)
+                    ? curve
+                        .verify
+                        .run(ticket.claim(parts.manifest(), judge.member()), false)
+                        .thenApply(hers -> hers ? answer : new Answer.Failed())
+                    : completedFuture(answer));
   }
 
   private void beat(Ask ask, byte[] bytes) {
@@ -294,8 +324,9 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   }
 
   @Override
-  public boolean isHers(Ticket ticket) {
-    return ticket.isFor(parts.manifest(), judge.member());
+  public boolean looksPostDated(Ticket ticket) {
+    long deadline = Objects.requireNonNull(parts.deadline().get()).toEpochMilli();
+    return ticket.time() >= deadline && now() < deadline;
   }
 
   private SessionSteps session(int number) {

@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.quorate.base.Batcher;
 import org.quorate.base.Futures;
 import org.quorate.client.member.Answer;
 import org.quorate.group.Entropy;
+import org.quorate.group.Schnorr;
 import org.quorate.protocol.Blame;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
@@ -87,6 +89,7 @@ final class VoterArithmetic implements AutoCloseable {
   /** Checks a reply that may hold a proof. */
   final Operation<Supplier<Answer>, Answer> judge;
 
+  final Operation<Schnorr.Claim, Boolean> verify;
   final Operation<Credential, MemberKey> derive;
   final Operation<Boolean, UnwrapKey> drawKey;
   final Operation<In<OpenRequest>, Step<byte[]>> open;
@@ -110,6 +113,7 @@ final class VoterArithmetic implements AutoCloseable {
     respond = new Operation<>(voter::respond);
     drawKey = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
     judge = new Operation<>(checks -> checks.stream().map(Supplier::get).toList());
+    verify = new Operation<>(VoterArithmetic::verifyAll);
     takeStandby = new Operation<>(voter::takeStandby);
     takeMasks = new Operation<>(voter::takeMasks);
     finish = new Operation<>(voter::finish);
@@ -127,6 +131,11 @@ final class VoterArithmetic implements AutoCloseable {
   public void close() {
     forWaiters.close();
     forReaders.close();
+  }
+
+  private static List<Boolean> verifyAll(List<Schnorr.Claim> claims) {
+    boolean[] valid = Schnorr.verifyAll(claims);
+    return IntStream.range(0, valid.length).mapToObj(i -> valid[i]).toList();
   }
 
   /** The voters bound the queue: each has at most two steps in it. */

@@ -134,7 +134,7 @@ public final class VotingClient implements AutoCloseable {
   /** Already voted, revoked or closed; empty when f + 1 replicas are open and have no ballot. */
   public CompletableFuture<Optional<Verdict>> lookUp(int member, int replica) {
     checkReplica(replica);
-    return lookUp(member, null, replica);
+    return lookUp(new ReplyJudge(parts, member, null), standing(), replica);
   }
 
   /** Completes when this client at home has no request left that could follow a receipt. */
@@ -213,35 +213,33 @@ public final class VotingClient implements AutoCloseable {
 
   /**
    * In version 1 all of a member's ballots have the same standby masks, so a second one would show
-   * how it differs from the first. She may have voted elsewhere since this one was begun.
+   * how it differs from the first. She may vote elsewhere at any time, so she looks herself up
+   * before each post.
    */
   private CompletableFuture<Verdict> post(
       int member, byte[] ballot, Observer observer, Function<World, Posting> errand) {
-    CompletableFuture<Optional<Verdict>> earlier =
-        parts.manifest().definition().version() == 1 && hasStandby(ballot)
-            ? lookUp(member, ballot, anyReplica())
-            : completedFuture(Optional.empty());
-    return thenCompose(
-        earlier,
-        known -> {
-          CompletableFuture<Optional<Verdict>> verdict =
-              known.isPresent() ? completedFuture(known) : run(member, ballot, observer, errand);
-          return linked(verdict, verdict.thenApply(Optional::get));
-        });
+    ReplyJudge judge = new ReplyJudge(parts, member, ballot);
+    var runner = new ErrandRunner<>(judge, null, observer, errand);
+    if (parts.manifest().definition().version() == 1 && hasStandby(ballot)) {
+      // The post has paid for its look-up, out of her budget.
+      runner.checkBeforeEachPost(() -> lookUp(judge, new Standing(), anyReplica()));
+    }
+    CompletableFuture<Optional<Verdict>> verdict = run(runner);
+    return linked(verdict, verdict.thenApply(Optional::get));
   }
 
-  private CompletableFuture<Optional<Verdict>> lookUp(
-      int member, byte @Nullable [] ballot, int replica) {
+  private static CompletableFuture<Optional<Verdict>> lookUp(
+      ReplyJudge judge, Standing standing, int replica) {
     return run(
-        member, ballot, Observer.NONE, world -> Posting.lookUp(world, standing(), member, replica));
+        new ErrandRunner<>(
+            judge,
+            null,
+            Observer.NONE,
+            world -> Posting.lookUp(world, standing, judge.member(), replica)));
   }
 
-  private CompletableFuture<Optional<Verdict>> run(
-      int member, byte @Nullable [] ballot, Observer observer, Function<World, Posting> errand) {
-    var result =
-        new ErrandRunner<>(new ReplyJudge(parts, member, ballot), null, observer, errand)
-            .start()
-            .result;
+  private static CompletableFuture<Optional<Verdict>> run(ErrandRunner<Posting> runner) {
+    var result = runner.start().result;
     return linked(
         result, result.thenApply(end -> end.map(said -> ((Prepared.Refused) said).verdict())));
   }

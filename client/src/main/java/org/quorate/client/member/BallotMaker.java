@@ -25,6 +25,7 @@ public final class BallotMaker extends Errand<Sitting> {
   private final Set<Integer> lyingSealers = new HashSet<>();
   private final Set<Integer> sayUnrecognised = new HashSet<>();
   private final Set<Integer> movedWithin = new HashSet<>();
+  private final Set<Integer> sayLate = new HashSet<>();
   private boolean @Nullable [] answers;
   private boolean cast;
   private int sessions;
@@ -176,11 +177,17 @@ public final class BallotMaker extends Errand<Sitting> {
 
   private void greeted(Sitting place, Answer.Greeted greeting) {
     unanswered = 0;
-    standing.offer(greeting.ticket(), world);
+    boolean doubtful = world.looksPostDated(standing.offer(greeting.ticket()));
     avoid(greeting.silent());
     int sealer = place.peer.number();
     int among = world.servers(sealer);
-    if (among > place.among
+    if (doubtful) {
+      sayLate.add(sealer);
+    }
+    if (doubtful && sayLate.size() < enoughNodes()) {
+      // It lies, or her clock is slow. Once enough have said so, one of them is honest.
+      leave(place);
+    } else if (among > place.among
         && sealers.index(member, among) != place.peer.index()
         && movedWithin.add(sealer)) {
       // She has just learnt of more servers, and hers is among the others. A liar could say so for

@@ -22,12 +22,12 @@ public final class Standing {
     return ticket;
   }
 
-  /** Keeps the earliest ticket that is hers. Her first is checked only if a second comes. */
-  synchronized void offer(Ticket offered, World world) {
-    if (ticket == null
-        || (offered.time() < ticket.time() ? world.isHers(offered) : !world.isHers(ticket))) {
+  /** Keeps the earliest ticket, and gives it. The world has checked that each is hers. */
+  synchronized Ticket offer(Ticket offered) {
+    if (ticket == null || offered.time() < ticket.time()) {
       ticket = offered;
     }
+    return ticket;
   }
 
   /** She is waiting for her session or her receipt, if she was not already. */

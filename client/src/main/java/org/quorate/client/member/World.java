@@ -33,7 +33,8 @@ public interface World extends Observer {
 
   int workers(int replica);
 
-  boolean isHers(Ticket ticket);
+  /** Whether it is dated at or past a deadline that her own clock has not reached. */
+  boolean looksPostDated(Ticket ticket);
 
   /**
    * Makes the request and checks its answer. It tells the errand {@link Errand#sent}, each {@link

@@ -83,8 +83,8 @@ final class ScriptedWorld implements World {
   }
 
   @Override
-  public boolean isHers(Ticket ticket) {
-    return true;
+  public boolean looksPostDated(Ticket ticket) {
+    return false;
   }
 
   @Override

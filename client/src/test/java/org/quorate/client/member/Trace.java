@@ -291,8 +291,8 @@ final class Trace implements World {
   }
 
   @Override
-  public boolean isHers(Ticket ticket) {
-    return ticket.time() % 2 == 0;
+  public boolean looksPostDated(Ticket ticket) {
+    return ticket.time() % 2 == 1;
   }
 
   private int number(Ask ask) {

@@ -228,8 +228,8 @@ final class CrowdMember implements World {
   }
 
   @Override
-  public boolean isHers(Ticket ticket) {
-    return true;
+  public boolean looksPostDated(Ticket ticket) {
+    return false;
   }
 
   private void at(long time, Runnable event) {

@@ -1,0 +1,68 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.quorate.client.casting.Visit;
+import org.quorate.client.member.Observer;
+import org.quorate.net.Response;
+import org.quorate.protocol.Greeting;
+import org.quorate.protocol.Ticket;
+
+/** Her ticket is all that shows, after the deadline, that she came in time. */
+class TicketTest extends ClientFixture {
+  @Test
+  void aTicketThatIsNotHersIsAFailedHello() {
+    readsPastTheDeadline(ticket(6, Parties.OPENS.toEpochMilli()));
+  }
+
+  @Test
+  void aPostDatedTicketMakesHerGetAnother() {
+    readsPastTheDeadline(ticket(5, Parties.CLOSES.toEpochMilli()));
+  }
+
+  @Test
+  void aMemberWhoseClockIsSlowBelievesFourLateTicketsAndWaitsInLine() {
+    cluster.clock.now = Parties.CLOSES;
+    CompletableFuture<Boolean> toldLate = new CompletableFuture<>();
+    Observer observer =
+        (delay, _) -> {
+          if (delay == Observer.Delay.AUTHORITIES_SAY_CLOSED) {
+            toldLate.complete(true);
+          }
+        };
+    Visit visit = arriveAt(1, 5, Duration.ZERO, observer);
+    var _ = visit.review(Parties.answers());
+    toldLate.join();
+    eventually("four greeters", () -> hers("/hello").size() >= 4);
+    cluster.clock.now = Parties.OPENS;
+    assertAllFresh(receipt(visit));
+  }
+
+  private Ticket ticket(int member, long time) {
+    return Ticket.issue(parties.manifest, 1, parties.secrets(1), member, time);
+  }
+
+  /** Authority 1 greets member 5 with this ticket. */
+  private void readsPastTheDeadline(Ticket lie) {
+    CompletableFuture<Boolean> honestlyGreeted = new CompletableFuture<>();
+    cluster.conduct =
+        (call, honest) -> {
+          if (!call.is("/hello")) {
+            return honest.get();
+          }
+          return call.node() == 1
+              ? Response.ok(new Greeting(lie, List.of(), new byte[0]).encode()).now()
+              : honest.get().whenComplete((_, _) -> honestlyGreeted.complete(true));
+        };
+    Visit visit = arriveAt(1, 5, Duration.ofMillis(250), Observer.NONE);
+    eventually("an honest greeting", honestlyGreeted::isDone);
+    cluster.clock.now = Parties.CLOSES;
+    assertAllFresh(receipt(visit));
+    assertEquals(1, cluster.distinctBallots());
+  }
+}
