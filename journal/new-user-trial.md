@@ -5,13 +5,14 @@
 ## 0.4.0, from the Debian package
 
 The model read the manual, the casting specification and the authors' notes on what they had changed. It opened the source only to mend what it had found.
-The package was unpacked with `dpkg -x`, so this trial did not run its install scripts or its units. It did not try XOAUTH2 or the Grafana dashboard.
+The election ran on the package as `dpkg -x` unpacks it. Installed by `dpkg -i` under a root of its own, the package also held the demo with no Java on the path.
+The trial did not try the systemd units or the Grafana dashboard.
 
 ### The election
 
 - 3 authorities, 4 replicas, an officer and two registrars, all set up through the coordinator. The second registrar's list was in reverse order.
 - English, French and Welsh. A merger with abstention and a two-thirds majority, and two directors out of three, with descriptions, links and a contact.
-- 8 members with six languages between them, two of them with one name. A preview, 14 mails with `Reply-To` to a mock relay, and a letter.
+- 8 members with six languages between them, two of them with one name. A preview, 14 mails with `Reply-To` to a mock relay, and a letter. A second mock took an XOAUTH2 login.
 - One authority behind the HAProxy recipe and one behind nginx's, with their addresses, paths and sizes changed. Prometheus scraped all seven private ports, with the shipped rules.
 - Two ballots in Chromium, in French at 360 px and in Welsh at 320 px, and two at the terminal. The last was made with one authority and two replicas stopped, and got its receipt when the replicas came back.
 - The help desk's searches, a code replaced by both registrars, an early close, and the result printed to A4 in two languages. The figures were those of the four ballots.
@@ -22,6 +23,7 @@ The package was unpacked with `dpkg -x`, so this trial did not run its install s
 |---|---|
 | The manual's `monitor --page` said that every page **differs** on a true site. The manual's `site` command has `--election-file`, and this one had not. | The example has the option, and without it the command says what will happen. `PageMonitorTest` |
 | With the host down, the monitor said only `java.net.ConnectException`. | It says that it cannot connect. `PageMonitorTest` |
+| A token that the relay refused gave only "OAUTH2 asked for more". | It adds that the token may have expired. `RelayTroubleTest` |
 | `contact = ""` was told that it "must be text in quotes". | An empty text is called empty. `ElectionFileTest` |
 | A close that was written and shown as 24:00 got a warning about 00:00. | The warning only names the last day. `ElectionFileTest` |
 | In the printed result, 4 votes and 100.0% ran together. | The column is wider. |

@@ -88,7 +88,7 @@ public final class MailServer {
     p.put("mail.smtp.quitwait", "false");
     p.put("mail.smtp.socketFactory", new PromptSockets());
     p.put("mail.smtp.socketFactory.fallback", "false");
-    if (login != null && login.isToken()) {
+    if (usesToken()) {
       p.put("mail.smtp.auth.mechanisms", "XOAUTH2");
     }
     session = Session.getInstance(p);
@@ -107,6 +107,10 @@ public final class MailServer {
 
   @Nullable String user() {
     return login == null ? null : login.user();
+  }
+
+  boolean usesToken() {
+    return login != null && login.isToken();
   }
 
   /** The password or the token, as its file has it now. */

@@ -126,7 +126,12 @@ final class SmtpConnection implements AutoCloseable {
       fresh.connect(server.address.getHost(), server.user(), server.secret());
     } catch (MessagingException e) {
       if (e instanceof AuthenticationFailedException && fresh.getLastReturnCode() / 100 != 4) {
-        throw new IllegalStateException(server.address + " refused the login: " + reason(e), e);
+        String advice =
+            server.usesToken()
+                ? "\nThe token may have expired, or be for another user. Renew it, and run this again."
+                : "";
+        throw new IllegalStateException(
+            server.address + " refused the login: " + reason(e) + advice, e);
       }
       throw new IOException("cannot use " + server.address + ": " + reason(e), e);
     }

@@ -136,6 +136,17 @@ class RelayTroubleTest extends MailFixture {
   }
 
   @Test
+  void aRefusedTokenIsCalledSo() throws IOException {
+    Path token = Files.writeString(dir.resolve("token"), "ya29.stale");
+    login = new MailServer.Login("vote@example.org", token, true);
+    // As Google's servers do, it answers with a challenge that holds {"status":"401"}.
+    relay.onLogin = _ -> "334 eyJzdGF0dXMiOiI0MDEifQ==";
+    String complaint = assertThrows(IllegalStateException.class, this::send).getMessage();
+    assertHolds("The token may have expired", complaint);
+    assertFalse(complaint.contains("ya29"));
+  }
+
+  @Test
   void aTokenIsReadAgainForEachConnection() throws IOException {
     Path token = Files.writeString(dir.resolve("token"), "ya29.old\r\n");
     login = new MailServer.Login("vote@example.org", token, true);
