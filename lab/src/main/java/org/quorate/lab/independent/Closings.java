@@ -87,13 +87,14 @@ final class Closings {
             .toArray(String[]::new));
   }
 
-  private static void sleepUntil(long time) throws InterruptedException {
+  static void sleepUntil(long time) throws InterruptedException {
     Thread.sleep(Math.max(0, time - System.currentTimeMillis()));
   }
 
-  /** The officer tries to close too soon: by her command, and then with an order of her own. */
+  /** The officer tries to close too soon: by her command, and then with an order of her own. No node fails. */
   static void early(LiveElection e) throws Exception {
     e.awaitVoters();
+    e.seen.calmFrom = System.currentTimeMillis();
     e.expect(
         e.receiptsSince(0) < Scenario.MINIMUM_TURNOUT, "too many voted before the first order");
     e.expectRefusal(ORDER, Scenario.MINIMUM_TURNOUT + " ballots");

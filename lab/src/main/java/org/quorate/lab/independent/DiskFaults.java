@@ -57,11 +57,11 @@ final class DiskFaults {
   }
 
   /** A sequencer files away its log 1,024 entries at a time. */
-  private static void awaitOlderFiles(LiveElection e) throws Exception {
+  static void awaitOlderFiles(LiveElection e) throws Exception {
     e.await("1,200 have voted", () -> e.receiptsSince(0) >= 1200);
   }
 
-  private static void restartAndClose(LiveElection e) throws Exception {
+  static void restartAndClose(LiveElection e) throws Exception {
     e.start(e.machines);
     e.awaitReceipts("after every node started on a disk that was damaged");
     e.awaitHealthy(e.machines);

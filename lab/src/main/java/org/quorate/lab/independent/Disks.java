@@ -60,8 +60,16 @@ final class Disks {
     }
   }
 
+  /** Changes the file in place. It does not make it longer. */
+  static void overwrite(Path file, long offset, byte[] bytes) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      int length = Math.clamp(channel.size() - offset, 0, bytes.length);
+      channel.write(ByteBuffer.wrap(bytes, 0, length), offset);
+    }
+  }
+
   /** Parents come first. A file that vanishes meanwhile is no error. */
-  private static List<Path> walk(Path path) {
+  static List<Path> walk(Path path) {
     List<Path> all = new ArrayList<>(List.of(path));
     File[] children = Files.isSymbolicLink(path) ? null : path.toFile().listFiles();
     if (children != null) {

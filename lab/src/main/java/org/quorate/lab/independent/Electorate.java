@@ -1,5 +1,6 @@
 package org.quorate.lab.independent;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.quorate.lab.independent.Recording.Outcome.ALREADY_VOTED;
 
@@ -66,6 +67,17 @@ final class Electorate implements AutoCloseable {
 
   void arriving(boolean now) {
     arriving = now;
+  }
+
+  /** So many more members come from home within this time, on top of the steady rate. */
+  void rush(int count, Duration within) {
+    for (Holder her : reserve(count)) {
+      visit(
+          () -> {
+            Thread.sleep(random().nextLong(within.toMillis()));
+            return atHome(her);
+          });
+    }
   }
 
   /** Members who will not arrive by themselves. */

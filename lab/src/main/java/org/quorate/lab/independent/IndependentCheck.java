@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 
 /** Runs the scenarios, a few at a time, and says how each ended. */
 public final class IndependentCheck {
-  private static final int PORTS_EACH = 30;
   private static final int FAULTS_SHOWN = 6;
 
   private IndependentCheck() {}
@@ -43,13 +42,14 @@ public final class IndependentCheck {
                 () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
     List<CompletableFuture<Boolean>> passed = new ArrayList<>();
     try (ExecutorService lanes = Executors.newFixedThreadPool(atOnce)) {
+      int ports = firstPort;
       for (Scenario scenario : Scenario.ALL) {
         if (names.isEmpty() || names.contains(scenario.name())) {
           Path dir = out.toAbsolutePath().resolve(scenario.name());
-          int ports = firstPort + PORTS_EACH * known.indexOf(scenario.name());
           ScenarioRun run = new ScenarioRun(scenario, dir, ports, launcher);
           passed.add(CompletableFuture.supplyAsync(() -> report(scenario, run, say), lanes));
         }
+        ports += scenario.ports();
       }
     }
     long good = passed.stream().filter(CompletableFuture::join).count();

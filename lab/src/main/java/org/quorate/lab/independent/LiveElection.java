@@ -118,8 +118,12 @@ final class LiveElection {
   }
 
   void awaitVoters() throws Exception {
+    awaitVoters(PATIENCE);
+  }
+
+  void awaitVoters(Duration patience) throws Exception {
     voters.arriving(false);
-    await("every member has a final answer", () -> voters.inside() == 0);
+    await("every member has a final answer", patience, () -> voters.inside() == 0);
   }
 
   long receiptsSince(long began) {
@@ -130,13 +134,17 @@ final class LiveElection {
 
   /** Ends the scenario if it does not come true. */
   void await(String what, Callable<Boolean> condition) throws Exception {
+    await(what, PATIENCE, condition);
+  }
+
+  void await(String what, Duration patience, Callable<Boolean> condition) throws Exception {
     long from = System.currentTimeMillis();
     while (!condition.call()) {
       requireAlive();
-      if (System.currentTimeMillis() - from > PATIENCE.toMillis()) {
+      if (System.currentTimeMillis() - from > patience.toMillis()) {
         run("status --election election");
         throw new IllegalStateException(
-            "waited %d s until %s".formatted(PATIENCE.toSeconds(), what));
+            "waited %d s until %s".formatted(patience.toSeconds(), what));
       }
       Thread.sleep(100);
     }

@@ -1,5 +1,6 @@
 package org.quorate.lab.independent;
 
+import java.util.stream.IntStream;
 import static org.quorate.lab.independent.ProofCheck.require;
 
 import java.nio.ByteBuffer;
@@ -13,6 +14,9 @@ import java.util.Set;
 /** Goes through a log by the specification's rule, and notes what stands where. */
 final class LogReplay {
   record Change(int revoked, int activated) {}
+
+  static final int FIRST_SLOT = 2 + 37;
+  static final int FRESH_SLOT_BYTES = 1 + 16 + 32 + 64;
 
   /** Positions, by roll index. */
   final Map<Integer, Integer> ballots = new HashMap<>();
@@ -37,6 +41,12 @@ final class LogReplay {
   /** The roll index that a ballot names, or -1 if it is too short. */
   static int index(byte[] ballot) {
     return ballot.length < 6 ? -1 : ByteBuffer.wrap(ballot).getInt(2);
+  }
+
+  /** Whether a ballot has every authority's own mask, so that no slot is on standby or clear. */
+  static boolean isAllFresh(byte[] ballot) {
+    return IntStream.range(0, Scenario.AUTHORITIES)
+        .allMatch(slot -> ballot[FIRST_SLOT + slot * FRESH_SLOT_BYTES] == 0);
   }
 
   /** Takes the next entry after the manifest. It throws if the rule does not allow it. */

@@ -1,5 +1,17 @@
 package org.quorate.lab.independent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import java.io.Writer;
+import java.lang.ProcessBuilder.Redirect;
+import org.quorate.base.Json;
+import org.quorate.lab.drill.cluster.Cores;
+import org.quorate.lab.drill.cluster.Jvm;
+import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.node.Conduct;
+import org.quorate.lab.drill.node.DrillNode;
+import org.quorate.lab.drill.workload.Lie;
+import org.quorate.lab.drill.workload.Target;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.File;
@@ -19,13 +31,16 @@ final class Machine {
   private static final List<String> FAKETIME_FOLDERS =
       List.of("/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64", "/usr/lib");
 
+  /** Each node takes its threads and heap as if so many shared the machine. */
+  private static final int NODES = 32;
+
   final String role;
   final int number;
   final int port;
   final Path dir;
 
   private final Launcher launcher;
-  private final Map<String, String> environment = new HashMap<>(Map.of("QUORATE_NODES", "32"));
+  private final Map<String, String> environment = new HashMap<>(Map.of("QUORATE_NODES", Integer.toString(NODES)));
   private @Nullable Process process;
 
   Machine(String role, int number, int port, Path scenarioDir, Launcher launcher) {
@@ -52,6 +67,38 @@ final class Machine {
   void start() throws IOException {
     String words = role + " run --election election --keys secret.key --data data";
     process = launcher.start(dir, words, environment, dir.resolveSibling(this + ".log"));
+  }
+
+  /** Starts a drill's node in place of the operator's. It is honest until it is told to lie. */
+  void startAbleToLie() throws IOException {
+    Files.createDirectories(dir.resolve("keys"));
+    Files.copy(dir.resolve("secret.key"), dir.resolve("keys/" + this + ".key"), COPY_ATTRIBUTES);
+    Files.createFile(dir.resolve("data.started"));
+    NodeSpec spec =
+        role.equals("replica")
+            ? new NodeSpec(Target.replica(number), NodeSpec.Part.WORKER, 0, address(), List.of())
+            : new NodeSpec(Target.authority(number), NodeSpec.Part.SERVER, 0, address(), List.of());
+    List<String> command =
+        Jvm.sharedBy(NODES, Cores.ANY)
+            .command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
+    process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(dir.resolveSibling(this + ".log").toFile()))
+            .start();
+    lie();
+  }
+
+  /** From now on it tells these lies, and no others. */
+  void lie(Lie... lies) throws IOException {
+    Conduct conduct = new Conduct(dir.toString(), data().toString(), false, 0, List.of(lies), 0);
+    Writer input = Objects.requireNonNull(process).outputWriter(UTF_8);
+    input.write(Json.MAPPER.writeValueAsString(conduct) + "\n");
+    input.flush();
+  }
+
+  void confineTo(Cores cores) throws IOException {
+    cores.confine(Objects.requireNonNull(process));
   }
 
   void kill() {

@@ -1,5 +1,7 @@
 package org.quorate.lab.independent;
 
+import java.nio.ByteBuffer;
+import org.quorate.net.Response;
 import static org.quorate.lab.independent.LiveElection.both;
 
 import java.time.Duration;
@@ -88,21 +90,26 @@ final class NodeFaults {
     awaitClocks(e, some, shift);
   }
 
-  /** A replica tells its time. An authority shows its own by what it says to a new member. */
+  /** A replica tells its time. An authority puts its own in the ticket of a greeting. */
   private static void awaitClocks(LiveElection e, List<Machine> some, Duration shift)
       throws Exception {
     for (Machine machine : some) {
       e.await(
           machine + " is ahead by " + shift,
           () -> {
-            if (machine.role.equals("authority")) {
-              int status = e.headPoller.get(machine, "/ready").status();
-              return status == (shift.isZero() ? 200 : shift.isNegative() ? 425 : 410);
-            }
-            String time = e.headPoller.field(machine, "/status", "time_ms");
             long due = System.currentTimeMillis() + shift.toMillis();
-            return !time.isEmpty() && Math.abs(Long.parseLong(time) - due) < 60_000;
+            return Math.abs(timeAt(e, machine) - due) < 60_000;
           });
     }
+  }
+
+  /** It is 0 if the node does not say. */
+  private static long timeAt(LiveElection e, Machine machine) {
+    if (machine.role.equals("authority")) {
+      Response greeting = e.headPoller.get(machine, "/hello/0");
+      return greeting.status() == 200 ? ByteBuffer.wrap(greeting.body()).getLong(3) : 0;
+    }
+    String time = e.headPoller.field(machine, "/status", "time_ms");
+    return time.isEmpty() ? 0 : Long.parseLong(time);
   }
 }

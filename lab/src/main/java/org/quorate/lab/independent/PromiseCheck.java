@@ -1,5 +1,6 @@
 package org.quorate.lab.independent;
 
+import static org.quorate.lab.independent.PromiseCheck.Promise.FRESH_SLOTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.counting;
@@ -32,7 +33,7 @@ import org.quorate.lab.independent.Recording.Vote;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Holds a recording against the promises. No node lies here, so every reply must be true. */
+/** Holds a recording against the promises. Every reply of an honest node must be true. */
 final class PromiseCheck {
   enum Promise {
     /** Receipts are valid, and the log's ballots are exactly those that have one. */
@@ -44,10 +45,14 @@ final class PromiseCheck {
     /** Everyone gets a final answer, and each refusal is true. */
     REFUSALS,
     /** The log keeps its rule, and has just the amendments and extensions that were made. */
-    LOG_RULE
+    LOG_RULE,
+    /** While nothing fails, no slot is on standby. */
+    FRESH_SLOTS
   }
 
   record Breach(Promise promise, String what) {}
+
+  private static final Set<String> SELF_PROVING = Set.of("ballots 200", "checkpoint 200");
 
   private final Recording seen;
   private final ManifestFacts facts;
@@ -58,6 +63,7 @@ final class PromiseCheck {
   private final Set<ByteBuffer> spoiled = new HashSet<>();
   private final Map<ByteBuffer, Long> firstPosted = new HashMap<>();
   private final Set<String> finalAt = new HashSet<>();
+  private final Set<Integer> receipted = new HashSet<>();
   private final long[] tally;
 
   private PromiseCheck(Recording seen) {
@@ -116,6 +122,9 @@ final class PromiseCheck {
   private void votes() {
     Set<String> voted = new HashSet<>();
     Set<Integer> unclaimed = new HashSet<>(replay.ballots.values());
+    seen.votes.stream()
+        .filter(vote -> vote.outcome() == Outcome.RECEIPT)
+        .forEach(vote -> receipted.add(vote.index()));
     for (Vote vote : seen.votes) {
       String who = "member %s (%d), %s".formatted(vote.person(), vote.index(), vote.outcome());
       if (vote.spoiled()) {
@@ -126,6 +135,10 @@ final class PromiseCheck {
         continue;
       }
       expect(ONE_BALLOT, voted.add(vote.person()), who + ": she has cast two ballots");
+      expect(
+          FRESH_SLOTS,
+          vote.began() < seen.calmFrom || LogReplay.isAllFresh(vote.ballot()),
+          "%s at %d: a slot is on standby".formatted(who, vote.began()));
       unclaimed.remove((int) vote.position());
       for (int a = 0; a < tally.length; a++) {
         tally[a] += vote.answers()[a] ? 1 : 0;
@@ -147,7 +160,10 @@ final class PromiseCheck {
     return switch (vote.outcome()) {
       case ALREADY_VOTED -> isAt(replay.ballots, vote.index(), at);
       case REVOKED -> isAt(replay.revocations, vote.index(), at);
-      case CLOSED -> at == replay.close && !replay.ballots.containsKey(vote.index());
+      // A ballot of hers may be counted only if another of her devices has the receipt for it.
+      case CLOSED ->
+          at == replay.close
+              && (!replay.ballots.containsKey(vote.index()) || receipted.contains(vote.index()));
       case INVALID -> vote.spoiled();
       case RECEIPT, NONE -> false;
     };
@@ -175,7 +191,12 @@ final class PromiseCheck {
     String[] path = call.path().split("/", -1);
     String where =
         "%s%s, %d at %d".formatted(call.node(), call.path(), call.status(), call.ended());
-    switch (path[1] + " " + call.status()) {
+    String kind = path[1] + " " + call.status();
+    if ((seen.liars.contains(call.node()) && !SELF_PROVING.contains(kind))
+        || (call.ended() >= seen.wentBack && !kind.equals("result 200"))) {
+      return;
+    }
+    switch (kind) {
       case "ballots 200" -> attempt(RECEIPTS, where, () -> receipt(call));
       case "ballots 403", "ballots 409", "ballots 410", "ballots 422" ->
           attempt(REFUSALS, where, () -> refusal(call, LogReplay.index(call.request())));

@@ -1,5 +1,7 @@
 package org.quorate.lab.independent;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -81,6 +83,15 @@ final class Recording {
 
   /** The authorities in whose name a wrong opening was logged. */
   final List<Integer> wrongOpeners = new ArrayList<>();
+
+  /** The addresses of nodes that lie. Only what they prove is judged. */
+  final Set<String> liars = new HashSet<>();
+
+  /** Members who began after this met no failing node and no crowd. */
+  long calmFrom = Long.MAX_VALUE;
+
+  /** When a quorum was put back to before the close. From then on only results are judged. */
+  long wentBack = Long.MAX_VALUE;
 
   /** The organiser's result.json. */
   byte[] report = new byte[0];

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param open the time from the opening to the deadline
  * @param script runs from the first receipts until the election is closed
+ * @param sequel runs once the result is out and the record is saved
  */
 record Scenario(
     String name,
@@ -15,7 +16,8 @@ record Scenario(
     QuestionSet paper,
     Duration open,
     boolean falseClocks,
-    Script script) {
+    Script script,
+    Script sequel) {
   static final int AUTHORITIES = 7;
   static final int MINIMUM_TURNOUT = 1000;
 
@@ -23,29 +25,45 @@ record Scenario(
     void play(LiveElection election) throws Exception;
   }
 
+  /** The longest come first, and those that take most CPU are apart. */
   static final List<Scenario> ALL =
       List.of(
-          new Scenario(
-              "clocks", 4, QuestionSet.PLAIN, Duration.ofHours(1), true, NodeFaults::clocks),
+          of("clocks", 4, QuestionSet.PLAIN, NodeFaults::clocks).withFalseClocks(),
           of("crashes", 10, QuestionSet.PLAIN, NodeFaults::crashes),
-          new Scenario(
-              "extension",
-              4,
-              QuestionSet.MIXED,
-              Duration.ofSeconds(30),
-              false,
-              Closings::extension),
+          of("overload", 4, QuestionSet.PLAIN, Backlogs::overload),
+          of("extension", 4, QuestionSet.MIXED, Closings::extension).openFor(30),
+          of("backups", 4, QuestionSet.PLAIN, Backups::restore).then(Backups::secondClose),
+          of("backlog-deadline", 4, QuestionSet.PLAIN, Backlogs::deadline).openFor(35),
           of("lost-disks", 7, QuestionSet.MIXED, DiskFaults::lost),
-          of("damaged-disks", 4, QuestionSet.PLAIN, DiskFaults::damagedWhileRunning),
-          of("damaged-at-start", 4, QuestionSet.PLAIN, DiskFaults::damagedWhileStopped),
+          of("liars", 7, QuestionSet.MIXED, Liars::play),
           of("empty-quorum", 4, QuestionSet.PLAIN, DiskFaults::emptyQuorum),
+          of("bad-sectors", 4, QuestionSet.PLAIN, BadSectors::play),
+          of("backlog-close", 4, QuestionSet.MIXED, Backlogs::close),
+          of("damaged-disks", 4, QuestionSet.PLAIN, DiskFaults::damagedWhileRunning),
+          of("deadline", 4, QuestionSet.PLAIN, Closings::deadline).openFor(30),
+          of("damaged-at-start", 4, QuestionSet.PLAIN, DiskFaults::damagedWhileStopped),
           of("amendments", 4, QuestionSet.MIXED, AmendmentRaces::play),
           of("few-authorities", 4, QuestionSet.MIXED, Closings::fewAuthorities),
-          new Scenario(
-              "deadline", 4, QuestionSet.PLAIN, Duration.ofSeconds(30), false, Closings::deadline),
           of("early-close", 4, QuestionSet.MIXED, Closings::early));
 
   private static Scenario of(String name, int replicas, QuestionSet paper, Script script) {
-    return new Scenario(name, replicas, paper, Duration.ofHours(1), false, script);
+    return new Scenario(name, replicas, paper, Duration.ofHours(1), false, script, _ -> {});
+  }
+
+  private Scenario openFor(int seconds) {
+    return new Scenario(
+        name, replicas, paper, Duration.ofSeconds(seconds), falseClocks, script, sequel);
+  }
+
+  private Scenario withFalseClocks() {
+    return new Scenario(name, replicas, paper, open, true, script, sequel);
+  }
+
+  private Scenario then(Script next) {
+    return new Scenario(name, replicas, paper, open, falseClocks, script, next);
+  }
+
+  int ports() {
+    return 1 + AUTHORITIES + 2 * (replicas + 1);
   }
 }

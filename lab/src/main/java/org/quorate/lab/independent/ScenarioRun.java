@@ -1,5 +1,6 @@
 package org.quorate.lab.independent;
 
+import org.quorate.lab.independent.Recording.Outcome;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.quorate.lab.independent.Preparation.REGISTRAR;
@@ -68,6 +69,7 @@ final class ScenarioRun {
         open(e);
         scenario.script().play(e);
         finish(e);
+        scenario.sequel().play(e);
       } catch (Exception stopped) {
         e.faults.add("the scenario did not finish: " + stopped);
         salvage(e);
@@ -103,7 +105,10 @@ final class ScenarioRun {
 
   private static void finish(LiveElection e) throws Exception {
     e.awaitVoters();
-    for (Machine authority : e.authorities().stream().filter(Machine::isStarted).toList()) {
+    for (Machine authority : e.authorities()) {
+      if (!authority.isStarted() || e.seen.liars.contains(authority.address())) {
+        continue;
+      }
       e.await(
           authority + " has opened and has the result",
           () ->
@@ -129,7 +134,9 @@ final class ScenarioRun {
     for (int waited = 0; waited < 15 && (waited < 2 || e.voters.inside() > 0); waited++) {
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
     }
-    e.replicas().forEach(replica -> copyLog(e, replica));
+    if (e.seen.wentBack == Long.MAX_VALUE) {
+      e.replicas().forEach(replica -> copyLog(e, replica));
+    }
   }
 
   private static boolean copyLog(LiveElection e, Machine replica) {
@@ -151,6 +158,12 @@ final class ScenarioRun {
       Files.write(dir.resolve("faults.txt"), faults);
     }
     var outcomes = seen.votes.stream().collect(groupingBy(Vote::outcome, TreeMap::new, counting()));
-    return new Ending(seen.calls.size() + " requests, " + outcomes, faults);
+    long onStandby =
+        seen.votes.stream()
+            .filter(v -> v.outcome() == Outcome.RECEIPT && !LogReplay.isAllFresh(v.ballot()))
+            .count();
+    return new Ending(
+        "%d requests, %s, %d with a standby slot".formatted(seen.calls.size(), outcomes, onStandby),
+        faults);
   }
 }

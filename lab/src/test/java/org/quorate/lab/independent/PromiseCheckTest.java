@@ -1,5 +1,6 @@
 package org.quorate.lab.independent;
 
+import static org.quorate.lab.independent.PromiseCheck.Promise.FRESH_SLOTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -35,6 +36,42 @@ class PromiseCheckTest {
   @Test
   void aSoundRecordingPasses() {
     assertEquals(List.of(), PromiseCheck.of(new SampleRecording().seen));
+  }
+
+  @Test
+  void anotherDeviceOfAMemberWhoHasHerReceiptMayBeToldOfTheClose() {
+    SampleRecording sample = new SampleRecording();
+    sample.refuse(1, Outcome.CLOSED, SampleRecording.CLOSE);
+    assertEquals(List.of(), PromiseCheck.of(sample.seen));
+  }
+
+  @Test
+  void aLiarsFalseRefusalBreaksNoPromise() {
+    SampleRecording sample = new SampleRecording();
+    sample.seen.liars.add("replica-1");
+    post(sample, ballot(0, 0), 422, NONE);
+    assertEquals(List.of(), PromiseCheck.of(sample.seen));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> liarsSlotsAndSecondLogs() {
+    int lastSlot = LogReplay.FIRST_SLOT + 6 * LogReplay.FRESH_SLOT_BYTES;
+    return Stream.of(
+        spoiled(FRESH_SLOTS, "on standby", s -> s.seen.votes.element().ballot()[lastSlot] = 3),
+        spoiled(
+            ONE_HISTORY,
+            "no prefix",
+            s -> {
+              s.seen.liars.add("replica-1");
+              show(s, s.head(s.log.reversed(), 3, 3));
+            }),
+        spoiled(
+            TALLY,
+            "[2, 2] for [3, 1]",
+            s -> {
+              s.seen.wentBack = SampleRecording.CLOSED_AT;
+              publish(s, "[2,2]", "[1,2,3,4]");
+            }));
   }
 
   @TestFactory
@@ -73,7 +110,14 @@ class PromiseCheckTest {
   @TestFactory
   Stream<DynamicTest> refusals() {
     return Stream.of(
-        spoiled(REFUSALS, "untrue", s -> s.refuse(1, Outcome.CLOSED, SampleRecording.CLOSE)),
+        spoiled(
+            REFUSALS,
+            "untrue",
+            s -> {
+              s.seen.votes.removeIf(vote -> vote.index() == 1);
+              s.refuse(1, Outcome.CLOSED, SampleRecording.CLOSE);
+            }),
+        spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.CLOSED, 1)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.ALREADY_VOTED, 1)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.REVOKED, 4)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.INVALID, -1)),

@@ -50,6 +50,7 @@ final class SampleRecording {
     }
     seen.amendments.add(new Amended(3, 10, true));
     seen.mayClose = CLOSED_AT;
+    seen.calmFrom = 0;
     seen.report = report(3);
     cast("Ada", 1, true);
     cast("Bo", 2, true);
@@ -65,7 +66,8 @@ final class SampleRecording {
   }
 
   static byte[] ballot(int index, int variant) {
-    return entry(1, 5).putInt(index).put((byte) variant).array();
+    int length = LogReplay.FIRST_SLOT + Scenario.AUTHORITIES * LogReplay.FRESH_SLOT_BYTES;
+    return entry(1, length).putInt(index).put((byte) variant).array();
   }
 
   static byte[] result(String yes, String used) {

@@ -66,7 +66,7 @@ public record Cores(List<Integer> numbers) {
   }
 
   /** Confines every thread of a running process. */
-  void confine(Process process) throws IOException {
+  public void confine(Process process) throws IOException {
     for (int pass = 0, good = 0; !numbers.isEmpty() && good < GOOD_PASSES; pass++) {
       if (pass == MAX_PASSES) {
         throw new IOException("taskset could not confine process " + process.pid());

@@ -1,0 +1,90 @@
+package org.quorate.lab.independent;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.quorate.lab.drill.cluster.Cores;
+import org.quorate.lab.independent.Recording.Outcome;
+
+/** Scenarios in which more members come than can be served, and voting ends while they wait. */
+final class Backlogs {
+  /** A member may stay away for 50 s at a time, and be turned away once more when she returns. */
+  private static final Duration LAST_ANSWER = Duration.ofSeconds(120);
+
+  private static final int CROWD = 1500;
+  private static final Duration RUSH = Duration.ofSeconds(3);
+  private static final int A_LINE = 100;
+
+  private Backlogs() {}
+
+  /** A crowd comes while the authorities share two cores. All must get their receipts so. */
+  static void overload(LiveElection e) throws Exception {
+    e.awaitMinimumTurnout();
+    starve(e.authorities());
+    e.voters.rush(CROWD, RUSH);
+    awaitLine(e);
+    Thread.sleep(RUSH);
+    e.awaitVoters(LAST_ANSWER);
+    e.voters.arriving(true);
+    e.close();
+  }
+
+  /** The deadline passes while a crowd waits for authorities that share two cores. */
+  static void deadline(LiveElection e) throws Exception {
+    long deadline = e.manifest.definition().closes().toEpochMilli();
+    Closings.sleepUntil(deadline - 5000);
+    starve(e.authorities());
+    e.voters.rush(CROWD, RUSH);
+    awaitLine(e);
+    Closings.sleepUntil(e.seen.mayClose);
+    awaitAnswers(e);
+  }
+
+  /** The board stalls under a crowd. The officer closes as it returns, with ballots under way. */
+  static void close(LiveElection e) throws Exception {
+    e.awaitMinimumTurnout();
+    e.each(e.replicas(1, 2), Machine::pause);
+    e.withoutQuorum(
+        () -> {
+          e.voters.rush(2 * CROWD, RUSH);
+          awaitLine(e);
+        });
+    e.each(e.replicas(1, 2), Machine::resume);
+    e.close();
+    awaitAnswers(e);
+  }
+
+  /** The close fell in the backlog only if some who came well before it were too late. */
+  private static void awaitAnswers(LiveElection e) throws Exception {
+    e.awaitVoters(LAST_ANSWER);
+    long before = e.seen.mayClose - RUSH.toMillis();
+    e.expect(
+        e.seen.votes.stream().anyMatch(v -> v.began() < before && v.outcome() == Outcome.CLOSED),
+        "the backlog was gone before the close");
+  }
+
+  private static void awaitLine(LiveElection e) throws Exception {
+    e.await(
+        A_LINE + " members wait in line",
+        () ->
+            e.authorities().stream()
+                    .map(authority -> e.headPoller.field(authority, "/line", "waiting"))
+                    .filter(waiting -> !waiting.isEmpty())
+                    .mapToInt(Integer::parseInt)
+                    .sum()
+                >= A_LINE);
+  }
+
+  /** The two are picked at random, since other scenarios run beside this one. */
+  private static void starve(List<Machine> some) throws IOException {
+    Cores.Split all = Cores.split(1);
+    List<Integer> cores = new ArrayList<>(all.voters().numbers());
+    cores.addAll(all.servers().numbers());
+    Collections.shuffle(cores);
+    for (Machine machine : some) {
+      machine.confineTo(new Cores(cores.subList(0, 2)));
+    }
+  }
+}
