@@ -143,6 +143,18 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void oneNodesProofOfTheCloseDoesNotTellHerThatSheHasNotVoted() throws Exception {
+    cast(7);
+    cluster.board.close();
+    Response closed = Response.bytes(410, cluster.board.proven(2, 5).encode());
+    cluster.conduct = (call, honest) -> call.is("/hello/") ? closed.now() : honest.get();
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class, session(client, "").run(code, null, folder).verdict());
+    String unused = parties.credential(8).code(parties.manifest);
+    assertEquals(new Verdict.Closed(2), session(client, "").run(unused, null, folder).verdict());
+  }
+
+  @Test
   void tooEarlyIsSaidPlainly() {
     cluster.clock.now = Parties.OPENS.minusSeconds(1);
     var early =

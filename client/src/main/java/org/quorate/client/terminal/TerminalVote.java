@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ import org.quorate.client.member.Verdict;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.protocol.Beat;
+import org.quorate.protocol.CastingLimits;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Definition;
 import org.quorate.protocol.Manifest;
@@ -135,12 +137,25 @@ public final class TerminalVote {
       }
       Prepared made = Futures.await(prepared);
       if (made instanceof Prepared.Refused(Verdict verdict)) {
-        return verdict;
+        return verdict instanceof Verdict.Closed ? afterClose(member) : verdict;
       }
       folder.write(BALLOT, ((Prepared.Ballot) made).bytes());
       return await(client.post(member, made, observer));
     } finally {
       visit.leave();
+    }
+  }
+
+  /** One node can prove the close, but not that she has no ballot. That takes f + 1 replicas. */
+  private Verdict afterClose(int member) throws InterruptedException {
+    dialogue.say("Voting has closed. Asking the board whether this code has voted.");
+    while (true) {
+      Optional<Verdict> known = Futures.await(client.lookUp(member, client.anyReplica()));
+      if (known.isPresent()) {
+        return known.get();
+      }
+      // Those that answered have not reached the close yet.
+      Thread.sleep(CastingLimits.FIRST_CONNECTION_GAP);
     }
   }
 
