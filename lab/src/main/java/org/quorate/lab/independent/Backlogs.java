@@ -11,7 +11,7 @@ import org.quorate.lab.independent.Recording.Outcome;
 /** Scenarios in which more members come than can be served, and voting ends while they wait. */
 final class Backlogs {
   /** A member may stay away for 50 s at a time, and be turned away once more when she returns. */
-  private static final Duration LAST_ANSWER = Duration.ofSeconds(120);
+  private static final Duration LAST_ANSWER = Duration.ofMinutes(2);
 
   private static final int CROWD = 1500;
   private static final Duration RUSH = Duration.ofSeconds(3);

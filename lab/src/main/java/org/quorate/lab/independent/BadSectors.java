@@ -34,8 +34,8 @@ final class BadSectors {
   }
 
   /**
-   * In a data file the replicas lose neighbouring sectors, so that one entry or record is damaged in
-   * every copy. They are so many thirds of the way through it.
+   * In a data file the replicas lose neighbouring sectors, so that one entry or record is damaged
+   * in every copy. They are so many thirds of the way through it.
    */
   private static void damage(LiveElection e, int thirds) throws IOException {
     int hit = 0;

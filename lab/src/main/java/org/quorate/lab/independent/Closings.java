@@ -91,7 +91,10 @@ final class Closings {
     Thread.sleep(Math.max(0, time - System.currentTimeMillis()));
   }
 
-  /** The officer tries to close too soon: by her command, and then with an order of her own. No node fails. */
+  /**
+   * The officer tries to close too soon: by her command, and then with an order of her own. No node
+   * fails.
+   */
   static void early(LiveElection e) throws Exception {
     e.awaitVoters();
     e.seen.calmFrom = System.currentTimeMillis();

@@ -1,9 +1,9 @@
 package org.quorate.lab.independent;
 
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.quorate.lab.independent.Recording.Outcome.ALREADY_VOTED;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

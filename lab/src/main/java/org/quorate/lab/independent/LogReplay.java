@@ -1,6 +1,5 @@
 package org.quorate.lab.independent;
 
-import java.util.stream.IntStream;
 import static org.quorate.lab.independent.ProofCheck.require;
 
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Goes through a log by the specification's rule, and notes what stands where. */
 final class LogReplay {

@@ -1,21 +1,13 @@
 package org.quorate.lab.independent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
-import java.io.Writer;
-import java.lang.ProcessBuilder.Redirect;
-import org.quorate.base.Json;
-import org.quorate.lab.drill.cluster.Cores;
-import org.quorate.lab.drill.cluster.Jvm;
-import org.quorate.lab.drill.cluster.NodeSpec;
-import org.quorate.lab.drill.node.Conduct;
-import org.quorate.lab.drill.node.DrillNode;
-import org.quorate.lab.drill.workload.Lie;
-import org.quorate.lab.drill.workload.Target;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +17,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+import org.quorate.lab.drill.cluster.Cores;
+import org.quorate.lab.drill.cluster.Jvm;
+import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.node.Conduct;
+import org.quorate.lab.drill.node.DrillNode;
+import org.quorate.lab.drill.workload.Lie;
+import org.quorate.lab.drill.workload.Target;
 
 /** One operator's machine: a folder with keys, the election and data, and the node's process. */
 final class Machine {
@@ -40,7 +40,8 @@ final class Machine {
   final Path dir;
 
   private final Launcher launcher;
-  private final Map<String, String> environment = new HashMap<>(Map.of("QUORATE_NODES", Integer.toString(NODES)));
+  private final Map<String, String> environment =
+      new HashMap<>(Map.of("QUORATE_NODES", Integer.toString(NODES)));
   private @Nullable Process process;
 
   Machine(String role, int number, int port, Path scenarioDir, Launcher launcher) {

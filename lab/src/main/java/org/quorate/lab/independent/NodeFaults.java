@@ -1,11 +1,11 @@
 package org.quorate.lab.independent;
 
-import java.nio.ByteBuffer;
-import org.quorate.net.Response;
 import static org.quorate.lab.independent.LiveElection.both;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import org.quorate.net.Response;
 
 /** Scenarios in which processes stop, or their clocks go wrong. */
 final class NodeFaults {

@@ -1,11 +1,11 @@
 package org.quorate.lab.independent;
 
-import static org.quorate.lab.independent.PromiseCheck.Promise.FRESH_SLOTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
+import static org.quorate.lab.independent.PromiseCheck.Promise.FRESH_SLOTS;
 import static org.quorate.lab.independent.PromiseCheck.Promise.LOG_RULE;
 import static org.quorate.lab.independent.PromiseCheck.Promise.NO_EARLY_RESULT;
 import static org.quorate.lab.independent.PromiseCheck.Promise.ONE_BALLOT;
@@ -51,8 +51,6 @@ final class PromiseCheck {
   }
 
   record Breach(Promise promise, String what) {}
-
-  private static final Set<String> SELF_PROVING = Set.of("ballots 200", "checkpoint 200");
 
   private final Recording seen;
   private final ManifestFacts facts;
@@ -192,8 +190,12 @@ final class PromiseCheck {
     String where =
         "%s%s, %d at %d".formatted(call.node(), call.path(), call.status(), call.ended());
     String kind = path[1] + " " + call.status();
-    if ((seen.liars.contains(call.node()) && !SELF_PROVING.contains(kind))
-        || (call.ended() >= seen.wentBack && !kind.equals("result 200"))) {
+    if (call.ended() >= seen.wentBack && !kind.equals("result 200")) {
+      return;
+    }
+    if (seen.liars.contains(call.node())) {
+      boolean forks = kind.equals("checkpoint 200") && proofs.isFork(call.reply());
+      expect(ONE_HISTORY, !forks, where + ": a quorum signed a head that is no prefix of the log");
       return;
     }
     switch (kind) {

@@ -48,6 +48,17 @@ final class ProofCheck {
     return sizes.computeIfAbsent(note, this::verifyHead);
   }
 
+  /** Whether a quorum signed this head of another log. What a liar made up alone is no fork. */
+  boolean isFork(byte[] note) {
+    List<String> lines = new String(note, UTF_8).lines().toList();
+    try {
+      requireQuorum(lines);
+    } catch (RuntimeException madeUp) {
+      return false;
+    }
+    return !isPrefix(lines);
+  }
+
   /** Returns the position at which a receipt proves this entry. */
   int receipt(byte[] entry, byte[] receipt) {
     String[] parts = new String(receipt, UTF_8).split("\n\n", 2);
@@ -81,6 +92,14 @@ final class ProofCheck {
 
   private int verifyHead(String note) {
     List<String> lines = note.lines().toList();
+    requireQuorum(lines);
+    require(
+        isPrefix(lines),
+        "a quorum signed a head of size " + lines.get(1) + " that is no prefix of the final log");
+    return Integer.parseInt(lines.get(1));
+  }
+
+  private void requireQuorum(List<String> lines) {
     require(lines.getFirst().equals(facts.origin()), "the head is of another election");
     String body = String.join("\n", lines.subList(0, 3)) + "\n";
     Set<Integer> cosigners = new HashSet<>();
@@ -104,13 +123,13 @@ final class ProofCheck {
       }
     }
     require(logSigned && cosigners.size() >= facts.quorum(), "the head has no quorum");
+  }
+
+  private boolean isPrefix(List<String> lines) {
     int size = Integer.parseInt(lines.get(1));
-    require(
-        size > 0
-            && size <= log.size()
-            && Base64.getEncoder().encodeToString(tree.root(size)).equals(lines.get(2)),
-        "a quorum signed a head of size " + size + " that is no prefix of the final log");
-    return size;
+    return size > 0
+        && size <= log.size()
+        && Base64.getEncoder().encodeToString(tree.root(size)).equals(lines.get(2));
   }
 
   private static void verify(byte[] key, String message, ByteBuffer signature) {

@@ -1,15 +1,15 @@
 package org.quorate.lab.independent;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tools.jackson.databind.json.JsonMapper;
@@ -84,7 +84,10 @@ final class Recording {
   /** The authorities in whose name a wrong opening was logged. */
   final List<Integer> wrongOpeners = new ArrayList<>();
 
-  /** The addresses of nodes that lie. Only what they prove is judged. */
+  /**
+   * The addresses of nodes that lie. Of their replies, only the heads that a quorum signed are
+   * judged.
+   */
   final Set<String> liars = new HashSet<>();
 
   /** Members who began after this met no failing node and no crowd. */

@@ -1,6 +1,5 @@
 package org.quorate.lab.independent;
 
-import org.quorate.lab.independent.Recording.Outcome;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.quorate.lab.independent.Preparation.REGISTRAR;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.lab.independent.Recording.Vote;
 import org.quorate.net.HttpNetwork;
 

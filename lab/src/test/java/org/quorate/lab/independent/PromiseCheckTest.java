@@ -1,10 +1,10 @@
 package org.quorate.lab.independent;
 
-import static org.quorate.lab.independent.PromiseCheck.Promise.FRESH_SLOTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+import static org.quorate.lab.independent.PromiseCheck.Promise.FRESH_SLOTS;
 import static org.quorate.lab.independent.PromiseCheck.Promise.LOG_RULE;
 import static org.quorate.lab.independent.PromiseCheck.Promise.NO_EARLY_RESULT;
 import static org.quorate.lab.independent.PromiseCheck.Promise.ONE_BALLOT;
@@ -46,10 +46,11 @@ class PromiseCheckTest {
   }
 
   @Test
-  void aLiarsFalseRefusalBreaksNoPromise() {
+  void aLiarsFalseRefusalAndOwnHeadBreakNoPromise() {
     SampleRecording sample = new SampleRecording();
     sample.seen.liars.add("replica-1");
     post(sample, ballot(0, 0), 422, NONE);
+    show(sample, sample.head(sample.log.reversed(), 3, 1));
     assertEquals(List.of(), PromiseCheck.of(sample.seen));
   }
 
