@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.base.Json;
 import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.Manifest;
 import org.quorate.protocol.Opening;
@@ -148,14 +149,15 @@ public final class SpoiledRecords {
     byte[] entry = ballots.get(VICTIM);
     Ballot ballot = Ballot.decode(test.manifest.parameters(), entry);
     Responses r = ballot.responses();
-    resigned("ballot-first-share", ballot.withShares(bumped(ballot.shares(), 0)));
+    resigned("ballot-first-share", Altered.shares(ballot, bumped(ballot.shares(), 0)));
     resigned(
         "ballot-last-share",
-        ballot.withShares(bumped(ballot.shares(), ballot.shares().size() - 1)));
-    resigned("ballot-tau", ballot.withTau(bumped(ballot.tau())));
-    resigned("ballot-f", ballot.withResponses(new Responses(bumped(r.f(), 17), r.z1(), r.z2())));
-    resigned("ballot-z1", ballot.withResponses(new Responses(r.f(), bumped(r.z1()), r.z2())));
-    resigned("ballot-z2", ballot.withResponses(new Responses(r.f(), r.z1(), bumped(r.z2()))));
+        Altered.shares(ballot, bumped(ballot.shares(), ballot.shares().size() - 1)));
+    resigned("ballot-tau", Altered.tau(ballot, bumped(ballot.tau())));
+    resigned(
+        "ballot-f", Altered.responses(ballot, new Responses(bumped(r.f(), 17), r.z1(), r.z2())));
+    resigned("ballot-z1", Altered.responses(ballot, new Responses(r.f(), bumped(r.z1()), r.z2())));
+    resigned("ballot-z2", Altered.responses(ballot, new Responses(r.f(), r.z1(), bumped(r.z2()))));
     resigned("ballot-seal", flippedIn(entry, ballot.seal(), 32));
     resigned("ballot-slot-signature", flippedIn(entry, ballot.slots().get(4).signature(), 32));
     resigned("ballot-slot-serial", flippedIn(entry, ballot.slots().get(4).serial(), 0));

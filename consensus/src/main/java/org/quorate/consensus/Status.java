@@ -26,17 +26,6 @@ public record Status(
     boolean idle,
     long slowLeaders)
     implements Message {
-  /** From a replica that finds no leader slow. */
-  public Status(
-      long incarnation,
-      long echo,
-      long round,
-      long committed,
-      long missing,
-      long abstainsThrough,
-      boolean idle) {
-    this(incarnation, echo, round, committed, missing, abstainsThrough, idle, 0);
-  }
 
   @Override
   public void write(ByteWriter out) {

@@ -1,6 +1,5 @@
 package org.quorate.consensus;
 
-import java.time.Duration;
 import org.quorate.base.Require;
 
 /**
@@ -40,13 +39,5 @@ public record Timing(long paceMs, long timeoutMs, long beatMs, long idleBeatMs, 
   long paceAfter(Block block) {
     return Math.clamp(
         block.payload().length / BYTES_PER_MS_OF_PACE, paceMs, LONGEST_PACE_FACTOR * paceMs);
-  }
-
-  public Timing withPace(Duration pace) {
-    return new Timing(pace.toMillis(), timeoutMs, beatMs, idleBeatMs, graceMs);
-  }
-
-  public Timing withGrace(Duration grace) {
-    return new Timing(paceMs, timeoutMs, beatMs, idleBeatMs, grace.toMillis());
   }
 }

@@ -56,7 +56,7 @@ final class Script implements Application, Signatures {
         for (long end = now + Long.parseLong(words[1]); now < end; step()) {
           now++;
           for (int peer : FOUR.others(self)) {
-            simplex.receive(peer, new Status(1, 0, 0, 0, 0, -1, false), now);
+            simplex.receive(peer, new Status(1, 0, 0, 0, 0, -1, false, 0), now);
           }
         }
       }
@@ -73,7 +73,14 @@ final class Script implements Application, Signatures {
     return switch (words[1]) {
       case "report" ->
           new Status(
-              1, last.equals("stale") ? 0 : INCARNATION, Long.parseLong(words[3]), 0, 0, 0, false);
+              1,
+              last.equals("stale") ? 0 : INCARNATION,
+              Long.parseLong(words[3]),
+              0,
+              0,
+              0,
+              false,
+              0);
       case "suspects" -> new Status(1, 0, 0, 0, 0, -1, false, 1L << (Integer.parseInt(last) - 1));
       case "proposes" -> {
         BlockId parent =

@@ -52,22 +52,6 @@ public record Ballot(
         .getFirst();
   }
 
-  public Ballot withSlots(List<Slot> other) {
-    return new Ballot(member, sealer, session, other, first, shares, tau, responses, seal);
-  }
-
-  public Ballot withShares(List<Scalar> other) {
-    return new Ballot(member, sealer, session, slots, first, other, tau, responses, seal);
-  }
-
-  public Ballot withTau(Scalar other) {
-    return new Ballot(member, sealer, session, slots, first, shares, other, responses, seal);
-  }
-
-  public Ballot withResponses(Responses other) {
-    return new Ballot(member, sealer, session, slots, first, shares, tau, other, seal);
-  }
-
   SessionName name() {
     return new SessionName(member, sealer, session);
   }

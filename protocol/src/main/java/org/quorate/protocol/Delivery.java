@@ -37,10 +37,6 @@ public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[
             });
   }
 
-  public Delivery withNotes(SortedMap<Integer, byte[]> others) {
-    return new Delivery(openReply, others, standby);
-  }
-
   public byte[] encode() {
     int bytes = notes.values().stream().mapToInt(note -> 3 + note.length).sum();
     bytes += 5 + openReply.length + standby.length;

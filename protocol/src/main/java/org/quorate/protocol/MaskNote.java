@@ -11,10 +11,6 @@ import org.quorate.base.ByteWriter;
  * @param mask an encoded {@link MaskReply}
  */
 public record MaskNote(List<Integer> silent, byte[] mask) {
-  /** A note with nothing to say but the mask. */
-  public static MaskNote of(MaskReply mask) {
-    return new MaskNote(List.of(), mask.encode());
-  }
 
   public static MaskNote decode(Parameters parameters, byte[] bytes) {
     return ByteReader.whole(

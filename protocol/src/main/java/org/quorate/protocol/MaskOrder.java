@@ -1,9 +1,6 @@
 package org.quorate.protocol;
 
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -11,18 +8,10 @@ import org.quorate.base.ByteWriter;
 /**
  * Whose masks a voter wants from one request.
  *
- * @param key to which they are wrapped; null for the recipient's own mask on a pinned connection
+ * @param key to which they are wrapped; null asks for the recipient's own mask unwrapped, which no
+ *     server gives
  */
 public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
-  /** The recipient's own mask, unwrapped. */
-  public static MaskOrder plain(int recipient) {
-    return new MaskOrder(List.of(recipient), null);
-  }
-
-  /** The same for each of several recipients. */
-  public static Map<Integer, MaskOrder> plain(Collection<Integer> recipients) {
-    return recipients.stream().collect(Collectors.toMap(j -> j, j -> plain(j)));
-  }
 
   static int maxBytes(Parameters parameters) {
     return 2 + parameters.authorities() + WrapKey.BYTES;

@@ -32,11 +32,6 @@ public record OpenRequest(long stamp, MaskOrder order, @Nullable Ticket ticket) 
                 in.flag() ? Ticket.read(parameters, in) : null));
   }
 
-  /** The request for the sealer's own mask alone, unwrapped. */
-  public static OpenRequest plain(long stamp, int sealer) {
-    return new OpenRequest(stamp, MaskOrder.plain(sealer), null);
-  }
-
   static int maxBytes(Parameters parameters) {
     return MaskOrder.maxBytes(parameters) + 1 + Ticket.BYTES;
   }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.lab.fixture.memory.Unwrapped;
 
 /** One session between real parties, a step at a time, so that a test can change any message. */
 final class Attempt {
@@ -33,11 +34,12 @@ final class Attempt {
     voter = new Voter(manifest);
     session = voter.begin(key, SEALER);
     sealer = new Sealer(manifest, SEALER, election.secrets(SEALER));
-    openRequest = step(voter::open, OpenRequest.plain(1, SEALER)).value();
+    openRequest = step(voter::open, Unwrapped.open(1, SEALER)).value();
     opened = sealer.open(List.of(authentic(SEALER, openRequest).value())).getFirst().value();
     var _ = step(voter::takeOpen, opened.reply().encode()).value();
     maskRequests =
-        List.copyOf(step(voter::requestMasks, MaskOrder.plain(session.missing())).value().values());
+        List.copyOf(
+            step(voter::requestMasks, Unwrapped.orders(session.missing())).value().values());
   }
 
   <I, O> Step<O> step(Function<List<Voter.In<I>>, List<Step<O>>> step, I value) {
@@ -65,7 +67,7 @@ final class Attempt {
 
   Result<byte[]> note(int authority, MaskJob job) {
     return new MaskIssuer(manifest, authority, election.secrets(authority))
-        .issue(List.of(job), (_, mask) -> MaskNote.of(mask))
+        .issue(List.of(job), (_, mask) -> Unwrapped.note(mask))
         .getFirst();
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.Unwrapped;
 
 class TrialOrderTest {
   private final Manifest manifest = Fixtures.ELECTION.manifest();
@@ -38,7 +39,7 @@ class TrialOrderTest {
 
   private byte[] note(UnaryOperator<MaskReply> change) {
     return new MaskIssuer(manifest, 3, Fixtures.ELECTION.secrets(3))
-        .issue(List.of(trial.job()), (_, mask) -> MaskNote.of(change.apply(mask)))
+        .issue(List.of(trial.job()), (_, mask) -> Unwrapped.note(change.apply(mask)))
         .getFirst()
         .value();
   }

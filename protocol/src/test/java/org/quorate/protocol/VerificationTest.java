@@ -23,6 +23,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.Rehearsal;
 
 class VerificationTest {
@@ -136,7 +137,7 @@ class VerificationTest {
   void sharesCannotBeChosenAfterTheChallenge() {
     List<Scalar> zero = MANIFEST.sharing().shareZero(Collections.nCopies(6, Scalar.ONE));
     assertRefused(
-        "fixed before", Cheat.entry(BALLOT.withShares(Sharing.plus(BALLOT.shares(), zero))));
+        "fixed before", Cheat.entry(Altered.shares(BALLOT, Sharing.plus(BALLOT.shares(), zero))));
   }
 
   /** All three equations have a term in H, so these errors sum to nothing under one coefficient. */
@@ -144,13 +145,13 @@ class VerificationTest {
   void errorsThatCancelAcrossEquationsAreRefused() {
     Responses r = BALLOT.responses();
     for (Scalar sign : List.of(Scalar.ONE, Scalar.ONE.negate())) {
-      Ballot more = BALLOT.withTau(BALLOT.tau().add(Scalar.ONE));
+      Ballot more = Altered.tau(BALLOT, BALLOT.tau().add(Scalar.ONE));
       for (Ballot ballot :
           List.of(
-              more.withResponses(new Responses(r.f(), r.z1().add(sign), r.z2())),
-              more.withResponses(new Responses(r.f(), r.z1(), r.z2().add(sign))),
-              BALLOT.withResponses(
-                  new Responses(r.f(), r.z1().add(Scalar.ONE), r.z2().add(sign))))) {
+              Altered.responses(more, new Responses(r.f(), r.z1().add(sign), r.z2())),
+              Altered.responses(more, new Responses(r.f(), r.z1(), r.z2().add(sign))),
+              Altered.responses(
+                  BALLOT, new Responses(r.f(), r.z1().add(Scalar.ONE), r.z2().add(sign))))) {
         assertRefused("the proof fails", Cheat.entry(ballot));
       }
     }
@@ -161,8 +162,8 @@ class VerificationTest {
     Ballot other = Ballot.decode(STANDARD, ELECTION.ballot(6, ANSWERS));
     List<byte[]> batch =
         List.of(
-            Cheat.entry(BALLOT.withTau(BALLOT.tau().add(Scalar.ONE))),
-            Cheat.entry(other.withTau(other.tau().subtract(Scalar.ONE))));
+            Cheat.entry(Altered.tau(BALLOT, BALLOT.tau().add(Scalar.ONE))),
+            Cheat.entry(Altered.tau(other, other.tau().subtract(Scalar.ONE))));
     assertEquals(List.of(false, false), VERIFIER.verify(batch).stream().map(Result::ok).toList());
   }
 
@@ -171,14 +172,14 @@ class VerificationTest {
     List<Slot> slots = new ArrayList<>(BALLOT.slots());
     slots.set(0, withResponseShifted(slots.get(0), Scalar.ONE));
     slots.set(1, withResponseShifted(slots.get(1), Scalar.ONE.negate()));
-    assertRefused("fresh slot", Cheat.entry(BALLOT.withSlots(slots)));
+    assertRefused("fresh slot", Cheat.entry(Altered.slots(BALLOT, slots)));
   }
 
   @Test
   void eachSignatureIsNamedWhenItFails() {
     assertRefused("member's signature", BALLOT.sign(MANIFEST, ELECTION.key(6)));
     Responses r = BALLOT.responses();
-    Ballot unsealed = BALLOT.withResponses(new Responses(r.f(), r.z2(), r.z1()));
+    Ballot unsealed = Altered.responses(BALLOT, new Responses(r.f(), r.z2(), r.z1()));
     assertRefused("the seal", unsealed.sign(MANIFEST, ELECTION.key(5)));
   }
 
@@ -282,7 +283,7 @@ class VerificationTest {
   private static Ballot withFirstSlots(int count, Slot slot) {
     List<Slot> slots = new ArrayList<>(BALLOT.slots());
     Collections.fill(slots.subList(0, count), slot);
-    return BALLOT.withSlots(slots);
+    return Altered.slots(BALLOT, slots);
   }
 
   private static Slot withResponseShifted(Slot slot, Scalar by) {

@@ -23,6 +23,7 @@ import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.lab.fixture.memory.Unwrapped;
 
 /** An honest voter, facing authorities and replicas that lie. */
 class VoterTest {
@@ -139,7 +140,7 @@ class VoterTest {
       VoterSession session = voter.begin(ELECTION.key(1), Attempt.SEALER);
       assertTrue(
           voter
-              .open(List.of(new Voter.In<>(session, OpenRequest.plain(1, Attempt.SEALER))))
+              .open(List.of(new Voter.In<>(session, Unwrapped.open(1, Attempt.SEALER))))
               .getFirst()
               .ok());
       assertEquals(

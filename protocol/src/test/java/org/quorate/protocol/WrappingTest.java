@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Entropy;
+import org.quorate.lab.fixture.memory.Unwrapped;
 
 class WrappingTest {
   private final Attempt attempt = new Attempt(1);
@@ -80,7 +81,7 @@ class WrappingTest {
             real.rho().negate(),
             real.commitment(),
             real.signature());
-    byte[] note = unwrap(Map.of(3, wrapping.wrapInstead(MaskNote.of(forged).encode()))).get(3);
+    byte[] note = unwrap(Map.of(3, wrapping.wrapInstead(Unwrapped.note(forged).encode()))).get(3);
     assertArrayEquals(forged.encode(), MaskNote.decode(parameters, note).mask());
     // The slot's signature holds with no wrapping at all, so it covers none of her keys.
     assertEquals(List.of(), attempt.take(3, forged));
@@ -97,7 +98,7 @@ class WrappingTest {
             new MaskJob(1, 2, job.session(), new WrapKey(key.wrapKey().group(), kem)));
     var notes =
         new MaskIssuer(attempt.manifest, 3, attempt.election.secrets(3))
-            .issue(jobs, (_, mask) -> MaskNote.of(mask));
+            .issue(jobs, (_, mask) -> Unwrapped.note(mask));
     assertEquals(List.of(false, true, false), notes.stream().map(Result::ok).toList());
   }
 

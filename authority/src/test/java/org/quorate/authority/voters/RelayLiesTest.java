@@ -24,6 +24,7 @@ import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Verdict;
+import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Response;
 import org.quorate.protocol.Delivery;
 import org.quorate.protocol.RelayFrame;
@@ -51,7 +52,7 @@ class RelayLiesTest extends ClientFixture {
             case SPOIL -> others.forEach((j, note) -> note[j * 181] ^= 1);
             case CUT -> others.replaceAll((j, _) -> new byte[j]);
           }
-          return real.withNotes(notes);
+          return Altered.notes(real, notes);
         };
     cluster.conduct = (call, honest) -> call.is("/open") ? meddle(honest, change) : honest.get();
     assertAllFresh(receipt(arriveAt(1, 0, Duration.ofMillis(500), Observer.NONE)));
@@ -93,7 +94,7 @@ class RelayLiesTest extends ClientFixture {
           return call.is("/relay")
               ? cluster.giveMasks(call, List.of(7), m -> m)
               : call.is("/open")
-                  ? meddle(honest, real -> real.withNotes(real.notes().headMap(7)))
+                  ? meddle(honest, real -> Altered.notes(real, real.notes().headMap(7)))
                   : call.is("/mask")
                       ? Response.ok(
                               new Delivery(new byte[0], new TreeMap<>(), new byte[0]).encode())

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.issuing.CastingServer;
 import org.quorate.group.Point;
+import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -177,7 +178,7 @@ class SessionTest extends ClusterFixture {
         List.of(
             attempt(3).order(List.of(2, 3, 4, 5)),
             attempt(3).order(List.of(1, 2, 3)),
-            MaskOrder.plain(1))) {
+            Unwrapped.order(1))) {
       assertEquals(400, status("/open", attempt(3).openRequest(order, null)));
     }
   }
@@ -280,7 +281,7 @@ class SessionTest extends ClusterFixture {
 
   private Map<Integer, MaskNote> spoilOne(Map<Integer, MaskNote> notes) {
     Map<Integer, MaskNote> changed = new TreeMap<>(notes);
-    changed.put(2, MaskNote.of(Parties.spoiled(mask(notes, 2))));
+    changed.put(2, Unwrapped.note(Parties.spoiled(mask(notes, 2))));
     return changed;
   }
 

@@ -106,7 +106,8 @@ final class BoardDecoders extends Samples {
                 new Close.Version1(null).encode(manifest),
                 new Amendment(1, 6).encode(List.of(noise(64)))));
     Certificate certificate =
-        new Certificate(batch.header(), List.of(new Ack(1, noise(64)), new Ack(3, noise(64))));
+        new Certificate(
+            batch.header(), List.of(new Ack(1, true, noise(64)), new Ack(3, true, noise(64))));
     BlockId parent = new BlockId(2, batch.digest());
     Block block = new Block(3, parent, noise(20));
     QuorumCertificate finalization =
@@ -117,7 +118,7 @@ final class BoardDecoders extends Samples {
             block,
             finalization,
             new Vote(Vote.Kind.NOTARIZE, parent, noise(64)),
-            new Status(1, 2, 3, 2, 0, 1, true),
+            new Status(1, 2, 3, 2, 0, 1, true, 0),
             new Fetch(1, parent),
             new History(List.of(block), finalization));
     Feed.Entry entry = new Feed.Entry(new Item(Item.Kind.EXTENSION, 1, 7, noise(32)), 0);

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.quorate.lab.fixture.memory.LocalAuthority;
+import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.lab.fuzz.Decoders.Decode;
 import org.quorate.protocol.Authenticator;
 import org.quorate.protocol.Beat;
@@ -47,7 +48,7 @@ final class CastingDecoders extends Samples {
     Sealer.Opened opened = sealer.open(List.of(open)).getFirst();
     byte[] id = step(voter::takeOpen, session, opened.reply().encode());
     List<byte[]> asks =
-        List.copyOf(step(voter::requestMasks, session, MaskOrder.plain(all.wanted())).values());
+        List.copyOf(step(voter::requestMasks, session, Unwrapped.orders(all.wanted())).values());
     byte[] mask = new byte[0];
     for (int j = 1; j <= 3; j++) {
       mask = authorities.get(j - 1).masks(List.of(asks.get(j - 1))).getFirst();

@@ -22,10 +22,6 @@ public record Ack(int replica, boolean verified, byte[] signature) {
     Require.that(signature.length == Signatures.BYTES, "a signature has 64 bytes");
   }
 
-  public Ack(int replica, byte[] signature) {
-    this(replica, true, signature);
-  }
-
   void write(ByteWriter out) {
     out.u8(replica + (verified ? 0 : STORED_ONLY)).raw(signature);
   }

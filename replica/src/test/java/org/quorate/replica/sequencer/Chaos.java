@@ -61,7 +61,16 @@ final class Chaos {
       SimLiar lie = random.nextInt(3) == 0 ? SimLiar.TWIN : oneOf(SimLiar.values());
       liars.put(1 + random.nextInt(size), lie);
     }
-    Timing timing = longGrace ? Timing.DEFAULT.withGrace(LONG_GRACE) : Timing.DEFAULT;
+    Timing usual = Timing.DEFAULT;
+    Timing timing =
+        longGrace
+            ? new Timing(
+                usual.paceMs(),
+                usual.timeoutMs(),
+                usual.beatMs(),
+                usual.idleBeatMs(),
+                LONG_GRACE.toMillis())
+            : usual;
     world = new Simulation(random, size, timing, liars);
     faultsMs = random.nextInt(1000, 6000);
   }

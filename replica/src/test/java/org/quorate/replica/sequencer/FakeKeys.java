@@ -29,7 +29,9 @@ record FakeKeys(int self) implements Signatures, Heads {
     byte[] digest = header.digest().bytes();
     return new Certificate(
         header,
-        IntStream.rangeClosed(1, signers).mapToObj(r -> new Ack(r, signature(r, digest))).toList());
+        IntStream.rangeClosed(1, signers)
+            .mapToObj(r -> new Ack(r, true, signature(r, digest)))
+            .toList());
   }
 
   static Ack ack(int replica, Digest batch, boolean verified) {

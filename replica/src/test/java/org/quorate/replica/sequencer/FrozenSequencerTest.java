@@ -57,7 +57,7 @@ class FrozenSequencerTest {
           new Vote(Vote.Kind.NOTARIZE, BLOCK.id(), filled(64, 8)),
           new Vote(Vote.Kind.NULLIFY, BlockId.dummy(4), filled(64, 9)),
           FINALIZATION,
-          new Status(1, 2, 3, 4, 5, 6, true),
+          new Status(1, 2, 3, 4, 5, 6, true, 0),
           new Fetch(1, BLOCK.id()),
           new History(List.of(BLOCK), FINALIZATION));
 

@@ -136,7 +136,9 @@ final class LocalBoard implements AutoCloseable {
             .mapToObj(
                 r ->
                     new Ack(
-                        r, committee.signAcks(keys.get(r - 1), List.of(header.digest()), true)[0]))
+                        r,
+                        true,
+                        committee.signAcks(keys.get(r - 1), List.of(header.digest()), true)[0]))
             .toList());
   }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -27,7 +26,14 @@ public final class SequencerBenchmark {
     int count = rate * Integer.parseInt(args[5]);
     Group.warmUp();
     try (LocalBoard board = new LocalBoard(replicas, Path.of(args[0]))) {
-      board.timing = Timing.DEFAULT.withPace(Duration.ofMillis(Long.parseLong(args[2])));
+      Timing usual = Timing.DEFAULT;
+      board.timing =
+          new Timing(
+              Long.parseLong(args[2]),
+              usual.timeoutMs(),
+              usual.beatMs(),
+              usual.idleBeatMs(),
+              usual.graceMs());
       List<Certificate> load =
           IntStream.range(0, count)
               .parallel()

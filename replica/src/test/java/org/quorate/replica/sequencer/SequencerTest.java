@@ -105,7 +105,7 @@ class SequencerTest {
       board.start(1, 2, 3);
       Certificate real = board.certify(4, ballots(7, 8));
       List<Ack> forged = new ArrayList<>(real.acks());
-      forged.set(0, new Ack(4, forged.getFirst().signature()));
+      forged.set(0, new Ack(4, true, forged.getFirst().signature()));
       List<Ack> repeated = List.of(real.acks().get(0), real.acks().get(0), real.acks().get(1));
       Random random = new Random(1);
       for (int replica = 1; replica <= 3; replica++) {

@@ -72,7 +72,8 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
           signature -> {
             if (signature != null) {
               boolean passesAsVerified =
-                  FakeKeys.ack(signer, header.digest(), true).equals(new Ack(signer, signature));
+                  FakeKeys.ack(signer, header.digest(), true)
+                      .equals(new Ack(signer, true, signature));
               acks.add(new Ack(signer, passesAsVerified, signature));
             }
           };

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Proven;
 import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -47,8 +48,7 @@ class CastingTest {
   }
 
   private static byte[] spoiled(int member) throws IOException {
-    return Ballot.decode(board.manifest.parameters(), board.ballot(member))
-        .withTau(Scalar.ONE)
+    return Altered.tau(Ballot.decode(board.manifest.parameters(), board.ballot(member)), Scalar.ONE)
         .sign(board.manifest, board.keys(member, member + 1).getFirst());
   }
 

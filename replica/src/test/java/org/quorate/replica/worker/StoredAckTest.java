@@ -44,7 +44,7 @@ class StoredAckTest {
 
       for (boolean relabelled : List.of(false, true)) {
         Ack second = new Ack(2, relabelled, honest.getLast().signature());
-        List<Ack> acks = List.of(honest.getFirst(), second, new Ack(LIAR, own));
+        List<Ack> acks = List.of(honest.getFirst(), second, new Ack(LIAR, true, own));
         assertFalse(committee.verifies(new Certificate(batch.header(), acks)));
       }
     }

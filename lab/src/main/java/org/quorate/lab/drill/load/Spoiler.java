@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
+import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.protocol.Ballot;
 import org.quorate.protocol.Credential;
 import org.quorate.protocol.Manifest;
@@ -25,10 +26,10 @@ final class Spoiler {
     if (how == Behaviour.BAD_PROOF) {
       Responses r = ballot.responses();
       Responses wrong = new Responses(r.f(), r.z1().add(Scalar.ONE), r.z2());
-      return ballot.withResponses(wrong).sign(manifest, key);
+      return Altered.responses(ballot, wrong).sign(manifest, key);
     }
     List<Scalar> shares = new ArrayList<>(ballot.shares());
     shares.set(0, shares.getFirst().add(Scalar.ONE));
-    return ballot.withShares(shares).sign(manifest, key);
+    return Altered.shares(ballot, shares).sign(manifest, key);
   }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Lie;
+import org.quorate.lab.fixture.memory.Altered;
+import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Network;
@@ -66,7 +68,7 @@ final class AuthorityLies {
   }
 
   private static MaskNote spoiled(MaskReply m) {
-    return MaskNote.of(
+    return Unwrapped.note(
         new MaskReply(m.serial(), plusOne(m.mask()), m.rho(), m.commitment(), m.signature()));
   }
 
@@ -159,7 +161,7 @@ final class AuthorityLies {
                   default -> {}
                 }
               });
-      return Response.ok(real.withNotes(notes).encode());
+      return Response.ok(Altered.notes(real, notes).encode());
     }
   }
 

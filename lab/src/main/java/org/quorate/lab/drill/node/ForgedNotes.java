@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -75,7 +76,7 @@ final class ForgedNotes implements Meddler {
                 OpenRequest.of(parameters, request).order().key());
     SortedMap<Integer, byte[]> notes = new TreeMap<>(delivery.notes());
     notes.computeIfPresent(authority, (_, _) -> notes(List.of(job)).getFirst());
-    return Response.ok(delivery.withNotes(notes).encode());
+    return Response.ok(Altered.notes(delivery, notes).encode());
   }
 
   private List<byte[]> notes(List<MaskJob> jobs) {
