@@ -3,6 +3,7 @@ package org.quorate.lab;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which module may use which. Maven alone would allow anything that comes in transitively. */
 class ModuleRulesTest {
@@ -84,6 +86,12 @@ class ModuleRulesTest {
                     DescribedPredicate.not(
                         resideInAnyPackage(packages(module + " " + MAY_USE.get(module))))))
         .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"protocol", "organiser"})
+  void aModulesRoomsPointOneWay(String module) {
+    slices().matching("org.quorate." + module + ".(*)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

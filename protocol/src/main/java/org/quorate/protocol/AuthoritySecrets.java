@@ -10,7 +10,7 @@ import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
 
 /** An authority's secrets. It makes them alone: there is no dealer and no joint key. */
-public final class AuthoritySecrets {
+public final class AuthoritySecrets implements AuthoritySigner {
   private static final int SEED_BYTES = 32;
 
   /** What reveals the authority's share of every ballot, and is erased once the result stands. */
@@ -89,8 +89,18 @@ public final class AuthoritySecrets {
     return "AuthoritySecrets[hidden]";
   }
 
-  /** Returns these secrets, having checked that they are authority j's. */
-  AuthoritySecrets requireOf(Definition definition, int authority) {
+  @Override
+  public byte[] sign(Label label, byte[] statement) {
+    return signing.sign(label.text(), statement);
+  }
+
+  @Override
+  public byte[] signRepeatably(Label label, byte[] statement) {
+    return signing.signRepeatably(label.text(), statement);
+  }
+
+  @Override
+  public AuthoritySecrets requireOf(Definition definition, int authority) {
     AuthorityKeys listed = definition.authority(authority).keys();
     AuthorityKeys own = publicKeys();
     if (!Arrays.equals(listed.signing(), own.signing())

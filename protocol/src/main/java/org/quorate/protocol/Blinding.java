@@ -23,8 +23,7 @@ record Blinding(
     BallotLayout layout = manifest.parameters().layout();
     int bits = layout.bits();
     int lists = 2 * bits + Sharing.coefficients(manifest.parameters());
-    byte[] hash =
-        Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.idBytes()).raw(seed.encode()));
+    byte[] hash = Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.id()).raw(seed.encode()));
     List<Scalar> drawn = Hashes.expand(hash, lists + 5);
     return new Blinding(
         layout.complete(drawn.subList(0, bits), Scalar.ZERO),

@@ -17,7 +17,7 @@ public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
   }
 
   static Challenge of(Manifest manifest, SessionName name, List<Slot> slots, FirstMove first) {
-    ByteWriter input = name.write(Label.CHALLENGE.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.CHALLENGE.begin().raw(manifest.id()));
     byte[] digest = Hashes.hash(Slot.writeAll(input, slots, false).raw(first.points()));
     Parameters parameters = manifest.parameters();
     List<Scalar> drawn =
@@ -38,7 +38,7 @@ public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
   /** What the sealer signs: all that the challenge hashed, and the responses. */
   byte[] sealStatement(Manifest manifest, Responses responses) {
     ByteWriter out =
-        new ByteWriter(Format.SEAL_REPLY.typicalBytes()).raw(manifest.idBytes()).raw(digest);
+        new ByteWriter(Format.SEAL_REPLY.typicalBytes()).raw(manifest.id()).raw(digest);
     return responses.write(out).bytes();
   }
 

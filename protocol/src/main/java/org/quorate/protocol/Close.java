@@ -71,7 +71,7 @@ public sealed interface Close {
   record Version1(byte @Nullable [] order) implements Close {
     @Override
     public byte[] encode(Manifest manifest) {
-      ByteWriter out = Format.CLOSE.writer().raw(manifest.idBytes());
+      ByteWriter out = Format.CLOSE.writer().raw(manifest.id());
       return (order == null ? out.u8(0) : out.u8(1).raw(order)).bytes();
     }
 
@@ -100,7 +100,7 @@ public sealed interface Close {
     Instant time = now.truncatedTo(ChronoUnit.MILLIS);
     Close close =
         manifest.definition().version() == 1
-            ? new Version1(officer.sign(Label.CLOSE.text(), manifest.idBytes()))
+            ? new Version1(officer.sign(Label.CLOSE.text(), manifest.id()))
             : new Ordered(
                 time,
                 head,
@@ -133,14 +133,14 @@ public sealed interface Close {
   }
 
   private static Close readVersion1(Manifest manifest, ByteReader in) {
-    if (!Arrays.equals(in.bytes32(), manifest.idBytes())) {
+    if (!Arrays.equals(in.bytes32(), manifest.id())) {
       throw in.malformed("it is for another election");
     }
     if (!in.flag()) {
       return new Version1(null);
     }
     byte[] order = FieldCodec.signature(in);
-    checkOrder(manifest, Label.CLOSE, manifest.idBytes(), order);
+    checkOrder(manifest, Label.CLOSE, manifest.id(), order);
     return new Version1(order);
   }
 

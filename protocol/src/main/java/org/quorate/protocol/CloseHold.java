@@ -14,9 +14,9 @@ public record CloseHold(int authority, Instant givenAt, Instant until, byte[] si
   public static final Instant NONE = Instant.EPOCH;
 
   public static CloseHold sign(
-      Manifest manifest, int authority, AuthoritySecrets secrets, Instant givenAt, Instant until) {
+      Manifest manifest, int authority, AuthoritySigner signer, Instant givenAt, Instant until) {
     byte[] statement = manifest.statement(unsigned(authority, givenAt, until).bytes());
-    byte[] signature = secrets.signing().signRepeatably(Label.HOLD.text(), statement);
+    byte[] signature = signer.signRepeatably(Label.HOLD, statement);
     return decode(manifest, new CloseHold(authority, givenAt, until, signature).encode());
   }
 

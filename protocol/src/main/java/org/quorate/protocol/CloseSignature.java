@@ -13,10 +13,9 @@ public record CloseSignature(int authority, Instant deadline, TreeHead head, byt
     implements AuthoritySignature {
 
   public static CloseSignature sign(
-      Manifest manifest, int authority, AuthoritySecrets secrets, Instant deadline, TreeHead head) {
+      Manifest manifest, int authority, AuthoritySigner signer, Instant deadline, TreeHead head) {
     byte[] statement = statement(manifest, deadline, head);
-    return new CloseSignature(
-        authority, deadline, head, secrets.signing().sign(Label.DEADLINE.text(), statement));
+    return new CloseSignature(authority, deadline, head, signer.sign(Label.DEADLINE, statement));
   }
 
   /** Reads one, and checks that its authority signed it for this election. */

@@ -37,7 +37,7 @@ record CommitRequest(
   }
 
   static byte[] hashChallenge(Manifest manifest, SessionName name, Scalar c, byte[] salt) {
-    ByteWriter input = name.write(Label.VOTER_CHALLENGE.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.VOTER_CHALLENGE.begin().raw(manifest.id()));
     return Arrays.copyOf(Hashes.hash(input.raw(c.encode()).raw(salt)), Sizes.HASH);
   }
 

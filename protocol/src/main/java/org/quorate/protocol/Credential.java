@@ -139,8 +139,7 @@ public final class Credential {
   }
 
   private byte[] tiedTo(Manifest manifest) {
-    byte[] check =
-        Hashes.hash(Label.CODE_CHECK.begin().raw(manifest.idBytes()).u32(member).raw(secret));
+    byte[] check = Hashes.hash(Label.CODE_CHECK.begin().raw(manifest.id()).u32(member).raw(secret));
     return new ByteWriter(TypedCode.BYTES)
         .u32(member)
         .raw(secret)

@@ -42,7 +42,7 @@ public record Definition(
     Terms terms) {
 
   /** The version of every new definition. */
-  public static final int VERSION = 2;
+  public static final int VERSION = Format.DEFINITION_VERSION;
 
   /** An early close needs a tenth of the roll by default, and on a small roll this many. */
   private static final int SMALL_TURNOUT = 10;

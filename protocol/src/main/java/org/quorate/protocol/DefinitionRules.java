@@ -24,9 +24,6 @@ final class DefinitionRules {
   /** Servers of one authority, or workers of one replica: the count is one byte. */
   static final int MAX_PROCESSES = 255;
 
-  /** Keeps all sums of times far from overflow, in any language. */
-  static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
-
   /** The grace only lets members who have started finish. */
   private static final Duration MAX_GRACE = Duration.ofDays(1);
 
@@ -50,7 +47,7 @@ final class DefinitionRules {
   }
 
   static void checkTimes(Instant opens, Instant closes, Duration grace) {
-    if (opens.isBefore(Instant.EPOCH) || closes.isAfter(LATEST)) {
+    if (opens.isBefore(Instant.EPOCH) || closes.isAfter(FieldCodec.LATEST)) {
       throw new IllegalArgumentException("the election's times must lie in the years 1970 to 9999");
     }
     if (!opens.isBefore(closes)) {

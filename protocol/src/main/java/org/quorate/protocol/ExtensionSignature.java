@@ -10,9 +10,8 @@ public record ExtensionSignature(int authority, Instant deadline, byte[] signatu
 
   /** Signing one deadline again gives the same bytes. */
   public static ExtensionSignature sign(
-      Manifest manifest, int authority, AuthoritySecrets secrets, Instant deadline) {
-    byte[] signature =
-        secrets.signing().signRepeatably(Label.EXTENSION.text(), statement(manifest, deadline));
+      Manifest manifest, int authority, AuthoritySigner signer, Instant deadline) {
+    byte[] signature = signer.signRepeatably(Label.EXTENSION, statement(manifest, deadline));
     return decode(manifest, new ExtensionSignature(authority, deadline, signature).encode());
   }
 

@@ -10,12 +10,15 @@ import org.quorate.tlog.TreeHead;
 
 /** The fields of the specification's formats that are more than numbers, bytes and text. */
 final class FieldCodec {
+  /** Keeps all sums of times far from overflow, in any language. */
+  static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
+
   private FieldCodec() {}
 
   /** Milliseconds since 1970, up to the end of the year 9999. */
   static Instant instant(ByteReader in) {
     Instant instant = Instant.ofEpochMilli(in.u64());
-    if (instant.isAfter(DefinitionRules.LATEST)) {
+    if (instant.isAfter(LATEST)) {
       throw in.malformed("a time is past the year 9999");
     }
     return instant;

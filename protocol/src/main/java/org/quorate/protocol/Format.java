@@ -38,6 +38,8 @@ enum Format {
   /** The first version of every format, and the only one of most. */
   static final int VERSION = 1;
 
+  static final int DEFINITION_VERSION = 2;
+
   private final int tag;
 
   /** What error messages call it. */
@@ -95,7 +97,7 @@ enum Format {
   }
 
   int latestVersion() {
-    return this == DEFINITION ? Definition.VERSION : VERSION;
+    return this == DEFINITION ? DEFINITION_VERSION : VERSION;
   }
 
   /** A first buffer size, not a limit. */

@@ -43,11 +43,8 @@ public final class Manifest {
      * Returns authority j's signature, which is the same every time. The id covers the signatures,
      * so a new one would make a second election with the first one's standby masks.
      */
-    public byte[] sign(int authority, AuthoritySecrets secrets) {
-      return secrets
-          .requireOf(definition, authority)
-          .signing()
-          .signRepeatably(Label.MANIFEST.text(), encode());
+    public byte[] sign(int authority, AuthoritySigner key) {
+      return key.requireOf(definition, authority).signRepeatably(Label.MANIFEST, encode());
     }
 
     /**
@@ -202,11 +199,6 @@ public final class Manifest {
     return sharing;
   }
 
-  /** The id without a copy, which must not be changed. */
-  byte[] idBytes() {
-    return id;
-  }
-
   /** What is signed for some bytes: the election id, then the bytes. */
   byte[] statement(byte[] bytes) {
     return statement(bytes, bytes.length);
@@ -220,7 +212,7 @@ public final class Manifest {
   }
 
   byte[] definitionHash() {
-    return definitionHash;
+    return definitionHash.clone();
   }
 
   public Generators generators() {

@@ -19,7 +19,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
 
   /** A fresh slot's m_j and whole blinding r_j, which only its authority can compute. */
   static Mask fresh(Manifest manifest, AuthoritySecrets secrets, SessionName name, byte[] serial) {
-    ByteWriter input = name.write(Label.MASK.begin().raw(manifest.idBytes()).raw(secrets.seed()));
+    ByteWriter input = name.write(Label.MASK.begin().raw(manifest.id()).raw(secrets.seed()));
     return expand(input.raw(serial), manifest.parameters(), 1).getFirst();
   }
 
@@ -30,7 +30,7 @@ record Mask(List<Scalar> values, Scalar blinding) {
    */
   static Scalar sigma(
       Manifest manifest, SessionName name, int authority, byte[] serial, Point shared) {
-    ByteWriter input = name.write(Label.SIGMA.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.SIGMA.begin().raw(manifest.id()));
     return Hashes.scalar(input.u8(authority).raw(serial).raw(shared.encode()));
   }
 
@@ -61,5 +61,14 @@ record Mask(List<Scalar> values, Scalar blinding) {
       masks.add(new Mask(scalars.subList(at, at + lanes), scalars.get(at + lanes)));
     }
     return masks;
+  }
+
+  /** The mask that some pads give at x. A fresh or clear slot's mask counts as one pad. */
+  static Mask ofPads(List<Mask> pads, Scalar x) {
+    Mask mask = pads.getLast();
+    for (int degree = pads.size() - 2; degree >= 0; degree--) {
+      mask = mask.times(x).plus(pads.get(degree));
+    }
+    return mask;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -129,12 +130,18 @@ public final class Notice {
   }
 
   public static Notice sign(
-      Manifest manifest, int authority, List<Change> changes, AuthoritySecrets secrets) {
-    return sign(manifest, new Party(true, authority), changes, secrets.signing());
+      Manifest manifest, int authority, List<Change> changes, AuthoritySigner signer) {
+    return signed(
+        manifest, new Party(true, authority), changes, text -> signer.sign(Label.NOTICE, text));
   }
 
   /** Throws IllegalArgumentException if a change is not possible after those before it. */
   public static Notice sign(Manifest manifest, Party party, List<Change> changes, SigningKey key) {
+    return signed(manifest, party, changes, text -> key.sign(Label.NOTICE.text(), text));
+  }
+
+  private static Notice signed(
+      Manifest manifest, Party party, List<Change> changes, UnaryOperator<byte[]> sign) {
     ByteWriter out =
         Format.NOTICE
             .writer()
@@ -149,7 +156,7 @@ public final class Notice {
         case RemoveServer(String address) -> out.u8(REMOVE_SERVER).text(address);
       }
     }
-    byte[] signature = key.sign(Label.NOTICE.text(), manifest.statement(out.bytes()));
+    byte[] signature = sign.apply(manifest.statement(out.bytes()));
     return decode(manifest, out.raw(signature).bytes());
   }
 

@@ -44,10 +44,10 @@ public record Opening(
   }
 
   /** Returns the log entry. Each call gives another signature, so keep the bytes to post again. */
-  public byte[] sign(Manifest manifest, AuthoritySecrets secrets) {
+  public byte[] sign(Manifest manifest, AuthoritySigner signer) {
     ByteWriter out = unsigned();
     byte[] statement = manifest.statement(out.bytes());
-    return out.raw(secrets.signing().sign(Label.OPENING.text(), statement)).bytes();
+    return out.raw(signer.sign(Label.OPENING, statement)).bytes();
   }
 
   private ByteWriter unsigned() {

@@ -29,7 +29,7 @@ final class Pads {
     if (slots.stream().allMatch(slot -> slot.commitments().size() <= 1)) {
       return Scalar.ZERO;
     }
-    ByteWriter input = name.write(Label.STANDBY_POINT.begin().raw(manifest.idBytes()));
+    ByteWriter input = name.write(Label.STANDBY_POINT.begin().raw(manifest.id()));
     for (int j = 1; j <= slots.size(); j++) {
       Slot slot = slots.get(j - 1);
       if (slot.isFresh()) {
@@ -37,14 +37,5 @@ final class Pads {
       }
     }
     return Hashes.scalar(input);
-  }
-
-  /** The mask that some pads give at x. A fresh or clear slot's mask counts as one pad. */
-  static Mask at(List<Mask> pads, Scalar x) {
-    Mask mask = pads.getLast();
-    for (int degree = pads.size() - 2; degree >= 0; degree--) {
-      mask = mask.times(x).plus(pads.get(degree));
-    }
-    return mask;
   }
 }

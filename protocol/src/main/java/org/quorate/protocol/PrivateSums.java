@@ -31,7 +31,7 @@ public final class PrivateSums {
     return Format.PRIVATE_SUMS.read(
         bytes,
         in -> {
-          if (!Arrays.equals(in.bytes32(), manifest.idBytes()) || in.u8() != authority) {
+          if (!Arrays.equals(in.bytes32(), manifest.id()) || in.u8() != authority) {
             throw in.malformed("they are of another election or authority");
           }
           PrivateSums sums = new PrivateSums(manifest, authority, secrets);
@@ -45,8 +45,7 @@ public final class PrivateSums {
 
   /** Returns the sums in the clear, for a file that only the authority can read. */
   public byte[] encode() {
-    ByteWriter out =
-        Format.PRIVATE_SUMS.writer().raw(manifest.idBytes()).u8(authority).u64(ballots);
+    ByteWriter out = Format.PRIVATE_SUMS.writer().raw(manifest.id()).u8(authority).u64(ballots);
     return out.raw(FieldCodec.encode(sum.values())).raw(sum.blinding().encode()).bytes();
   }
 
@@ -68,8 +67,7 @@ public final class PrivateSums {
   }
 
   public void merge(PrivateSums other) {
-    if (other.authority != authority
-        || !Arrays.equals(other.manifest.idBytes(), manifest.idBytes())) {
+    if (other.authority != authority || !Arrays.equals(other.manifest.id(), manifest.id())) {
       throw new IllegalArgumentException("these sums are of another election or authority");
     }
     sum = sum.plus(other.sum);
@@ -103,7 +101,7 @@ public final class PrivateSums {
       List<Mask> pads =
           Mask.standby(
               manifest.definitionHash(), manifest.parameters(), member, authority, shared[i]);
-      sum = sum.plus(Pads.at(pads, standby.get(i).commitments().x()));
+      sum = sum.plus(Mask.ofPads(pads, standby.get(i).commitments().x()));
     }
   }
 }

@@ -95,7 +95,7 @@ final class Prover {
     List<Scalar> bits = Sharing.bits(answers);
     List<Scalar> masks = new ArrayList<>();
     Scalar x = Pads.x(manifest, gathering.name(), slots.stream().map(Filled::slot).toList());
-    slots.forEach(slot -> masks.addAll(Pads.at(slot.pads(), x).values()));
+    slots.forEach(slot -> masks.addAll(Mask.ofPads(slot.pads(), x).values()));
     List<Scalar> shares =
         Sharing.plus(sharing.share(sharing.pack(bits), choices.coefficients()), masks);
     Committed commit = new Committed(gathering.name(), slots, x, bits, choices, shares);
@@ -165,7 +165,9 @@ final class Prover {
     Scalar e = challenge.e();
     Scalar rho =
         challenge.weigh(
-            commit.slots().stream().map(s -> Pads.at(s.pads(), commit.x()).blinding()).toList());
+            commit.slots().stream()
+                .map(s -> Mask.ofPads(s.pads(), commit.x()).blinding())
+                .toList());
     Responses responses =
         new Responses(
             Sharing.plus(

@@ -91,7 +91,7 @@ public record Slot(Kind kind, byte[] serial, List<byte[]> commitments, byte[] si
   /** What an authority signs for a fresh slot. */
   static byte[] statement(
       Manifest manifest, SessionName name, int authority, byte[] serial, byte[] commitment) {
-    ByteWriter out = name.write(new ByteWriter().raw(manifest.idBytes()));
+    ByteWriter out = name.write(new ByteWriter().raw(manifest.id()));
     return out.u8(authority).raw(serial).raw(commitment).bytes();
   }
 

@@ -21,7 +21,7 @@ public final class SumsCipher {
   private final SecretKeySpec key;
 
   public SumsCipher(Manifest manifest, AuthoritySecrets secrets) {
-    byte[] hash = Hashes.hash(Label.SUMS.begin().raw(manifest.idBytes()).raw(secrets.seed()));
+    byte[] hash = Hashes.hash(Label.SUMS.begin().raw(manifest.id()).raw(secrets.seed()));
     key = new SecretKeySpec(hash, 0, KEY_BYTES, "AES");
   }
 

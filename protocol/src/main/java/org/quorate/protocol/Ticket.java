@@ -15,9 +15,9 @@ public record Ticket(int authority, long time, byte[] signature) {
   static final int BYTES = 1 + Long.BYTES + Sizes.SIGNATURE;
 
   public static Ticket issue(
-      Manifest manifest, int authority, AuthoritySecrets secrets, int member, long time) {
+      Manifest manifest, int authority, AuthoritySigner signer, int member, long time) {
     byte[] statement = statement(manifest, member, time);
-    return new Ticket(authority, time, secrets.signing().sign(Label.TICKET.text(), statement));
+    return new Ticket(authority, time, signer.sign(Label.TICKET, statement));
   }
 
   public boolean isFor(Manifest manifest, int member) {
@@ -42,6 +42,6 @@ public record Ticket(int authority, long time, byte[] signature) {
   }
 
   private static byte[] statement(Manifest manifest, int member, long time) {
-    return new ByteWriter().raw(manifest.idBytes()).u32(member).u64(time).bytes();
+    return new ByteWriter().raw(manifest.id()).u32(member).u64(time).bytes();
   }
 }

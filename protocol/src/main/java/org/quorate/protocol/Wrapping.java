@@ -38,7 +38,7 @@ public final class Wrapping {
 
   private Wrapping(Context context, byte[] serial, byte[] ciphertext, byte[] secret) {
     head = new ByteWriter(HEAD_BYTES).raw(serial).raw(ciphertext).bytes();
-    ByteWriter input = context.name.write(Label.WRAP.begin().raw(context.manifest.idBytes()));
+    ByteWriter input = context.name.write(Label.WRAP.begin().raw(context.manifest.id()));
     context.to.write(input.u8(context.authority).raw(serial));
     byte[] hash = Hashes.hash(input.raw(context.shared.encode()).raw(secret));
     key = new SecretKeySpec(hash, 0, KEY_BYTES, "AES");

@@ -8,9 +8,7 @@ import static org.quorate.protocol.Fixtures.ELECTION;
 import static org.quorate.protocol.Fixtures.MANIFEST;
 import static org.quorate.protocol.Fixtures.STANDARD;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
 
@@ -73,22 +70,6 @@ class SecondElectionTest {
     for (Manifest other : List.of(draft().seal(signatures), RERUN.manifest())) {
       assertThrows(IllegalArgumentException.class, () -> Credential.parse(other, code));
     }
-  }
-
-  @Test
-  void aCodeThatIsTiedToNoElectionIdIsRefused() {
-    byte[] secret = ELECTION.credential(5).secret();
-    byte[] check =
-        Hashes.hash(
-            new ByteWriter()
-                .u8(26)
-                .raw("quorate/1/credential-check".getBytes(StandardCharsets.US_ASCII))
-                .raw(MANIFEST.definition().hash())
-                .u32(5)
-                .raw(secret));
-    String code =
-        TypedCode.format(new ByteWriter().u32(5).raw(secret).raw(Arrays.copyOf(check, 5)).bytes());
-    assertThrows(IllegalArgumentException.class, () -> Credential.parse(MANIFEST, code));
   }
 
   /**

@@ -63,7 +63,7 @@ enum PlantedBug {
       "boolean verify = flight.asks.isEmpty()"),
   ACCEPTS_FORGED_CERTIFICATES(
       "replica/sequencer", "CertificateChecker", "if (!check(unknown, now))", "if (false)"),
-  LOGS_A_MEMBER_TWICE("protocol", "LogRule", "if (voted.get(member))", "if (false)"),
+  LOGS_A_MEMBER_TWICE("protocol/entries", "LogRule", "if (voted.get(member))", "if (false)"),
   IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != Checksum.of(record)", "false");
 
   private final Path source;
