@@ -3,9 +3,9 @@ import java.util.List;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.electionfile.PagePreview;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Languages;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Languages;
+import org.quorate.protocol.definition.Wording;
 
 /**
  * Takes a folder with an election.toml. It writes preview.html there, sets up an election with the

@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.protocol.Languages;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Languages;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
 
 /**
  * Sets up an election for the browser tests, and prints its id and the members' codes.

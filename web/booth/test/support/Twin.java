@@ -18,8 +18,8 @@ import org.quorate.net.Listener;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.definition.Manifest;
 
 /**
  * Plays one of a drill's voters at home on a slow link: she arrives, reviews, changes her answers,

@@ -9,8 +9,8 @@ import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.registrar.Registrar;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Term;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Term;
 
 /**
  * Sets the election that MakeElection.java made in this folder up again, with two registrars. It

@@ -19,8 +19,8 @@ import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.group.Group;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 

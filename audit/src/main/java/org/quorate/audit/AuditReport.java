@@ -11,8 +11,8 @@ import org.quorate.base.Json;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.SafeText;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.tlog.SignedHead;
 
 /**

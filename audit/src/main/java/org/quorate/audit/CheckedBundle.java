@@ -5,12 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.client.reading.Entries;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.PublicSums;
-import org.quorate.protocol.Result;
-import org.quorate.protocol.VerifiedBallot;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.ballot.VerifiedBallot;
+import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.tally.PublicSums;
 
 /**
  * A bundle after the work that needs no other bundle, which is all the curve arithmetic.

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.quorate.election.SafeText;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionCount;
-import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionRule;
 
 /** The votes and decisions, for a terminal. An option's votes stand in the column for yes. */
 public final class CountTable {

@@ -21,8 +21,8 @@ import org.quorate.client.reading.RecordSource;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Parallel;
 import org.quorate.election.Progress;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.Policy;
 
 /** Fetches the files that are fixed before voting: the manifest, policy, roll and tables. */

@@ -11,7 +11,7 @@ import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
 

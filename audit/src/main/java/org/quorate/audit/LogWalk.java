@@ -11,14 +11,14 @@ import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Outcome;
 import org.quorate.election.ElectionFolder;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Opening;
-import org.quorate.protocol.PublicSums;
-import org.quorate.protocol.Tally;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.tally.Tally;
 
 /** Checks how the entries relate to each other. It takes the bundles in order, on one thread. */
 final class LogWalk {

@@ -10,8 +10,8 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.Tile;
 
 /**

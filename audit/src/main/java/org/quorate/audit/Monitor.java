@@ -17,8 +17,8 @@ import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.election.SmallFile;
 import org.quorate.net.Network;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
 

@@ -8,11 +8,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Proceedings;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.LogEvent;
 import org.quorate.tlog.TreeHead;
 
 /**

@@ -17,10 +17,10 @@ import java.util.stream.IntStream;
 import org.quorate.base.Json;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Altered;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Opening;
-import org.quorate.protocol.Responses;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.Responses;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 

@@ -8,21 +8,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.quorate.protocol.AnswerText;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.Step;
-import org.quorate.protocol.Ticket;
-import org.quorate.protocol.UnwrapKey;
-import org.quorate.protocol.Voter;
-import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.definition.AnswerText;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.Step;
+import org.quorate.protocol.masking.UnwrapKey;
+import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.masking.VoterSession;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /**
  * The vectors' session, from fixed random bytes. Authority 1 seals and relays for 3, she asks 2

@@ -48,9 +48,9 @@ import org.quorate.net.Network;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
 import org.quorate.net.Sockets;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.Parameters;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.masking.CastingRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -15,20 +15,20 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.StandbyProofs;
-import org.quorate.protocol.Step;
-import org.quorate.protocol.Ticket;
-import org.quorate.protocol.UnwrapKey;
-import org.quorate.protocol.Voter;
-import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.Step;
+import org.quorate.protocol.masking.UnwrapKey;
+import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.masking.VoterSession;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /** One casting session from the voter's side, a message at a time. */
 public final class Attempt {

@@ -35,8 +35,8 @@ import org.quorate.net.Metrics;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Opening;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.ForkEvidence;
 
 /** Counting, opening and repair, in running nodes. */

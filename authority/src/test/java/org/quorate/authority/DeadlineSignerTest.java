@@ -20,9 +20,9 @@ import org.quorate.client.reading.Proceedings;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CloseSignature;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.ExtensionSignature;
+import org.quorate.protocol.entries.CloseSignature;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 

@@ -18,9 +18,9 @@ import org.quorate.election.ReplicaAddresses;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.LocalCaster;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.MemberKey;
 
 /** An election of 7 authorities and 4 replicas. Authority 7 has two servers and its own counter. */
 public final class Fixture {

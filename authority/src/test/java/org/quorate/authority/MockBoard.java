@@ -17,7 +17,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Entry;
+import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSigner;

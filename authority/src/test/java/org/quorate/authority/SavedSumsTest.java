@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.ByteWriter;
-import org.quorate.protocol.SumsCipher;
+import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.tlog.Merkle;
 
 /** A copy of a counter's folder gives nothing away without the key file. */

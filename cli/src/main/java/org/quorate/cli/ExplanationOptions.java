@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.site.Explanations;
 import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import picocli.CommandLine.Option;
 
 /** Where the ballot's descriptions, links and contact come from. */

@@ -8,7 +8,7 @@ import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.setup.Invitation;
 import org.quorate.organiser.setup.Operator;
 import org.quorate.organiser.setup.Participant;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -6,7 +6,7 @@ import org.quorate.election.Keyring;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.operators.NoticeDesk;
-import org.quorate.protocol.Notice;
+import org.quorate.protocol.entries.Notice;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

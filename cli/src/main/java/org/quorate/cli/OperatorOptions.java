@@ -7,7 +7,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.TlsIdentity;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.terminal.PinnedManifest;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Option;
 
 /** The options by which a member names her election. */

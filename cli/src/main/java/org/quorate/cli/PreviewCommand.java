@@ -18,7 +18,7 @@ import org.quorate.organiser.electionfile.PagePreview;
 import org.quorate.organiser.mail.MailPreview;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

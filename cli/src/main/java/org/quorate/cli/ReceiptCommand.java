@@ -11,7 +11,7 @@ import org.quorate.client.terminal.Pasted;
 import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.election.SmallFile;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

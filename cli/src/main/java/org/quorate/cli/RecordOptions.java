@@ -9,7 +9,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -12,7 +12,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.tlog.SignedHead;

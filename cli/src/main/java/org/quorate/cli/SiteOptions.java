@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.client.site.Site;
 import org.quorate.client.site.Translation;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Wording;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.worker.LateStart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -11,7 +11,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.operators.ClusterStatus;
 import org.quorate.organiser.operators.StatusProbe;
 import org.quorate.organiser.operators.StatusTable;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

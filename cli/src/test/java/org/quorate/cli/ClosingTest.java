@@ -27,7 +27,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.organiser.operators.ClusterStatus;
 import org.quorate.organiser.operators.StatusProbe;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** What keeps an election from starting, closing or opening, and how operators get past it. */
 @Timeout(240)

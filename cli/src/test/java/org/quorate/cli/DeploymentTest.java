@@ -36,7 +36,7 @@ import org.quorate.net.ListenOptions;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import tools.jackson.databind.JsonNode;
 
 /** The files in deploy/, with real proxies, real nodes and Prometheus's own checker. */

@@ -17,7 +17,7 @@ import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
 import org.quorate.organiser.mail.VotingWatch;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 @Timeout(240)
 class MailCommandTest {

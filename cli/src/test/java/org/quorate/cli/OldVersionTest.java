@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.SetUp;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Terms;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Terms;
 
 class OldVersionTest {
   @TempDir Path dir;

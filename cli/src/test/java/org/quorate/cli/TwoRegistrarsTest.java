@@ -23,8 +23,8 @@ import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /** The second registrar's list is in the opposite order. */
 @Timeout(240)

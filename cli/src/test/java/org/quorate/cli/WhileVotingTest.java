@@ -29,7 +29,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
-import org.quorate.protocol.Credential;
+import org.quorate.protocol.roll.Credential;
 
 /** The registrar's, the authorities' and the officer's commands, against running nodes. */
 @Timeout(240)

@@ -3,8 +3,8 @@ package org.quorate.election;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.quorate.net.TlsIdentity;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.masking.AuthoritySecrets;
 
 /** An authority's secret keys. All of its processes share them. */
 public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implements Keyring {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.base.PendingFile;
-import org.quorate.protocol.AuthorityKeys;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.AuthorityKeys;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.Sha256;
 
 /** One party's public keys: the file that its operator sends to the organiser. */

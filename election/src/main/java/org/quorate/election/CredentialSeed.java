@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.base.SecretDraft;
 import org.quorate.group.Entropy;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.Sha256;
 
 /**

@@ -12,12 +12,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.quorate.base.PendingFile;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.PublicFiles;
-import org.quorate.protocol.RollProof;
-import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.roll.PublicFiles;
+import org.quorate.protocol.roll.RollProof;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /**
  * The public files of an election whose manifest is signed. Every roll key and table entry that it

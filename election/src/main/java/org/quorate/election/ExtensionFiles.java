@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
-import org.quorate.protocol.ExtensionSignature;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.ExtensionSignature;
 
 /** The {@code extensions} folder of an election or data folder: a file for each signature. */
 public record ExtensionFiles(Manifest manifest, Path parent) {

@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
-import org.quorate.protocol.CloseHold;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.CloseHold;
 
 /** An authority's latest {@link CloseHold}, beside the {@link ExtensionFiles} of a folder. */
 public record HoldFile(Manifest manifest, Path parent, int authority) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.quorate.group.SigningKey;
 import org.quorate.net.TlsIdentity;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.Ed25519SecretKey;
 
 /**

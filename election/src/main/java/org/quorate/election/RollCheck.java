@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import org.quorate.protocol.Roll;
+import org.quorate.protocol.roll.Roll;
 
 /** Checks that a roll holds one distinct, valid, non-identity key a member. */
 final class RollCheck {

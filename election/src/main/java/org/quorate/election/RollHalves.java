@@ -9,9 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Roll;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.Roll;
 import org.quorate.tlog.Sha256;
 
 /**

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
 import org.quorate.group.Group;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Roll;
-import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.masking.StandbyTable;
+import org.quorate.protocol.roll.Roll;
 
 /**
  * The steps that turn a definition into a signed manifest, with no dealer. Each party runs its own

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** The files that release 0.3.0 wrote at set-up are read, and written again byte for byte. */
 class FrozenFilesTest {

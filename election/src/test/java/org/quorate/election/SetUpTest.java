@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.masking.StandbyTable;
+import org.quorate.protocol.roll.MemberKey;
 
 class SetUpTest {
   private static final int MEMBERS = 150;

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
-import org.quorate.protocol.Majority;
+import org.quorate.protocol.definition.Majority;
 
 /** Keeps people's text inert in a spreadsheet, and shows numbers and times in one way. */
 public final class DisplayText {

@@ -5,8 +5,8 @@ import java.util.Map;
 import org.quorate.authority.identity.Authority;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
-import org.quorate.protocol.LogEvent;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogEvent;
+import org.quorate.protocol.entries.LogRule;
 
 /** The count of a prefix of the log, and the state of the log's rule after it. */
 record CountedPrefix(Count count, LogRule rule) {

@@ -25,11 +25,11 @@ import org.quorate.election.ExtensionFiles;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.AuthoritySignature;
-import org.quorate.protocol.CloseSignature;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.ExtensionSignature;
-import org.quorate.protocol.ExtensionSignatures;
+import org.quorate.protocol.entries.AuthoritySignature;
+import org.quorate.protocol.entries.CloseSignature;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.ExtensionSignature;
+import org.quorate.protocol.entries.ExtensionSignatures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -16,7 +16,7 @@ import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;

@@ -17,9 +17,9 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
 import org.quorate.net.Network;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Result;
-import org.quorate.protocol.VerifiedBallot;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.ballot.VerifiedBallot;
+import org.quorate.protocol.batch.Result;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Tile;
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogRule;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

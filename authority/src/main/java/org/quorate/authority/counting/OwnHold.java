@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Require;
 import org.quorate.election.HoldFile;
-import org.quorate.protocol.CloseHold;
+import org.quorate.protocol.entries.CloseHold;
 
 /** Which of this authority's signed deadlines still stands, by its latest word. Thread-safe. */
 final class OwnHold {

@@ -2,10 +2,10 @@ package org.quorate.authority.identity;
 
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Parameters;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.masking.AuthoritySecrets;
 
 /** Which authority of which election this process is. */
 public record Authority(ElectionFolder election, AuthorityKeyring keys, int number) {

@@ -24,11 +24,11 @@ import org.quorate.net.Hold;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.RelayFrame;
-import org.quorate.protocol.TrialOrder;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.RelayFrame;
+import org.quorate.protocol.masking.TrialOrder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

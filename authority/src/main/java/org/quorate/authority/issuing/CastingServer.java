@@ -25,16 +25,16 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.CastingRequest.Step;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.MaskRequest;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.CastingRequest.Step;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.MaskRequest;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.RelayFrame;
 
 /**
  * The front of a mask and seal server. On the event loop it refuses what is plainly wrong, changing

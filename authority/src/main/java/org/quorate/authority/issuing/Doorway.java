@@ -9,8 +9,8 @@ import org.quorate.authority.line.Gate;
 import org.quorate.authority.line.Rounds;
 import org.quorate.net.Metrics;
 import org.quorate.net.Response;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Ticket;
 
 /** Takes members to the {@link Gate} and through it, by their tickets and the hours. */
 final class Doorway {

@@ -1,7 +1,7 @@
 package org.quorate.authority.issuing;
 
-import org.quorate.protocol.Authentic;
-import org.quorate.protocol.OpenRequest;
+import org.quorate.protocol.masking.Authentic;
+import org.quorate.protocol.masking.OpenRequest;
 
 /** A member at the gate, whose open has been authenticated. */
 record Entrant(Authentic request, OpenRequest open, Waiting waiting) {}

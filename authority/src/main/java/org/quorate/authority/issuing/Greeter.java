@@ -9,10 +9,10 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Response;
 import org.quorate.net.Sockets;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Greeting;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.Ticket;
 
 /** Answers a member's hello: with her ticket, or with proof that she needs none. */
 record Greeter(

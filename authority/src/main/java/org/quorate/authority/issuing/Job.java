@@ -3,9 +3,9 @@ package org.quorate.authority.issuing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.net.Hold;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** Work for a server's arithmetic threads. */
 sealed interface Job {

@@ -7,7 +7,7 @@ import org.quorate.authority.line.Gate;
 import org.quorate.client.health.LineStatus;
 import org.quorate.net.Metrics;
 import org.quorate.net.Sockets;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

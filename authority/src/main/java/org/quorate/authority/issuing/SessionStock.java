@@ -1,7 +1,7 @@
 package org.quorate.authority.issuing;
 
 import java.util.concurrent.locks.LockSupport;
-import org.quorate.protocol.Sealer;
+import org.quorate.protocol.masking.Sealer;
 
 /**
  * Keeps a sealer stocked with prepared sessions. They are made in bulk on a thread of their own, so

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.SealerSession;
+import org.quorate.protocol.masking.SealerSession;
 
 /**
  * The live sessions, which belong to no connection. A member may have a few, and one too many ends

@@ -4,7 +4,7 @@ import java.time.Clock;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** When voters are served, by this authority's own clock. Thread-safe. */
 public final class VotingHours {

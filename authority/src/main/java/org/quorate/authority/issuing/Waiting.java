@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import org.quorate.client.member.Held;
 import org.quorate.net.Hold;
 import org.quorate.net.Response;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /** A member's request, from its arrival to its answer. Thread-safe. */
 final class Waiting implements Held.Waiter {

@@ -1,10 +1,10 @@
 package org.quorate.authority.line;
 
-import static org.quorate.protocol.CastingLimits.AGREEMENT;
-import static org.quorate.protocol.CastingLimits.LATE;
-import static org.quorate.protocol.CastingLimits.PEER_PROBE_EVERY;
-import static org.quorate.protocol.CastingLimits.SILENT;
-import static org.quorate.protocol.CastingLimits.SILENT_IN_A_LINE;
+import static org.quorate.protocol.line.CastingLimits.AGREEMENT;
+import static org.quorate.protocol.line.CastingLimits.LATE;
+import static org.quorate.protocol.line.CastingLimits.PEER_PROBE_EVERY;
+import static org.quorate.protocol.line.CastingLimits.SILENT;
+import static org.quorate.protocol.line.CastingLimits.SILENT_IN_A_LINE;
 
 import java.util.ArrayList;
 import java.util.Arrays;

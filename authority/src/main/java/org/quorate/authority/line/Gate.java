@@ -1,9 +1,9 @@
 package org.quorate.authority.line;
 
-import static org.quorate.protocol.CastingLimits.AGREEMENT;
-import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
-import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
-import static org.quorate.protocol.CastingLimits.SILENT_IN_A_LINE;
+import static org.quorate.protocol.line.CastingLimits.AGREEMENT;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.line.CastingLimits.SHORTEST_ABSENCE;
+import static org.quorate.protocol.line.CastingLimits.SILENT_IN_A_LINE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,8 +16,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Beat.Cause;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Beat.Cause;
 
 /**
  * The one place where members wait: the line for opening a session. It lets in the oldest ticket

@@ -1,7 +1,7 @@
 package org.quorate.authority.line;
 
 import java.util.Arrays;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /** How fast a line has moved in the last few seconds. */
 final class Pace {

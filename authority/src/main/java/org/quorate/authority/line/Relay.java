@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quorate.authority.line.Detector.PeerLink;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.masking.RelayFrame;
 
 /**
  * Gets members' masks from the authorities, in frames, and decides when each member's are complete.

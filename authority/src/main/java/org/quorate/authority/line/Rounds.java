@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.quorate.protocol.CastingRequest.Step;
+import org.quorate.protocol.masking.CastingRequest.Step;
 
 /**
  * The order of a server's work. Each round takes a fixed share from each lane, and lets a few

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.SumsCipher;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.masking.SumsCipher;
 
 /** The counter's files that release 0.3.0 lacked. The open elections in testdata hold the rest. */
 class FrozenCounterTest {

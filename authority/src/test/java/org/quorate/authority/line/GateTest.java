@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Beat.Cause;
-import org.quorate.protocol.CastingLimits;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Beat.Cause;
+import org.quorate.protocol.line.CastingLimits;
 
 final class GateTest {
   private static final int PLACES = 200;

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** The relay is authority 1's. Each authority has one server, whose address is its number. */
 final class RelayTest implements Relay.Effects<Integer, String> {

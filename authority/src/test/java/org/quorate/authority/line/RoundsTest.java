@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.line.Rounds.Lane;
-import org.quorate.protocol.CastingRequest.Step;
+import org.quorate.protocol.masking.CastingRequest.Step;
 
 final class RoundsTest {
   private final Rounds<String> rounds = new Rounds<>(7);

@@ -32,14 +32,14 @@ import org.quorate.client.member.Verdict;
 import org.quorate.group.Scalar;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CommitReply;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.SealReply;
-import org.quorate.protocol.Slot;
-import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.masking.CommitReply;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.SealReply;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /** Voters in a booth against faulty authorities. */
 class BoothTest extends ClientFixture {

@@ -24,8 +24,8 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Delivery;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.masking.Delivery;
 
 /** The real client in front of the cluster, whose time passes by itself. */
 abstract class ClientFixture extends ClusterFixture {

@@ -39,10 +39,10 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.MaskReply;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.masking.RelayFrame;
 
 /**
  * Real casting servers and a fake board, on a network without sockets. A test can replace any

@@ -18,12 +18,12 @@ import org.quorate.authority.issuing.CastingServer;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.Slot;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.Delivery;
 
 /** A fresh cluster for each test. The time limit only catches a voter who is stuck. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -38,13 +38,13 @@ import org.quorate.net.Hold;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Slot;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.masking.AuthoritySecrets;
+import org.quorate.protocol.masking.OpenRequest;
 
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {

@@ -22,12 +22,12 @@ import org.quorate.client.reading.Proven;
 import org.quorate.net.Hold;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Greeting;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.RelayFrame;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** Authority 1's line: tickets, hours, leaving, and what its operator sees. */
 class LineTest extends ClusterFixture {

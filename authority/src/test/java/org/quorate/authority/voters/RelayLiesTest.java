@@ -26,9 +26,9 @@ import org.quorate.client.member.Observer;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Response;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.RelayFrame;
-import org.quorate.protocol.Slot;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** What a sealer, as her relay, and other authorities' reports cannot make a member do. */
 class RelayLiesTest extends ClientFixture {

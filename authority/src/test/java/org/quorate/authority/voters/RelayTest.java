@@ -22,14 +22,14 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.RelayFrame;
-import org.quorate.protocol.Slot;
-import org.quorate.protocol.StandbyProofs;
-import org.quorate.protocol.WrapKey;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.RelayFrame;
+import org.quorate.protocol.masking.WrapKey;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /** What authority 1 delivers while the others fail or lie. */
 class RelayTest extends ClusterFixture {

@@ -27,14 +27,14 @@ import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.CommitReply;
-import org.quorate.protocol.FirstMove;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.MaskReply;
-import org.quorate.protocol.Slot;
-import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.ballot.FirstMove;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.masking.CommitReply;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /** A session's rules, with time in the test's hands. Authority 1 is the sealer. */
 class SessionTest extends ClusterFixture {

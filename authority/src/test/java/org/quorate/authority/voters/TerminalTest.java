@@ -26,7 +26,7 @@ import org.quorate.client.terminal.PinnedManifest;
 import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.client.terminal.TerminalVote;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 class TerminalTest extends ClientFixture {
   private Path folder;

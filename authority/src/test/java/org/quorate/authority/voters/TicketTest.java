@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.member.Observer;
 import org.quorate.net.Response;
-import org.quorate.protocol.Greeting;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.Ticket;
 
 /** Her ticket is all that shows, after the deadline, that she came in time. */
 class TicketTest extends ClientFixture {

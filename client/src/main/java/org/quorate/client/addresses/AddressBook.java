@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Notice;
-import org.quorate.protocol.Notice.Party;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
+import org.quorate.protocol.entries.Notice.Party;
 import org.quorate.tlog.Sha256;
 
 /**

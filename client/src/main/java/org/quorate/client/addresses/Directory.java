@@ -30,9 +30,9 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Notice;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

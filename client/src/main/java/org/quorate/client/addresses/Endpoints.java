@@ -3,7 +3,7 @@ package org.quorate.client.addresses;
 import java.util.List;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** The public addresses in a definition, each with its TLS pin. Nodes are numbered from 1. */
 public final class Endpoints {

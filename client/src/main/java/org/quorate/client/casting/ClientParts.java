@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.member.Standing;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Policy;
 
 /**

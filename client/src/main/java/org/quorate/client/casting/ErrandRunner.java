@@ -31,13 +31,13 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Hold;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /** The real world for one errand: a clock, sockets and cryptography. */
 final class ErrandRunner<E extends Errand<?>> implements World {

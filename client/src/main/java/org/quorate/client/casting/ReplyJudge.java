@@ -8,12 +8,12 @@ import org.quorate.client.member.Ask;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Response;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.Greeting;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Greeting;
 import org.quorate.tlog.Receipt;
 
 /**

@@ -19,19 +19,19 @@ import org.quorate.client.casting.VoterArithmetic.Operation;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.net.Request;
-import org.quorate.protocol.Blame;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.StandbyProofs;
-import org.quorate.protocol.Step;
-import org.quorate.protocol.UnwrapKey;
-import org.quorate.protocol.Voter;
-import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.masking.Blame;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.Step;
+import org.quorate.protocol.masking.UnwrapKey;
+import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.masking.VoterSession;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /** The cryptography of one session: for each step, the request and the check of its reply. */
 final class SessionSteps {

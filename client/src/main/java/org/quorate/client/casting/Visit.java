@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.member.BallotMaker;
 import org.quorate.client.member.Verdict;
-import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.definition.BallotLayout;
 
 /** One member's time at the ballot, in the phases of the voting page. No method blocks. */
 public final class Visit {

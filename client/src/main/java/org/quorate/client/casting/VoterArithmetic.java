@@ -15,17 +15,17 @@ import org.quorate.base.Futures;
 import org.quorate.client.member.Answer;
 import org.quorate.group.Entropy;
 import org.quorate.group.Schnorr;
-import org.quorate.protocol.Blame;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MaskOrder;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Step;
-import org.quorate.protocol.UnwrapKey;
-import org.quorate.protocol.Voter;
-import org.quorate.protocol.Voter.In;
-import org.quorate.protocol.VoterSession;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.masking.Blame;
+import org.quorate.protocol.masking.MaskOrder;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.Step;
+import org.quorate.protocol.masking.UnwrapKey;
+import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.masking.Voter.In;
+import org.quorate.protocol.masking.VoterSession;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /** The voters' curve arithmetic, batched across all who are at the same step. */
 final class VoterArithmetic implements AutoCloseable {

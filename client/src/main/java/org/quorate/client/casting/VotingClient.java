@@ -24,11 +24,11 @@ import org.quorate.client.member.World;
 import org.quorate.group.Entropy;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Slot;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.ForkEvidence;
 
 /**

@@ -15,6 +15,6 @@ public record ClosingState(
   public static final String PATH = "/closing";
   public static final String CONFIRM = "/closing/confirm";
 
-  /** Takes its own authority's {@link org.quorate.protocol.CloseHold}. */
+  /** Takes its own authority's {@link org.quorate.protocol.entries.CloseHold}. */
   public static final String HOLD = "/closing/hold";
 }

@@ -3,8 +3,8 @@ package org.quorate.client.member;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Ticket;
 
 /** What came of an {@link Ask}, once her device has checked it. */
 public sealed interface Answer {

@@ -1,13 +1,13 @@
 package org.quorate.client.member;
 
-import static org.quorate.protocol.CastingLimits.GIVE_UP;
-import static org.quorate.protocol.CastingLimits.QUOTE_SLACK;
+import static org.quorate.protocol.line.CastingLimits.GIVE_UP;
+import static org.quorate.protocol.line.CastingLimits.QUOTE_SLACK;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
 
 /** One request of a member, and what she has heard of it so far. */
 public final class Ask {

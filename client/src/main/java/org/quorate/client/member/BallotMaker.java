@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Sitting.Stage;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /**
  * A member's way to a ballot. She says hello as she arrives, opens and commits when she reviews her

@@ -1,18 +1,18 @@
 package org.quorate.client.member;
 
 import static org.quorate.client.member.Ask.NEVER;
-import static org.quorate.protocol.CastingLimits.LEAST_PATIENCE;
-import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
-import static org.quorate.protocol.CastingLimits.LONGEST_ROUND_TRIP;
-import static org.quorate.protocol.CastingLimits.PATIENT_ROUND_TRIPS;
-import static org.quorate.protocol.CastingLimits.SHORTEST_ABSENCE;
+import static org.quorate.protocol.line.CastingLimits.LEAST_PATIENCE;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_ROUND_TRIP;
+import static org.quorate.protocol.line.CastingLimits.PATIENT_ROUND_TRIPS;
+import static org.quorate.protocol.line.CastingLimits.SHORTEST_ABSENCE;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.member.Observer.Delay;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /**
  * Something that a member needs from any one of several nodes. She holds one place, and a second

@@ -1,7 +1,7 @@
 package org.quorate.client.member;
 
-import static org.quorate.protocol.CastingLimits.LONGEST_BEAT_GAP;
-import static org.quorate.protocol.CastingLimits.beatGap;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_BEAT_GAP;
+import static org.quorate.protocol.line.CastingLimits.beatGap;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package org.quorate.client.member;
 
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /** Tells an interactive client why a member is kept waiting. It must not block. */
 @FunctionalInterface

@@ -1,14 +1,14 @@
 package org.quorate.client.member;
 
-import static org.quorate.protocol.CastingLimits.FIRST_CONNECTION_GAP;
-import static org.quorate.protocol.CastingLimits.LONGEST_ABSENCE;
-import static org.quorate.protocol.CastingLimits.LONGEST_PROBE_GAP;
-import static org.quorate.protocol.CastingLimits.MOST_PATIENCE;
-import static org.quorate.protocol.CastingLimits.PROBE_MOVING;
-import static org.quorate.protocol.CastingLimits.PROBE_STALLED;
+import static org.quorate.protocol.line.CastingLimits.FIRST_CONNECTION_GAP;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_PROBE_GAP;
+import static org.quorate.protocol.line.CastingLimits.MOST_PATIENCE;
+import static org.quorate.protocol.line.CastingLimits.PROBE_MOVING;
+import static org.quorate.protocol.line.CastingLimits.PROBE_STALLED;
 
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Ticket;
 
 /** What a member keeps through a reload: her ticket, her budget, and how long she has waited. */
 public final class Standing {

@@ -1,7 +1,7 @@
 package org.quorate.client.member;
 
 import java.util.random.RandomGenerator;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Ticket;
 
 /** All that an {@link Errand} needs of the world. No method blocks, or calls the errand back. */
 public interface World extends Observer {

@@ -10,7 +10,7 @@ import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.Receipt;
 
 /** Posts an amendment until the log holds it, or never can. */

@@ -11,8 +11,8 @@ import org.quorate.group.SigningKey;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Close;
 import org.quorate.tlog.Receipt;
 
 /** The officer's signed order to close. Authorities learn of it from the board. */

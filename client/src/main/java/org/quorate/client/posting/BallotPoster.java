@@ -8,7 +8,7 @@ import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.net.Network;
 import org.quorate.net.Response;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Policy;
 
 /** A sealer's side of the board: it posts its members' ballots, and looks them up. Never blocks. */

@@ -3,8 +3,8 @@ package org.quorate.client.posting;
 import java.util.Arrays;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Response;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.entries.LogEvent;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
 

@@ -18,9 +18,9 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
 import org.quorate.tlog.SignedHead;
 
 /** Puts one question to every replica, for a command that needs the board's present state. */

@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.quorate.net.Request;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * Which credentials have voted, been revoked and been activated, by roll index. It spares a

@@ -3,7 +3,7 @@ package org.quorate.client.reading;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Tally;
+import org.quorate.protocol.tally.Tally;
 import org.quorate.tlog.Hash;
 
 /**

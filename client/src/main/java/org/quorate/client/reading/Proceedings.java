@@ -8,9 +8,9 @@ import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Zones;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
 
 /**
  * What the log shows to have happened after the definition was signed, apart from ballots.

@@ -28,7 +28,7 @@ import org.quorate.base.Futures;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.Tile;
 
 /**

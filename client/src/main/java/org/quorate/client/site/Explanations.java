@@ -2,7 +2,7 @@ package org.quorate.client.site;
 
 import java.util.Collections;
 import java.util.List;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Wording;
 
 /**
  * What the organiser says about the ballot, in one language. Nobody signs these words. A text that

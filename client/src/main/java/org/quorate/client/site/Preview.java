@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.quorate.base.Json;
 import org.quorate.election.SafeText;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 
 /** The voting page's own views in one HTML file, which needs no server and can cast nothing. */
 public final class Preview {

@@ -21,8 +21,8 @@ import org.quorate.base.Json;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.SafeText;
 import org.quorate.net.Endpoint;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
 import tools.jackson.databind.ObjectWriter;
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Wording;
 
 /**
  * One of the languages that a site offers, with all the unsigned words that it shows in it.

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quorate.base.Json;
 import org.quorate.election.SmallFile;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Wording;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 

@@ -11,8 +11,8 @@ import org.quorate.election.Zones;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 
 /** What a member at a terminal is told of the board before she begins. */
 public final class BoardNotice {

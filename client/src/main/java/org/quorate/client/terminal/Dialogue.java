@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
-import org.quorate.protocol.AnswerText;
-import org.quorate.protocol.BallotLayout;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.AnswerText;
+import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.roll.Credential;
 
 /** Asks a member for her code and her answers. Prompts go to standard error. */
 public final class Dialogue {

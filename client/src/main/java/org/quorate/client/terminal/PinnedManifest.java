@@ -3,8 +3,8 @@ package org.quorate.client.terminal;
 import java.io.IOException;
 import java.util.HexFormat;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
 
 /** Gets the manifest from anywhere, trusting nothing but the election id. */
 public final class PinnedManifest {

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
 
 final class ErrandTest {
   private static final boolean[] YES = {true};

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
 
 /** A lying sealer names one more server of its own in each greeting, and it is always hers. */
 class GrowingSealerTest {

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
-import org.quorate.protocol.CastingLimits;
+import org.quorate.protocol.line.CastingLimits;
 
 /** Writes the files of testdata/traces into the folder that its argument names. */
 final class MakeTraces {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.quorate.client.member.Observer.Delay;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Ticket;
 
 /** A world that only notes what she does, and keeps her alarm. */
 final class ScriptedWorld implements World {

@@ -8,9 +8,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.CastingLimits;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
 
 /** The nodes of a {@link Trace}. Each seed gives them its own mix of faults. */
 final class TracedNodes {

@@ -9,9 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.group.SigningKey;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.tlog.Ed25519SecretKey;
 
 /** A signed manifest of seven authorities at {@code aJ:1} and seven replicas at {@code rR:1}. */

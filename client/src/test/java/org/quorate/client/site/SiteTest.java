@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 class SiteTest {
   private final Manifest manifest = SampleManifest.make();

@@ -12,11 +12,11 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.quorate.protocol.AnswerText;
-import org.quorate.protocol.BallotLayout;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.AnswerText;
+import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
 
 class DialogueTest {
   private final StringWriter screen = new StringWriter();

@@ -10,7 +10,7 @@ import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.CastingRequest;
+import org.quorate.protocol.masking.CastingRequest;
 
 /**
  * A running election's authorities, for recording one session. Unlike a member's client it asks one

@@ -16,8 +16,8 @@ import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.member.World;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Ticket;
 
 /** One member at home: her device and her connections, around the product's errands. */
 final class CrowdMember implements World {

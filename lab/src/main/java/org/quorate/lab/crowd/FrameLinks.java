@@ -1,7 +1,7 @@
 package org.quorate.lab.crowd;
 
-import static org.quorate.protocol.CastingLimits.GIVE_UP;
-import static org.quorate.protocol.CastingLimits.SILENT;
+import static org.quorate.protocol.line.CastingLimits.GIVE_UP;
+import static org.quorate.protocol.line.CastingLimits.SILENT;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,7 +23,7 @@ import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Peer;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.masking.RelayFrame;
 
 /**
  * A server's relay and detector, over links to the other servers. A job is a member's request, or

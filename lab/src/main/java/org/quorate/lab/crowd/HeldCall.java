@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Held;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /** A member's request at a server, from its arrival to its answer. */
 final class HeldCall implements Held.Waiter {

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Held;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /** A model of a process's public port: the transport's rules for handshakes and for sockets. */
 final class Port {

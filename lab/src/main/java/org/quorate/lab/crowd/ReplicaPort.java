@@ -1,10 +1,10 @@
 package org.quorate.lab.crowd;
 
-import static org.quorate.protocol.CastingLimits.TICK;
+import static org.quorate.protocol.line.CastingLimits.TICK;
 
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
-import org.quorate.protocol.Beat;
+import org.quorate.protocol.line.Beat;
 
 /** A replica's worker, as members see it when they come to it themselves. */
 final class ReplicaPort {

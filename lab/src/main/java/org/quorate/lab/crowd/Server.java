@@ -1,6 +1,6 @@
 package org.quorate.lab.crowd;
 
-import static org.quorate.protocol.CastingLimits.TICK;
+import static org.quorate.protocol.line.CastingLimits.TICK;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +13,8 @@ import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Peer;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.protocol.Beat;
-import org.quorate.protocol.Ticket;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Ticket;
 
 /** One life of an authority's server. It drives the gate and the rounds as the real one does. */
 final class Server {

@@ -18,7 +18,7 @@ import org.quorate.lab.drill.report.Waits;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.Workload.Phase;
 import org.quorate.lab.drill.workload.WorkloadFile;
-import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.definition.QuestionCount;
 
 /** A small election on this machine, from set-up to audit. */
 public final class Demo {

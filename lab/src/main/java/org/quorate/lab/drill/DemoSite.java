@@ -20,8 +20,8 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
 
 /**
  * Serves an election's pages on loopback, and relays their requests to the manifest's nodes, whose

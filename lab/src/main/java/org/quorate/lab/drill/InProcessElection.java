@@ -22,7 +22,7 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /**
  * A tiny throwaway election with all its nodes in this process, on loopback ports. They start, take

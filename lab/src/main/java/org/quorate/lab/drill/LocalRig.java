@@ -16,7 +16,7 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** A fresh election with all its nodes running on this machine, and a network to ask them by. */
 public final class LocalRig implements AutoCloseable {

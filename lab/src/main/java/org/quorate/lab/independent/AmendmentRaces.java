@@ -14,7 +14,7 @@ import java.util.concurrent.Callable;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.lab.independent.Recording.Amended;
-import org.quorate.protocol.Credential;
+import org.quorate.protocol.roll.Credential;
 
 /** The registrar replaces, revokes and adds codes while their holders post ballots. */
 final class AmendmentRaces {

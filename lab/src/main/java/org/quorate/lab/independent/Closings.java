@@ -12,8 +12,8 @@ import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.net.Request;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Opening;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 

@@ -30,8 +30,8 @@ import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.lab.independent.Recording.Vote;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 
 /**
  * Members who arrive at a steady rate, half at home and half in booths, and use the real client.

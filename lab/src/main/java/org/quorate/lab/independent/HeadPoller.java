@@ -12,7 +12,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A reader who keeps asking every node for its head, and every authority for the result. */

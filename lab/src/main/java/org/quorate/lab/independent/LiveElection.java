@@ -16,7 +16,7 @@ import org.quorate.lab.independent.Launcher.Ran;
 import org.quorate.lab.independent.Recording.NoQuorum;
 import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.net.HttpNetwork;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** A running election, with the steps and expectations that scenarios are written in. */
 final class LiveElection {

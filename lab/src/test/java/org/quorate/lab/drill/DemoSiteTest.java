@@ -19,7 +19,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 class DemoSiteTest {
   private final List<String> asked = new CopyOnWriteArrayList<>();

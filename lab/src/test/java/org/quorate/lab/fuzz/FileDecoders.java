@@ -28,8 +28,8 @@ import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.setup.Invitation;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 
 /** The decoders of files that people write, save or paste. */
 final class FileDecoders {

@@ -8,8 +8,8 @@ import java.util.function.Function;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fuzz.Decoders.Decode;
 import org.quorate.lab.fuzz.Decoders.Target;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Parameters;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 
 /** A list of decoders, with a small election from which to make their samples. */
 abstract class Samples {

@@ -11,14 +11,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.quorate.client.site.Explanations;
-import org.quorate.protocol.BallotLayout;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Languages;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Term;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Languages;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.Wording;
 
 /**
  * The election file's title, questions, majorities, quorum and languages, and what explains them.

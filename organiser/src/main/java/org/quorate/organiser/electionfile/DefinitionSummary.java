@@ -19,11 +19,11 @@ import org.quorate.election.Card;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
-import org.quorate.protocol.AnswerText;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.AnswerText;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
 
 /** A definition in words, for everyone to read before anyone signs. */
 public final class DefinitionSummary {

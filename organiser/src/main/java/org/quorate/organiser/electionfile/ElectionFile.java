@@ -21,8 +21,8 @@ import org.quorate.election.SmallFile;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
 import org.quorate.organiser.BrowserAddress;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Term;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Term;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
 

@@ -8,7 +8,7 @@ import java.util.List;
 import org.quorate.base.PendingFile;
 import org.quorate.client.site.Preview;
 import org.quorate.client.site.Translation;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** Shows an election file as members will see it, before anyone has keys. */
 public final class PagePreview {

@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.Locale;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** Says when a mailing will end. */
 final class Forecast {

@@ -18,9 +18,9 @@ import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.registrar.Links;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 
 /** Joins a file of members with their messages. Once it is checked, any thread may use it. */
 public final class MailMerge {

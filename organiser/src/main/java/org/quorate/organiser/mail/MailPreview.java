@@ -19,7 +19,7 @@ import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.PostalColumns;
 import org.quorate.organiser.registrar.Links;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** Samples of every mail and letter, for one member and with a code that cannot vote. */
 public final class MailPreview {

@@ -23,8 +23,8 @@ import java.util.function.UnaryOperator;
 import org.quorate.client.site.Explanations;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Wording;
 
 /** An election's mails or letters in each language, before any member's values go in. */
 public final class Messages {

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.Optional;
 import org.quorate.election.Zones;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * What decides whether a message that asks its reader to vote is still true.

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.Zones;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** Keeps a {@link VotingState} up to date from the board, since a mailing can take days. */
 public final class VotingWatch implements Supplier<VotingState>, AutoCloseable {

@@ -13,8 +13,8 @@ import org.quorate.election.ReplicaKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
 import org.quorate.organiser.DisplayText;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.masking.StandbyTable;
 
 /**
  * Proves that a copy of a party's keys would bring it back. The public keys are computed afresh

@@ -20,7 +20,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** The part of the status that tells who has signed which deadline, and whom the end waits for. */
 public final class ClosingStatus {

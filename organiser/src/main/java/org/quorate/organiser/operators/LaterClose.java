@@ -26,10 +26,10 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.organiser.electionfile.LocalTimes;
-import org.quorate.protocol.CloseHold;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.ExtensionSignature;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.CloseHold;
+import org.quorate.protocol.entries.ExtensionSignature;
 
 /**
  * One authority's signature on a later deadline. It goes into the election folder, to every counter

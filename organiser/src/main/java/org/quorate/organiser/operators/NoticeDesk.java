@@ -21,9 +21,9 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.organiser.BrowserAddress;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Notice;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
 
 /** Signs an organisation's next notice, keeps it in the election folder and tells every node. */
 public final class NoticeDesk {

@@ -11,7 +11,7 @@ import org.quorate.client.health.ClosingState;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** An operator's running counter. The network must present that authority's TLS key. */
 public record OwnCounter(Definition definition, int authority, Network network) {

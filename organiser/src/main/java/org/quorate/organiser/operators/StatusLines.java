@@ -15,7 +15,7 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Part;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * What the servers' lines of members mean for the election. A member who waits long tries other

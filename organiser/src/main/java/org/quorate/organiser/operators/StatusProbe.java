@@ -31,8 +31,8 @@ import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Part;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
 import org.quorate.organiser.operators.ClusterStatus.State;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 
 /**
  * Asks every process at once for its status. Figures for the whole board are those that f + 1

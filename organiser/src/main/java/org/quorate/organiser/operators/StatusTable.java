@@ -13,7 +13,7 @@ import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Part;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** A cluster's status for a terminal, with a line for each process. */
 public final class StatusTable {

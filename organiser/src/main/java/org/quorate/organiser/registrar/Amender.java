@@ -18,10 +18,10 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
 import org.quorate.organiser.registrar.Register.Change;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /**
  * Replaces, adds or revokes members' codes. What a crash at each step leaves, for the same command

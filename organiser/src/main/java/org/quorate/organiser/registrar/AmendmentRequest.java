@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
 
 /** One amendment that the first of two registrars has signed, and asks the second to sign. */
 record AmendmentRequest(String id, Amendment amendment, byte[] signature) {

@@ -16,8 +16,8 @@ import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.registrar.Register.Change;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Amendment;
 
 /** Posts the changes that an {@link Amender} has begun, and journals what became of each. */
 record ChangePoster(HelpDesk desk) {

@@ -18,8 +18,8 @@ import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
 import org.quorate.organiser.registrar.Register.Change;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * What a registrar can find out while voting is open, from her {@link Register} and the board.

@@ -10,7 +10,7 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
-import org.quorate.protocol.Amendment;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * A member as the {@link Register} knows her.

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.quorate.organiser.BrowserAddress;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Wording;
 
 /** Makes members' links to the voting page. For one thread. */
 public final class Links {

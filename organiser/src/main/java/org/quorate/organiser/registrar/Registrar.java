@@ -20,8 +20,8 @@ import org.quorate.election.Progress;
 import org.quorate.election.RollHalves;
 import org.quorate.election.SetUp;
 import org.quorate.organiser.members.MemberList;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.Sha256;
 
 /**

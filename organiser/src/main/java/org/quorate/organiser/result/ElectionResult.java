@@ -18,11 +18,11 @@ import org.quorate.client.reading.Proceedings;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.QuestionCount;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * A final result, with the names and texts that make it readable.

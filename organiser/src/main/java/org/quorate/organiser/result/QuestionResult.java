@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionCount;
-import org.quorate.protocol.QuestionCount.Decision;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionCount.Decision;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
 
 /**
  * One question in the result files. It has either yes, no and a decision, or options.

@@ -17,7 +17,7 @@ import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
-import org.quorate.protocol.QuestionCount;
+import org.quorate.protocol.definition.QuestionCount;
 
 /** A result for programs, for spreadsheets, for print and for a terminal. */
 public final class ResultFiles {

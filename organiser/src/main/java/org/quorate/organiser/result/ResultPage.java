@@ -18,10 +18,10 @@ import org.quorate.client.reading.Proceedings;
 import org.quorate.client.site.HtmlTemplate;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.result.ElectionResult.Authority;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionCount;
-import org.quorate.protocol.QuestionCount.Decision;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionCount.Decision;
+import org.quorate.protocol.entries.Amendment;
 
 /** The result for members, in one language: one HTML file, with no script and nothing to fetch. */
 final class ResultPage {

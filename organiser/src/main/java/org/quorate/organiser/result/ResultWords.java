@@ -22,8 +22,8 @@ import java.util.regex.Pattern;
 import org.quorate.client.site.Translation;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
 
 /**
  * The printed result's own words in one language. They are the voting page's, so that the two

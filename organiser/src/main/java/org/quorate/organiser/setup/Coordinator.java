@@ -34,7 +34,7 @@ import org.quorate.net.TlsIdentity;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.setup.InvitedParties.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /**
  * The organiser's side of a set-up. It can be stopped at any time: started again it goes on, or, if

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.quorate.base.PendingFile;
 import org.quorate.organiser.electionfile.DefinitionSummary;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** The coordinator's files for one definition. Each is written once, whole or not at all. */
 record CoordinatorFiles(Path dir, Definition definition, String hash) {

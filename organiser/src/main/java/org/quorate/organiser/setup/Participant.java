@@ -23,9 +23,9 @@ import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
 import org.quorate.organiser.registrar.Registrar;
 import org.quorate.organiser.setup.CoordinatorClient.Stale;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
 
 /**
  * One party's side of a set-up. It trusts the coordinator for nothing: the operator confirms the

@@ -5,8 +5,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.RollHalves;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Entry;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.encoding.Entry;
 
 /**
  * What a party and the coordinator say to each other. Every path starts with a slash and the seat's

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
 
 /** File handling that the coordinator and the parties share. */

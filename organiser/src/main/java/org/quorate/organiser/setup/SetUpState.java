@@ -27,7 +27,7 @@ import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.electionfile.StandIns;
 import org.quorate.organiser.setup.InvitedParties.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * What the coordinator has gathered: cards until all are in, and then the files of the definition

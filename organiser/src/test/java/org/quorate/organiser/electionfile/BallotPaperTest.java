@@ -18,10 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Explanations.Explanation;
 import org.quorate.organiser.registrar.Links;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
 
 class BallotPaperTest {
   private static final String FILE =

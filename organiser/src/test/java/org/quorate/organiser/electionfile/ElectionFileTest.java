@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.ReplicaKeyring;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 class ElectionFileTest {
   private static final String FILE =

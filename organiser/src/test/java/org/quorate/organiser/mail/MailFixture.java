@@ -18,8 +18,8 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.members.MemberList;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 
 /** An election, and a file of its codes that a test may change. Member i has the id 100 + i. */
 abstract class MailFixture {

@@ -17,9 +17,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Explanations.Explanation;
 import org.quorate.organiser.mail.Messages.Kind;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Languages;
-import org.quorate.protocol.Term;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Languages;
+import org.quorate.protocol.definition.Term;
 
 class MessagesTest extends MailFixture {
   private static final Instant MIDNIGHT = Instant.parse("2030-05-15T00:00:00Z");

@@ -21,7 +21,7 @@ import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Response;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;

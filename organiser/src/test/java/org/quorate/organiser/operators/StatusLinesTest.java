@@ -33,7 +33,7 @@ import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
 import org.quorate.net.Unreachable;
 import org.quorate.organiser.operators.ClusterStatus.State;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** What status makes of members who wait, and of nodes that are too busy to answer. */
 class StatusLinesTest {

@@ -14,7 +14,7 @@ import org.quorate.client.health.ReplicaStatus;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 class StatusProbeTest {
   private static Manifest manifest;

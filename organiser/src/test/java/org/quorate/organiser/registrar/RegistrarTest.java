@@ -32,10 +32,10 @@ import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.organiser.members.MemberList;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 class RegistrarTest {
   private static final int MEMBERS = 40;

@@ -19,12 +19,12 @@ import org.quorate.base.Json;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Languages;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.QuestionRule;
-import org.quorate.protocol.Wording;
+import org.quorate.protocol.definition.Languages;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.entries.Amendment;
 import tools.jackson.databind.JsonNode;
 
 class ResultFilesTest {

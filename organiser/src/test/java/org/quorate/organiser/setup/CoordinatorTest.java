@@ -33,12 +33,12 @@ import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.electionfile.StandIns;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.registrar.Registrar;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Roll;
-import org.quorate.protocol.Terms;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Terms;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.Roll;
 
 @Timeout(180)
 class CoordinatorTest {

@@ -2,7 +2,7 @@ package org.quorate.replica.node;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * Which of a replica's processes this one is. A worker whose peer address is also the sequencer's

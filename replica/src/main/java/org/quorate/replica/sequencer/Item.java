@@ -6,7 +6,7 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
-import org.quorate.protocol.LogEvent;
+import org.quorate.protocol.entries.LogEvent;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 

@@ -1,7 +1,7 @@
 package org.quorate.replica.sequencer;
 
 import java.util.List;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;

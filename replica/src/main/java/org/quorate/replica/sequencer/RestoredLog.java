@@ -7,7 +7,7 @@ import java.util.List;
 import org.quorate.base.FolderDisk;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 

@@ -18,7 +18,7 @@ import org.quorate.consensus.Membership;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
 import org.quorate.group.SigningKey;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Hash;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -19,7 +19,7 @@ import org.quorate.consensus.Message;
 import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Hash;
 
 /**

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.quorate.protocol.BallotVerifier;
+import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.replica.sequencer.Item;
 
 /** Decides whether this replica vouches for an entry, whoever brought it. */

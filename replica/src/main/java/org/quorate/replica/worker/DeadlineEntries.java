@@ -11,12 +11,12 @@ import java.util.function.Supplier;
 import org.quorate.base.Batcher;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.CloseSignature;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.ExtensionSignature;
-import org.quorate.protocol.ExtensionSignatures;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.CloseSignature;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.ExtensionSignature;
+import org.quorate.protocol.entries.ExtensionSignatures;
 
 /**
  * Gathers authorities' signatures into extensions and scheduled closes. They are kept in memory

@@ -1,13 +1,13 @@
 package org.quorate.replica.worker;
 
 import java.time.Duration;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.LogEvent;
-import org.quorate.protocol.LogRule;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Opening;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.LogEvent;
+import org.quorate.protocol.entries.LogRule;
+import org.quorate.protocol.tally.Opening;
 import org.quorate.replica.worker.Admission.Candidate;
 import org.quorate.replica.worker.Admission.Verdict;
 import org.quorate.tlog.TreeHead;

@@ -14,7 +14,7 @@ import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Entry;
+import org.quorate.protocol.encoding.Entry;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.worker.Admission.Candidate;

@@ -18,7 +18,7 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * The replicas' private ports: who is who, which worker takes a lane, and who has failed lately.

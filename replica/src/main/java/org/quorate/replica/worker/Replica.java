@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Metrics;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.Committee;
 
 /** What all the parts of a replica in one process share. */

@@ -2,8 +2,8 @@ package org.quorate.replica.worker;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Amendment;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.worker.Admission.Verdict;
 

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.tlog.Hash;

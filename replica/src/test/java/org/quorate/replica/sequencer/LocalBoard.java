@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.consensus.Timing;
 import org.quorate.group.SigningKey;
-import org.quorate.protocol.LogRule;
+import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;

@@ -27,10 +27,10 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.HttpNetwork;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.masking.AuthoritySecrets;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 

@@ -26,8 +26,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.StandbyProofs;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.roll.StandbyProofs;
 
 /** A healthy board. Each test has members of its own. */
 class CastingTest {

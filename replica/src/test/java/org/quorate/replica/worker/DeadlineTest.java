@@ -22,8 +22,8 @@ import org.quorate.client.health.BoardClocks;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.CloseSignature;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.tlog.TreeHead;
 
 /** The election is open for a day from now. */

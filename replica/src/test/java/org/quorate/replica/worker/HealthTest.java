@@ -14,7 +14,7 @@ import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 @Timeout(120)
 class HealthTest {

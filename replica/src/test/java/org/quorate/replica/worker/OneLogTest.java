@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.protocol.Amendment.NONE;
+import static org.quorate.protocol.entries.Amendment.NONE;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Close;
+import org.quorate.protocol.entries.Close;
 import org.quorate.tlog.TreeHead;
 
 /** The start of the log, the officer's order, and amendments, on a real board. */

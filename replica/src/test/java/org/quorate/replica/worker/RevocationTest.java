@@ -2,7 +2,7 @@ package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.protocol.Amendment.NONE;
+import static org.quorate.protocol.entries.Amendment.NONE;
 
 import java.io.IOException;
 import java.nio.file.Path;

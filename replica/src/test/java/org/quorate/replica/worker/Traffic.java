@@ -12,7 +12,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /** Counts what a whole board sends, by route, and how many ballots each replica verifies. */
 final class Traffic {

@@ -9,7 +9,7 @@ import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.workload.Amending;
 import org.quorate.lab.drill.workload.PlannedDeadline;
 import org.quorate.lab.drill.workload.Workload;
-import org.quorate.protocol.Amendment;
+import org.quorate.protocol.entries.Amendment;
 
 /** The promises about amendments and the deadline. */
 record ChangeChecks(Workload workload, Observations seen, RecordFacts record, BitSet onBoard) {

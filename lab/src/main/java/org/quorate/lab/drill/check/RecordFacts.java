@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Amendment;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * What the public record and its audit say.

@@ -28,7 +28,7 @@ import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.WorkloadFile;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** Judges a drill that plays on separate machines. */
 public final class FleetCheck implements Stage {

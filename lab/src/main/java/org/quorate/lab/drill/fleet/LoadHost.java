@@ -16,7 +16,7 @@ import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.load.LoadGenerator;
 import org.quorate.lab.drill.load.LoadSummary;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** Plays one machine's share of the voters, and then shows its history to the checker. */
 public final class LoadHost {

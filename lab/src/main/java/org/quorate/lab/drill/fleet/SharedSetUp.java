@@ -24,9 +24,9 @@ import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Roll;
-import org.quorate.protocol.StandbyTable;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.masking.StandbyTable;
+import org.quorate.protocol.roll.Roll;
 
 /**
  * Makes a plan's election on many hosts at once. The first host with a node makes the keys. Each

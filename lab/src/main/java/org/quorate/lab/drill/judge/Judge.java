@@ -36,7 +36,7 @@ import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** Watches a drill, closes its election, takes and audits the record, and writes the report. */
 public record Judge(

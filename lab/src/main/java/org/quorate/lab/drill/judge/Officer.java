@@ -11,7 +11,7 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.group.SigningKey;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 
 /** Closes the election by the officer's order, and times the tally. */
 final class Officer {

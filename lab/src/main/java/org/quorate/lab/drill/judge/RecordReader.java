@@ -18,12 +18,12 @@ import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.lab.drill.check.RecordFacts;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Close;
-import org.quorate.protocol.Entry;
-import org.quorate.protocol.Extension;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.Opening;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Frontier;
 
 /** Audits a mirrored record, and reads from it what the checker compares with the history. */

@@ -14,7 +14,7 @@ import org.quorate.audit.Monitor;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.net.Network;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.ForkEvidence;
 
 /** Follows the election as an outsider: compares heads, and looks for an early result. */

@@ -10,10 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.BoardQuery;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /** Signs and posts a drill's amendments as {@code quorate roll} does. */
 record AmendingRegistrar(BoardQuery board, IntFunction<Credential> credentials) {

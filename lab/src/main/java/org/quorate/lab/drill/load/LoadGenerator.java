@@ -29,9 +29,9 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
 public final class LoadGenerator implements AutoCloseable {

@@ -5,11 +5,11 @@ import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
 import org.quorate.lab.fixture.memory.Altered;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MemberKey;
-import org.quorate.protocol.Responses;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.Responses;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /** Makes a ballot that decodes but does not verify. A bad proof or share is properly signed. */
 final class Spoiler {

@@ -21,9 +21,9 @@ import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
 import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Workload;
-import org.quorate.protocol.Amendment;
-import org.quorate.protocol.Credential;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.Credential;
 
 /** What each kind of visitor does with the real client. */
 final class Visitors {

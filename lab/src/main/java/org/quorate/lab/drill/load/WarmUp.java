@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.quorate.group.Entropy;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Parameters;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.definition.Parameters;
 
 /**
  * Gets a process's code compiled on a throwaway election before real load meets it. It includes

@@ -20,16 +20,16 @@ import org.quorate.net.Handler;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.CommitReply;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskReply;
-import org.quorate.protocol.Opening;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.SealReply;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.masking.AuthoritySecrets;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.CommitReply;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.masking.SealReply;
+import org.quorate.protocol.tally.Opening;
 
 /** The lies of an authority. */
 final class AuthorityLies {

@@ -12,8 +12,8 @@ import org.quorate.net.Handler;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Definition;
-import org.quorate.protocol.Entry;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.encoding.Entry;
 
 /** Posts every ballot that it receives to all the other replicas, as if it were many voters. */
 final class Echo implements Meddler {

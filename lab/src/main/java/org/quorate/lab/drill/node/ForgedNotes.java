@@ -9,19 +9,19 @@ import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.AuthoritySecrets;
-import org.quorate.protocol.CastingRequest;
-import org.quorate.protocol.Delivery;
-import org.quorate.protocol.Manifest;
-import org.quorate.protocol.MaskIssuer;
-import org.quorate.protocol.MaskJob;
-import org.quorate.protocol.MaskNote;
-import org.quorate.protocol.MaskReply;
-import org.quorate.protocol.MaskRequest;
-import org.quorate.protocol.OpenReply;
-import org.quorate.protocol.OpenRequest;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.RelayFrame;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.masking.AuthoritySecrets;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskIssuer;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.masking.MaskRequest;
+import org.quorate.protocol.masking.OpenReply;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** Puts notes of a liar's making in place of an authority's own, wherever they travel. */
 final class ForgedNotes implements Meddler {

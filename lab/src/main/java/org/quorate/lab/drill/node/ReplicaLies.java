@@ -18,7 +18,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.Envelope;
 import org.quorate.replica.worker.PeerProtocol;
 

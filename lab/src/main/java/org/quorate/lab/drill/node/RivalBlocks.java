@@ -11,7 +11,7 @@ import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Vote;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.group.VerifyingKey;
-import org.quorate.protocol.Manifest;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Committee;
 import org.quorate.replica.sequencer.Payload;

@@ -24,7 +24,7 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.TlsIdentity;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.worker.LateStart;

@@ -1,6 +1,6 @@
 package org.quorate.lab.drill.workload;
 
-import org.quorate.protocol.Amendment;
+import org.quorate.protocol.entries.Amendment;
 
 /** Which members' visits meet an amendment, and which one. Members arrive in a random order. */
 public final class Amending {

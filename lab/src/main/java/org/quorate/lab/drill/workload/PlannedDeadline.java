@@ -3,7 +3,7 @@ package org.quorate.lab.drill.workload;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Definition;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * A close by the clock, in seconds from the start of the load.

@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.quorate.protocol.Majority;
-import org.quorate.protocol.QuestionRule;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
 
 /**
  * A kind of question in a workload, and how simulated members answer it.

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.Words;
-import org.quorate.protocol.BallotLayout;
+import org.quorate.protocol.definition.BallotLayout;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A drill's plan, with the fields of docs/drills.md. {@link WorkloadFile} reads and checks it. */

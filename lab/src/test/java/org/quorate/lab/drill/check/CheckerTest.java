@@ -17,7 +17,7 @@ import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Lie;
 import org.quorate.lab.drill.workload.Target;
-import org.quorate.protocol.Amendment;
+import org.quorate.protocol.entries.Amendment;
 
 /** Starts from a sound election, plants one failure, and expects exactly the right verdicts. */
 class CheckerTest {

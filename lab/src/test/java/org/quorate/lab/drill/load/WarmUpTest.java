@@ -7,10 +7,10 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.protocol.Ballot;
-import org.quorate.protocol.BallotVerifier;
-import org.quorate.protocol.Parameters;
-import org.quorate.protocol.Slot;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.Parameters;
 
 class WarmUpTest {
   @ParameterizedTest

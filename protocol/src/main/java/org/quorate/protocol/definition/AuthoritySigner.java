@@ -1,0 +1,14 @@
+package org.quorate.protocol.definition;
+
+import org.quorate.protocol.encoding.Label;
+
+/** Signs for an authority without showing its key. */
+public interface AuthoritySigner {
+  byte[] sign(Label label, byte[] statement);
+
+  /** Gives the same signature every time. */
+  byte[] signRepeatably(Label label, byte[] statement);
+
+  /** Returns this signer, having checked that its keys are those of authority j. */
+  AuthoritySigner requireOf(Definition definition, int authority);
+}

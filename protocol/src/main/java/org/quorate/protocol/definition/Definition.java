@@ -1,0 +1,319 @@
+package org.quorate.protocol.definition;
+
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.encoding.Format;
+import org.quorate.protocol.encoding.Sizes;
+import org.quorate.tlog.Sha256;
+
+/**
+ * An election as the organiser lays it down, before there is a roll. Times are kept to the
+ * millisecond. The arrays must not be changed.
+ *
+ * @param zoneName the zone in which people are shown the times. Any text is valid, so that no
+ *     record's validity hangs on a reader's time zone database
+ * @param grace how long after {@code closes} the board still takes ballots
+ * @param salt 32 random bytes, which make every derived secret this election's own
+ * @param officerKey the key whose signed order may close the election early, if there is one
+ * @param version 1 for an election that release 0.2.0 defined, and otherwise {@link #VERSION}
+ * @param terms the fields that version 2 adds
+ */
+public record Definition(
+    String title,
+    List<String> questions,
+    int threshold,
+    int answersPerLane,
+    int members,
+    Instant opens,
+    Instant closes,
+    String zoneName,
+    Duration grace,
+    byte[] salt,
+    byte @Nullable [] officerKey,
+    List<Authority> authorities,
+    List<Replica> replicas,
+    int version,
+    Terms terms) {
+
+  /** The version of every new definition. */
+  public static final int VERSION = Format.DEFINITION_VERSION;
+
+  /** An early close needs a tenth of the roll by default, and on a small roll this many. */
+  private static final int SMALL_TURNOUT = 10;
+
+  /**
+   * An authority.
+   *
+   * @param pin the SHA-256 of its TLS key
+   * @param servers host:port of each mask and seal server; member i uses number i modulo their
+   *     count
+   * @param counter host:port of the process that follows the log and opens the sums
+   */
+  public record Authority(
+      String name, AuthorityKeys keys, byte[] pin, List<String> servers, String counter) {
+    public Authority {
+      servers = List.copyOf(servers);
+    }
+  }
+
+  /**
+   * A replica of the board.
+   *
+   * @param signingKey the Schnorr key of its votes and acknowledgements
+   * @param logKey the Ed25519 key that signs tree heads under the log's name
+   * @param cosignerKey the Ed25519 key that signs tree heads under its own name
+   * @param pin the SHA-256 of its TLS key
+   * @param sequencer host:port at which other replicas reach its sequencer
+   */
+  public record Replica(
+      String name,
+      byte[] signingKey,
+      byte[] logKey,
+      byte[] cosignerKey,
+      byte[] pin,
+      List<Worker> workers,
+      String sequencer) {
+    public Replica {
+      workers = List.copyOf(workers);
+    }
+  }
+
+  /** A replica's worker: host:port for the public, and host:port for other replicas. */
+  public record Worker(String address, String peerAddress) {}
+
+  /** Refuses a definition that breaks any rule of the specification. */
+  public Definition {
+    questions = List.copyOf(questions);
+    authorities = List.copyOf(authorities);
+    replicas = List.copyOf(replicas);
+    opens = opens.truncatedTo(ChronoUnit.MILLIS);
+    closes = closes.truncatedTo(ChronoUnit.MILLIS);
+    grace = grace.truncatedTo(ChronoUnit.MILLIS);
+    DefinitionRules.checkTerms(version, terms, members);
+    int authorityCount = authorities.size();
+    int replicaCount = replicas.size();
+    terms
+        .get(Term.OWN_REPLICAS)
+        .ifPresent(own -> DefinitionRules.checkOwnReplicas(own, authorityCount, replicaCount));
+    int rollSize = rollSize(members, terms);
+    BallotLayout layout = layout(questions, terms);
+    var _ =
+        new Parameters(authorities.size(), threshold, layout, answersPerLane, rollSize, version);
+    terms.get(Term.LANGUAGES).ifPresent(languages -> languages.check(layout.rules()));
+    Sizes.require(salt, Sizes.HASH, "the salt");
+    DefinitionRules.checkTexts(title, questions);
+    DefinitionRules.checkTimes(opens, closes, grace);
+    DefinitionRules.checkParties(authorities, replicas, officerKey);
+  }
+
+  /** A new definition, in a zone that is known here, with the default terms. */
+  public Definition(
+      String title,
+      List<String> questions,
+      int threshold,
+      int answersPerLane,
+      int members,
+      Instant opens,
+      Instant closes,
+      ZoneId zone,
+      Duration grace,
+      byte[] salt,
+      byte @Nullable [] officerKey,
+      List<Authority> authorities,
+      List<Replica> replicas) {
+    this(
+        title,
+        questions,
+        threshold,
+        answersPerLane,
+        members,
+        opens,
+        closes,
+        zone.getId(),
+        grace,
+        salt,
+        officerKey,
+        authorities,
+        replicas,
+        VERSION,
+        Terms.NONE.with(Term.MINIMUM_TURNOUT, defaultMinimumTurnout(members)));
+  }
+
+  /** A tenth of the roll, and at least ten ballots or half the roll, whichever is less. */
+  public static int defaultMinimumTurnout(int members) {
+    return Math.max(Math.ceilDiv(members, 10), Math.min(SMALL_TURNOUT, Math.ceilDiv(members, 2)));
+  }
+
+  /** This definition with one term set. */
+  public <T> Definition with(Term<T> term, T value) {
+    return with(version, terms.with(term, value));
+  }
+
+  /** This definition with another version and other terms. */
+  public Definition with(int newVersion, Terms newTerms) {
+    return with(newVersion, newTerms, answersPerLane);
+  }
+
+  /** This definition with a rule for each question, and a packing that suits them. */
+  public Definition withRules(List<QuestionRule> rules, int newAnswersPerLane) {
+    Terms newTerms =
+        rules.equals(rules()) ? terms : terms.with(Term.QUESTION_RULES, List.copyOf(rules));
+    return with(version, newTerms, newAnswersPerLane);
+  }
+
+  private Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
+    return new Definition(
+        title,
+        questions,
+        threshold,
+        newAnswersPerLane,
+        members,
+        opens,
+        closes,
+        zoneName,
+        grace,
+        salt,
+        officerKey,
+        authorities,
+        replicas,
+        newVersion,
+        newTerms);
+  }
+
+  /**
+   * How many ballots the log must hold before the officer may close it. Version 1 asks for none.
+   */
+  public int minimumTurnout() {
+    return terms.get(Term.MINIMUM_TURNOUT).orElse(0);
+  }
+
+  /** The replica that the same organisation runs as this authority, or 0. */
+  public int ownReplica(int authority) {
+    return terms.get(Term.OWN_REPLICAS).map(all -> all.get(authority - 1)).orElse(0);
+  }
+
+  /** How each question is answered and decided. */
+  public List<QuestionRule> rules() {
+    return layout(questions, terms).rules();
+  }
+
+  private static BallotLayout layout(List<String> questions, Terms terms) {
+    BallotLayout layout =
+        terms
+            .get(Term.QUESTION_RULES)
+            .map(BallotLayout::new)
+            .orElseGet(() -> BallotLayout.plain(questions.size()));
+    if (layout.rules().size() != questions.size()) {
+      throw new IllegalArgumentException("each question needs one rule");
+    }
+    return layout;
+  }
+
+  /** With fewer ballots than this, nothing is decided. It is 0 if there is no such rule. */
+  public int ballotsForQuorum() {
+    return terms.get(Term.QUORUM).orElse(0);
+  }
+
+  /** The title, questions and options in each language, beginning with the definition's own. */
+  public List<Wording> wordings() {
+    Optional<Languages> languages = terms.get(Term.LANGUAGES);
+    List<List<String>> options = rules().stream().map(QuestionRule::options).toList();
+    List<Wording> all = new ArrayList<>();
+    all.add(new Wording(languages.map(Languages::first).orElse(""), title, questions, options));
+    languages.ifPresent(more -> all.addAll(more.translations()));
+    return all;
+  }
+
+  /** How many registrars sign each amendment; 0 if the roll cannot be amended. */
+  public int registrars() {
+    return terms.get(Term.REGISTRARS).orElse(0);
+  }
+
+  /** How many credentials an amendment could activate. */
+  public int spares() {
+    return terms.get(Term.SPARES).orElse(0);
+  }
+
+  /** Entries in the roll and each table: the members, then the spares, then the registrars. */
+  public int rollSize() {
+    return rollSize(members, terms);
+  }
+
+  private static int rollSize(int members, Terms terms) {
+    return members + terms.get(Term.SPARES).orElse(0) + terms.get(Term.REGISTRARS).orElse(0);
+  }
+
+  /** Where the roll holds the key of registrar k, counting from 1. */
+  public int registrarIndex(int k) {
+    return members + spares() + Parameters.within(k, 1, registrars(), "a registrar's number") - 1;
+  }
+
+  /** The most answers that fit in a lane, which is the default. */
+  public static int widestPacking(int members, int answers) {
+    return Parameters.widestPacking(members, answers);
+  }
+
+  public static Definition decode(byte[] bytes) {
+    return DefinitionCodec.decode(bytes);
+  }
+
+  public byte[] encode() {
+    return DefinitionCodec.encode(this);
+  }
+
+  /** The SHA-256 of the encoding. It stands for the election until there is a manifest. */
+  public byte[] hash() {
+    return Sha256.of(encode());
+  }
+
+  /** The zone to show times in, or UTC if this JDK does not know the definition's. */
+  public ZoneId zone() {
+    try {
+      return ZoneId.of(zoneName);
+    } catch (DateTimeException unknown) {
+      return ZoneOffset.UTC;
+    }
+  }
+
+  public Parameters parameters() {
+    return new Parameters(
+        authorities.size(),
+        threshold,
+        layout(questions, terms),
+        answersPerLane,
+        rollSize(),
+        version);
+  }
+
+  /** Returns authority j, counting from 1. */
+  public Authority authority(int j) {
+    return authorities.get(
+        Parameters.within(j, 1, authorities.size(), "an authority's number") - 1);
+  }
+
+  /** Returns replica r, counting from 1. */
+  public Replica replica(int r) {
+    return replicas.get(Parameters.within(r, 1, replicas.size(), "a replica's number") - 1);
+  }
+
+  /** f: how many replicas may crash or lie. */
+  public int faults() {
+    return (replicas.size() - 1) / 3;
+  }
+
+  /**
+   * How many replicas the board needs to run: all but f. A reader's {@link Manifest#policy} may
+   * accept a head from fewer, unless there are 3f + 1.
+   */
+  public int quorum() {
+    return replicas.size() - faults();
+  }
+}

@@ -1,0 +1,162 @@
+package org.quorate.protocol.definition;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.encoding.FieldCodec;
+import org.quorate.protocol.encoding.Sizes;
+
+/** What a definition must satisfy beyond its {@link Parameters}. */
+public final class DefinitionRules {
+  /** Room for a motion of a few paragraphs. */
+  private static final int MAX_TEXT_BYTES = 4096;
+
+  /** Names appear in tables and status lines. */
+  private static final int MAX_NAME_BYTES = 200;
+
+  /** Every receipt carries a signature from a quorum of them. */
+  private static final int MAX_REPLICAS = 64;
+
+  /** Servers of one authority, or workers of one replica: the count is one byte. */
+  public static final int MAX_PROCESSES = 255;
+
+  /** The grace only lets members who have started finish. */
+  private static final Duration MAX_GRACE = Duration.ofDays(1);
+
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?:[A-Za-z0-9._-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):[0-9]{1,5}");
+
+  private DefinitionRules() {}
+
+  static void checkTexts(String title, List<String> questions) {
+    text(title, MAX_TEXT_BYTES, "the title");
+    for (int q = 0; q < questions.size(); q++) {
+      text(questions.get(q), MAX_TEXT_BYTES, "question " + (q + 1));
+    }
+  }
+
+  static void checkOptions(List<String> options) {
+    options.forEach(option -> text(option, MAX_TEXT_BYTES, "an option"));
+    if (Set.copyOf(options).size() != options.size()) {
+      throw new IllegalArgumentException("two options of one question are the same");
+    }
+  }
+
+  static void checkTimes(Instant opens, Instant closes, Duration grace) {
+    if (opens.isBefore(Instant.EPOCH) || closes.isAfter(FieldCodec.LATEST)) {
+      throw new IllegalArgumentException("the election's times must lie in the years 1970 to 9999");
+    }
+    if (!opens.isBefore(closes)) {
+      throw new IllegalArgumentException("the election must open before it closes");
+    }
+    if (grace.isNegative() || grace.compareTo(MAX_GRACE) > 0) {
+      throw new IllegalArgumentException("the grace period must be from zero to one day");
+    }
+  }
+
+  static void checkTerms(int version, Terms terms, int members) {
+    Parameters.within(version, 1, Definition.VERSION, "the definition's version");
+    if (version == 1) {
+      if (!terms.isEmpty()) {
+        throw new IllegalArgumentException("a version 1 definition has no terms");
+      }
+      return;
+    }
+    int turnout =
+        terms
+            .get(Term.MINIMUM_TURNOUT)
+            .orElseThrow(() -> new IllegalArgumentException("the minimum turnout is missing"));
+    Parameters.within(turnout, 0, members, "the minimum turnout");
+    terms
+        .get(Term.QUORUM)
+        .ifPresent(ballots -> Parameters.within(ballots, 1, members, "the quorum"));
+    int registrars =
+        terms
+            .get(Term.REGISTRARS)
+            .map(count -> Parameters.within(count, 1, 2, "the number of registrars"))
+            .orElse(0);
+    int most = registrars == 0 ? 0 : Integer.MAX_VALUE - members - registrars;
+    Parameters.within(terms.get(Term.SPARES).orElse(0), 0, most, "the number of spare codes");
+  }
+
+  /** One replica's lies must not reach two authorities. */
+  static void checkOwnReplicas(List<Integer> own, int authorities, int replicas) {
+    Parameters.within(own.size(), authorities, authorities, "the number of own replicas");
+    Set<Integer> taken = new HashSet<>();
+    for (int replica : own) {
+      if (Parameters.within(replica, 0, replicas, "an authority's own replica") > 0
+          && !taken.add(replica)) {
+        throw new IllegalArgumentException("replica " + replica + " is given to two authorities");
+      }
+    }
+  }
+
+  /** No key may appear twice, or one party would count as two. */
+  static void checkParties(
+      List<Definition.Authority> authorities,
+      List<Definition.Replica> replicas,
+      byte @Nullable [] officerKey) {
+    Parameters.within(replicas.size(), 1, MAX_REPLICAS, "the number of replicas");
+    Set<String> keys = new HashSet<>();
+    for (Definition.Authority authority : authorities) {
+      text(authority.name(), MAX_NAME_BYTES, "an authority's name");
+      String who = "authority " + authority.name();
+      AuthorityKeys own = authority.keys();
+      distinct(keys, who, own.signing(), own.standby(), own.session());
+      Sizes.require(authority.pin(), Sizes.HASH, "the TLS pin of " + who);
+      Parameters.within(authority.servers().size(), 1, MAX_PROCESSES, "the servers of " + who);
+      authority.servers().forEach(server -> address(server, who));
+      address(authority.counter(), who);
+    }
+    Set<String> pins = new HashSet<>();
+    for (Definition.Replica replica : replicas) {
+      text(replica.name(), MAX_NAME_BYTES, "a replica's name");
+      String who = "replica " + replica.name();
+      AuthorityKeys.requireKey(replica.signingKey(), "the signing key of " + who);
+      distinct(keys, who, replica.signingKey(), replica.logKey(), replica.cosignerKey());
+      distinct(pins, who, replica.pin());
+      Parameters.within(replica.workers().size(), 1, MAX_PROCESSES, "the workers of " + who);
+      for (Definition.Worker worker : replica.workers()) {
+        address(worker.address(), who);
+        address(worker.peerAddress(), who);
+      }
+      address(replica.sequencer(), who);
+    }
+    if (officerKey != null) {
+      AuthorityKeys.requireKey(officerKey, "the officer's key");
+    }
+  }
+
+  private static void distinct(Set<String> seen, String who, byte[]... keys) {
+    for (byte[] key : keys) {
+      Sizes.require(key, Sizes.POINT, "a key of " + who);
+      if (!seen.add(HexFormat.of().formatHex(key))) {
+        throw new IllegalArgumentException(
+            "a key of " + who + " appears twice: each party must make keys of its own");
+      }
+    }
+  }
+
+  public static void address(String address, String who) {
+    if (!ADDRESS.matcher(address).matches()) {
+      throw new IllegalArgumentException("an address of " + who + " is not host:port");
+    }
+    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    Parameters.within(port, 1, 65_535, "a port of " + who);
+  }
+
+  private static void text(String text, int maxBytes, String name) {
+    if (text.isEmpty() || text.getBytes(StandardCharsets.UTF_8).length > maxBytes) {
+      throw new IllegalArgumentException(name + " must be 1 to " + maxBytes + " bytes of text");
+    }
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException(name + " is not valid Unicode");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.quorate.protocol.definition;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * One question's votes and what they decide, in whole numbers only.
+ *
+ * @param votes for yes and then no, or for each option
+ * @param voting the ballots that do not abstain, of which a majority is needed
+ * @param decisions the motion's, or each option's
+ */
+public record QuestionCount(
+    QuestionRule rule, List<Long> votes, long voting, long abstain, List<Decision> decisions) {
+
+  /** What became of a motion or an option. */
+  public enum Decision {
+    CARRIED,
+    LOST,
+    TIED,
+    NO_VOTES,
+    NOT_QUORATE;
+
+    /** As in "not quorate". */
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+
+  /** The options' indices, the most votes first. Those that are level keep the ballot's order. */
+  public List<Integer> byVotes() {
+    return IntStream.range(0, votes.size())
+        .boxed()
+        .sorted(Comparator.comparing(votes::get, Comparator.reverseOrder()))
+        .toList();
+  }
+
+  /** A decision as people say it: a motion is carried, and a candidate is elected. */
+  public String decisionWord(int index) {
+    Decision decision = decisions.get(index);
+    if (rule.hasOptions() && (decision == Decision.CARRIED || decision == Decision.LOST)) {
+      return decision == Decision.CARRIED ? "elected" : "not elected";
+    }
+    return decision.toString();
+  }
+
+  /** Decides every question, from the tally's count of each answer. */
+  public static List<QuestionCount> all(Definition definition, long ballots, List<Long> counts) {
+    return all(definition.parameters().layout(), definition.ballotsForQuorum(), ballots, counts);
+  }
+
+  public static List<QuestionCount> all(
+      BallotLayout layout, int quorum, long ballots, List<Long> counts) {
+    List<QuestionCount> all = new ArrayList<>();
+    for (QuestionRule rule : layout.rules()) {
+      int first = layout.firstAnswer(all.size());
+      List<Long> own = counts.subList(first, first + rule.answers());
+      all.add(of(rule, ballots, own, ballots >= quorum));
+    }
+    return all;
+  }
+
+  static QuestionCount of(QuestionRule rule, long ballots, List<Long> counts, boolean quorate) {
+    List<Long> votes =
+        rule.abstain()
+            ? List.copyOf(counts.subList(0, rule.boxes()))
+            : List.of(counts.getFirst(), ballots - counts.getFirst());
+    long voting =
+        rule.choose() > 1
+            ? ballots - counts.getLast()
+            : votes.stream().mapToLong(Long::longValue).sum();
+    List<Decision> decisions =
+        rule.hasOptions()
+            ? votes.stream().map(own -> option(rule, own, votes, voting)).toList()
+            : List.of(motion(rule.majority(), votes.getFirst(), voting));
+    if (!quorate || voting == 0) {
+      decisions =
+          Collections.nCopies(decisions.size(), quorate ? Decision.NO_VOTES : Decision.NOT_QUORATE);
+    }
+    return new QuestionCount(rule, votes, voting, ballots - voting, decisions);
+  }
+
+  private static Decision motion(Majority majority, long yes, long voting) {
+    if (majority.isMet(yes, voting)) {
+      return Decision.CARRIED;
+    }
+    return majority.isEven(yes, voting) ? Decision.TIED : Decision.LOST;
+  }
+
+  /**
+   * An option needs one of the places and the majority. Those level for the last place are tied.
+   */
+  private static Decision option(QuestionRule rule, long own, List<Long> votes, long voting) {
+    long ahead = votes.stream().filter(other -> other > own).count();
+    long aheadOrLevel = votes.stream().filter(other -> other >= own).count();
+    boolean met = rule.majority().isMet(own, voting);
+    if (aheadOrLevel <= rule.choose()) {
+      return met ? Decision.CARRIED : Decision.LOST;
+    }
+    return ahead < rule.choose() && (met || rule.majority().isEven(own, voting))
+        ? Decision.TIED
+        : Decision.LOST;
+  }
+}

@@ -1,0 +1,46 @@
+package org.quorate.protocol.encoding;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.base.ByteWriter;
+import org.quorate.group.Scalar;
+
+/** The protocol's hash functions. */
+public final class Hashes {
+  private static final ThreadLocal<MessageDigest> SHA512 = ThreadLocal.withInitial(Hashes::sha512);
+
+  private Hashes() {}
+
+  /** The specification's {@code Hash}, of an input begun by {@link Label#begin}. */
+  public static byte[] hash(ByteWriter input) {
+    return SHA512.get().digest(input.bytes());
+  }
+
+  /** The specification's {@code Expand}: independent uniform scalars from one hash. */
+  public static List<Scalar> expand(byte[] hash, int count) {
+    MessageDigest sha512 = SHA512.get();
+    List<Scalar> scalars = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      sha512.update(hash);
+      sha512.update((byte) (i >>> Byte.SIZE));
+      sha512.update((byte) i);
+      scalars.add(Scalar.reduceWide(sha512.digest()));
+    }
+    return scalars;
+  }
+
+  /** The specification's {@code HashToScalar}. */
+  public static Scalar scalar(ByteWriter input) {
+    return Scalar.reduceWide(hash(input));
+  }
+
+  private static MessageDigest sha512() {
+    try {
+      return MessageDigest.getInstance("SHA-512");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JDK lacks SHA-512", e);
+    }
+  }
+}

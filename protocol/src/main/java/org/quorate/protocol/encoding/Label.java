@@ -1,0 +1,53 @@
+package org.quorate.protocol.encoding;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import org.quorate.base.ByteWriter;
+
+/**
+ * One label for each use of a hash, PRF or signature, so that no value made for one use is valid
+ * for another. {@code CREDENTIAL_KEY} is {@code quorate/1/credential-key}, and so on.
+ */
+public enum Label {
+  // Hashes and PRFs.
+  GENERATOR,
+  CODE_CHECK,
+  CREDENTIAL_KEY,
+  STANDBY,
+  STANDBY_ENTRY,
+  STANDBY_POINT,
+  MASK,
+  SIGMA,
+  WRAP,
+  CHALLENGE,
+  VOTER_CHALLENGE,
+  SEALER_SESSION,
+  SUMS,
+  // Signatures.
+  TABLE,
+  MANIFEST,
+  TICKET,
+  REQUEST,
+  SLOT,
+  SEAL,
+  BALLOT,
+  CLOSE,
+  ORDER,
+  DEADLINE,
+  EXTENSION,
+  HOLD,
+  AMENDMENT,
+  NOTICE,
+  OPENING;
+
+  private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');
+
+  public String text() {
+    return text;
+  }
+
+  /** Starts a hash input with this label, prefixed by its length. */
+  public ByteWriter begin() {
+    return new ByteWriter().u8(text.length()).raw(text.getBytes(StandardCharsets.US_ASCII));
+  }
+}

@@ -1,0 +1,89 @@
+package org.quorate.protocol.line;
+
+import org.quorate.base.Require;
+
+/** The times that a member and her sealer must agree on, in milliseconds. */
+public final class CastingLimits {
+  /** A request that has no answer after this long gets its first beat. */
+  public static final int FIRST_BEAT = 100;
+
+  /** The gaps between beats double up to this. */
+  public static final int LONGEST_BEAT_GAP = 2_000;
+
+  /** How often a server looks for beats that are due. */
+  public static final int TICK = 50;
+
+  /** The least silence after which she tries another node as well. */
+  public static final int LEAST_PATIENCE = 300;
+
+  /**
+   * Her patience is at least this many round trips: a new connection's first answer takes three.
+   */
+  public static final int PATIENT_ROUND_TRIPS = 4;
+
+  /** Her patience is also a quarter of the time that she has waited, up to this. */
+  public static final int MOST_PATIENCE = 3_000;
+
+  /** The longest round trip that she allows for. */
+  public static final int LONGEST_ROUND_TRIP = 1_000;
+
+  /** The silence after which a request has failed. */
+  public static final int GIVE_UP = 8_000;
+
+  /** After her first few connections, the gaps between them double from this. */
+  public static final int FIRST_CONNECTION_GAP = 2_000;
+
+  /** The least time that she stays away when told to come back, since that costs a handshake. */
+  public static final int SHORTEST_ABSENCE = 4_000;
+
+  /** She is never without a connection for longer, so she hears of the close within a minute. */
+  public static final int LONGEST_ABSENCE = 50_000;
+
+  /** A quote is broken once she has waited twice as long, and this much more. */
+  public static final int QUOTE_SLACK = 5_000;
+
+  /** When she first tries another node, if the line that she is in is not moving. */
+  public static final int PROBE_STALLED = 2_000;
+
+  /** When she first tries another node, whatever she is quoted. */
+  public static final int PROBE_MOVING = 10_000;
+
+  /** The gaps between those tries double up to this. */
+  public static final int LONGEST_PROBE_GAP = 240_000;
+
+  /** A server is late when it is this far behind the authorities that a ballot needs. */
+  public static final int LATE = 200;
+
+  /** An authority is silent when all its servers are this far behind. */
+  public static final int SILENT = 600;
+
+  /** The same, while the sealer has a line. */
+  public static final int SILENT_IN_A_LINE = 2_500;
+
+  /** How long a sealer waits for others to agree that an authority is silent. */
+  public static final int AGREEMENT = 500;
+
+  /** How often a server hears from each other authority, at least. */
+  public static final int PEER_PROBE_EVERY = 100;
+
+  static {
+    Require.that(FIRST_BEAT + TICK < LEAST_PATIENCE, "a first beat must come within her patience");
+    Require.that(
+        2 * LONGEST_BEAT_GAP + MOST_PATIENCE < GIVE_UP, "she must probe before she gives up");
+    Require.that(
+        LATE + SILENT + AGREEMENT < Math.min(PROBE_STALLED, QUOTE_SLACK),
+        "a sealer must settle who is silent before she doubts it");
+    Require.that(
+        LATE + SILENT_IN_A_LINE + AGREEMENT < QUOTE_SLACK,
+        "a busy sealer must settle who is silent before its quote breaks");
+    Require.that(
+        2 * PEER_PROBE_EVERY + TICK < AGREEMENT, "reports must arrive while a sealer waits");
+  }
+
+  private CastingLimits() {}
+
+  /** The gap before a request's next beat, when it has had so many. */
+  public static int beatGap(int beats) {
+    return Math.min(LONGEST_BEAT_GAP, FIRST_BEAT << Math.min(beats, 5));
+  }
+}

@@ -1,0 +1,110 @@
+package org.quorate.protocol.masking;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Entropy;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.protocol.ballot.SessionName;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.batch.Refusal;
+import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.batch.StagedBatch;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Label;
+import org.quorate.protocol.encoding.Sizes;
+
+/**
+ * Step 2, on an authority's side. It keeps no state: every job gets a new mask, and a ballot names
+ * all that is needed to derive its mask again.
+ */
+public final class MaskIssuer {
+  /** {@code points} holds E, and then F if the note is to be wrapped. */
+  private record Asked(MaskJob job, List<Point> points) {}
+
+  private record Drawn(
+      MaskJob job, byte[] serial, Mask mask, Scalar sigma, Wrapping.@Nullable Context wrapping) {}
+
+  private record Committed(Drawn drawn, byte[] commitment) {}
+
+  private final Manifest manifest;
+  private final int authority;
+  private final AuthoritySecrets secrets;
+
+  public MaskIssuer(Manifest manifest, int authority, AuthoritySecrets secrets) {
+    this.manifest = manifest;
+    this.authority = authority;
+    this.secrets = secrets.requireOf(manifest.definition(), authority);
+  }
+
+  /**
+   * An encoded note for each job, wrapped if the job has a key. {@code note} says what is in it.
+   */
+  public List<Result<byte[]>> issue(
+      List<MaskJob> jobs, BiFunction<MaskJob, MaskReply, MaskNote> note) {
+    return StagedBatch.of(jobs)
+        .decode(MaskIssuer::points, MaskIssuer::asked)
+        .pooled(Asked::points, this::sharedSecrets, this::draw)
+        .combine(
+            (drawn, sums) ->
+                manifest.generators().com(sums.get(), drawn.mask.values(), drawn.mask.blinding()),
+            (drawn, points) -> new Committed(drawn, points.getFirst().encode()))
+        .together(
+            this::sign,
+            (committed, signature) -> {
+              Drawn drawn = committed.drawn;
+              byte[] plain = note.apply(drawn.job, reply(committed, signature)).encode();
+              return drawn.wrapping == null
+                  ? plain
+                  : Wrapping.wrap(drawn.wrapping, drawn.serial, plain);
+            })
+        .results();
+  }
+
+  private static List<byte[]> points(MaskJob job) {
+    WrapKey key = job.key();
+    return key == null ? List.of(job.session()) : List.of(job.session(), key.group());
+  }
+
+  private static Asked asked(MaskJob job, List<Point> points) {
+    if (points.stream().anyMatch(Point::isIdentity)) {
+      throw Refusal.MALFORMED.because("the session id or the voter's key is the identity");
+    }
+    return new Asked(job, points);
+  }
+
+  private List<Point> sharedSecrets(List<Point> all) {
+    return List.of(Point.multiplyAll(secrets.session(), all.toArray(Point[]::new)));
+  }
+
+  private Drawn draw(Asked asked, List<Point> shared) {
+    SessionName name = asked.job.name();
+    WrapKey key = asked.job.key();
+    byte[] serial = Entropy.bytes(Sizes.SERIAL);
+    return new Drawn(
+        asked.job,
+        serial,
+        Mask.fresh(manifest, secrets, name, serial),
+        Mask.sigma(manifest, name, authority, serial, shared.getFirst()),
+        key == null
+            ? null
+            : new Wrapping.Context(manifest, name, authority, key, shared.getLast()));
+  }
+
+  private List<byte[]> sign(List<Committed> all) {
+    List<byte[]> statements = new ArrayList<>(all.size());
+    for (Committed c : all) {
+      statements.add(
+          Slot.statement(manifest, c.drawn.job.name(), authority, c.drawn.serial, c.commitment));
+    }
+    return List.of(secrets.signing().signAll(Label.SLOT.text(), statements));
+  }
+
+  private static MaskReply reply(Committed committed, byte[] signature) {
+    Drawn drawn = committed.drawn;
+    Scalar rho = drawn.mask.blinding().subtract(drawn.sigma);
+    return new MaskReply(drawn.serial, drawn.mask.values(), rho, committed.commitment, signature);
+  }
+}

@@ -1,0 +1,25 @@
+package org.quorate.protocol.masking;
+
+import java.util.List;
+import org.quorate.base.ByteReader;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.encoding.Format;
+
+/**
+ * The sealer's reply in step 1.
+ *
+ * @param session E
+ * @param blinders B_q, one per bit
+ */
+public record OpenReply(byte[] session, List<byte[]> blinders) {
+  public static OpenReply decode(Parameters parameters, byte[] bytes) {
+    return Format.OPEN_REPLY.read(
+        bytes,
+        in ->
+            new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), ByteReader::bytes32)));
+  }
+
+  public byte[] encode() {
+    return Format.OPEN_REPLY.writer().raw(session).raw(blinders).bytes();
+  }
+}

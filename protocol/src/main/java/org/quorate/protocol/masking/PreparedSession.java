@@ -1,0 +1,95 @@
+package org.quorate.protocol.masking;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.quorate.group.FixedBase;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Sums;
+import org.quorate.protocol.ballot.FirstMove;
+import org.quorate.protocol.batch.StagedBatch;
+import org.quorate.protocol.definition.Generators;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Sharing;
+
+/**
+ * All of a sealer's arithmetic for one session that needs nothing from the voter, which is most of
+ * it. It lives in memory only, and serves one session.
+ */
+record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
+  private record Drawn(Scalar k, Scalar seed) {}
+
+  /** Prepares sessions for one election. Thread-safe if its generator is. */
+  static final class Maker {
+    private final Manifest manifest;
+    private final Generators bases;
+    private final RandomGenerator random;
+
+    /** For each coefficient of a sharing of zero, Bind of the shares that it alone gives. */
+    private final List<FixedBase> zeroShares = new ArrayList<>();
+
+    Maker(Manifest manifest, RandomGenerator random) {
+      this.manifest = manifest;
+      this.bases = manifest.generators();
+      this.random = random;
+      int count = Sharing.coefficients(manifest.parameters());
+      Sums sums = new Sums();
+      for (int i = 0; i < count; i++) {
+        List<Scalar> unit = new ArrayList<>(Collections.nCopies(count, Scalar.ZERO));
+        unit.set(i, Scalar.ONE);
+        bases.bind(sums.next(), manifest.sharing().shareZero(unit), Scalar.ZERO);
+      }
+      for (Point point : sums.evaluate()) {
+        zeroShares.add(FixedBase.of(point));
+      }
+    }
+
+    List<PreparedSession> make(int count) {
+      return StagedBatch.of(Collections.nCopies(count, random))
+          .each(Maker::draw)
+          .combine(this::terms, this::prepared)
+          .values();
+    }
+
+    private static Drawn draw(RandomGenerator random) {
+      Scalar k;
+      do {
+        k = Scalar.random(random);
+      } while (k.isZero());
+      return new Drawn(k, Scalar.random(random));
+    }
+
+    /** What the sealer adds to T, X, Y and Z; then N, E and each B_q. */
+    private void terms(Drawn drawn, Supplier<Sums.Sum> sums) {
+      Blinding blinding = Blinding.from(manifest, drawn.seed);
+      List<Scalar> b = blinding.b();
+      Generators.dot(sums.get(), blinding.delta(), zeroShares).add(blinding.tau(), bases.h);
+      // The B_q add up to the sum of b_q U_q, but for their blinding. They are added afterwards.
+      sums.get().add(blinding.beta().stream().reduce(blinding.xi(), Scalar::subtract), bases.h);
+      List<Scalar> minusSquares = b.stream().map(x -> x.square().negate()).toList();
+      bases.digits(sums.get(), b, minusSquares).add(blinding.eta(), bases.h);
+      bases.com(sums.get(), manifest.sharing().pack(b), blinding.zeta());
+      sums.get().add(blinding.nu(), bases.h);
+      sums.get().add(drawn.k, FixedBase.BASE);
+      for (int q = 0; q < bases.u.size(); q++) {
+        sums.get().add(b.get(q), bases.u.get(q)).add(blinding.beta().get(q), bases.h);
+      }
+    }
+
+    private PreparedSession prepared(Drawn drawn, List<Point> points) {
+      List<Point> blinders = points.subList(FirstMove.POINTS + 2, points.size());
+      List<Point> added =
+          List.of(
+              points.get(0), points.get(1).add(Point.sum(blinders)), points.get(2), points.get(3));
+      return new PreparedSession(
+          new OpenReply(
+              points.get(FirstMove.POINTS + 1).encode(),
+              blinders.stream().map(Point::encode).toList()),
+          new SealerSession.BeforeCommit(
+              drawn.k, drawn.seed, added, points.get(FirstMove.POINTS).encode()));
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package org.quorate.protocol.masking;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.protocol.ballot.Challenge;
+import org.quorate.protocol.ballot.SessionName;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.batch.Refusal;
+
+/**
+ * One member's session with a sealer. It takes one commit and one response, and lives in memory
+ * only. Each step takes its secrets out atomically, so of any racing requests one gets them: nobody
+ * ever gets both k and a seal.
+ */
+public final class SealerSession {
+  /**
+   * What the commit takes. The seed gives all of the sealer's random choices but k.
+   *
+   * @param added what the sealer adds to her T, X, Y and Z
+   * @param n N
+   */
+  record BeforeCommit(Scalar k, Scalar seed, List<Point> added, byte[] n) {}
+
+  /** What the response takes. It has no k. */
+  record BeforeResponse(
+      Scalar seed, Challenge challenge, Scalar s, Point x, Point y, byte[] challengeHash) {}
+
+  private final SessionName name;
+  private @Nullable BeforeCommit beforeCommit;
+  private @Nullable BeforeResponse beforeResponse;
+  private List<Integer> standby = List.of();
+  private boolean ended;
+
+  SealerSession(SessionName name, BeforeCommit secrets) {
+    this.name = name;
+    beforeCommit = secrets;
+  }
+
+  public int member() {
+    return name.member();
+  }
+
+  /** E. */
+  public byte[] id() {
+    return name.id().clone();
+  }
+
+  /**
+   * Fixes the slots that are not fresh. Call it before she can read a mask, or a coercer's program
+   * could let her masks choose them.
+   */
+  public synchronized void goWithout(Collection<Integer> authorities) {
+    standby = List.copyOf(authorities);
+  }
+
+  /** Refuses a commit that has any other slots than those. */
+  synchronized void requireSlots(List<Slot> slots) {
+    for (int j = 1; j <= slots.size(); j++) {
+      if (slots.get(j - 1).isFresh() == standby.contains(j)) {
+        throw Refusal.INVALID.because("this session goes without exactly " + standby);
+      }
+    }
+  }
+
+  public synchronized boolean ended() {
+    return ended;
+  }
+
+  /** Drops the session's secrets, as when it expires or a new one replaces it. */
+  public synchronized void end() {
+    ended = true;
+    beforeCommit = null;
+    beforeResponse = null;
+  }
+
+  SessionName name() {
+    return name;
+  }
+
+  /** Refuses a request that is not for this session. */
+  void requireOwn(CastingRequest request) {
+    if (request.member() != name.member()
+        || request.recipient() != name.sealer()
+        || !Arrays.equals(request.session(), name.id())) {
+      throw Refusal.WRONG_STEP.because("the request names another session");
+    }
+  }
+
+  synchronized BeforeCommit takeForCommit() {
+    BeforeCommit taken = beforeCommit;
+    if (taken == null) {
+      throw Refusal.WRONG_STEP.because("the session has had its commit, or has ended");
+    }
+    beforeCommit = null;
+    return taken;
+  }
+
+  synchronized void awaitResponse(BeforeResponse secrets) {
+    if (ended) {
+      throw Refusal.WRONG_STEP.because("the session has ended");
+    }
+    beforeResponse = secrets;
+  }
+
+  synchronized BeforeResponse takeForResponse() {
+    BeforeResponse taken = beforeResponse;
+    if (taken == null) {
+      throw Refusal.WRONG_STEP.because("the session is not waiting for a response");
+    }
+    end();
+    return taken;
+  }
+}

@@ -1,0 +1,57 @@
+package org.quorate.protocol.masking;
+
+import java.util.List;
+import org.quorate.group.Entropy;
+import org.quorate.group.FixedBase;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Schnorr;
+import org.quorate.protocol.batch.StagedBatch;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+
+/**
+ * An order for masks that a sealer places under keys of its own, to see whether the other
+ * authorities' masks are good. To them it looks like any member's.
+ */
+public final class TrialOrder {
+  private final Manifest manifest;
+  private final Scalar k = Scalar.random();
+  private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
+  private final MaskJob job;
+
+  public TrialOrder(Manifest manifest, int sealer) {
+    this.manifest = manifest;
+    int member = Entropy.secure().nextInt(manifest.parameters().members());
+    job = new MaskJob(member, sealer, FixedBase.BASE.multiply(k).encode(), key.wrapKey());
+  }
+
+  public MaskJob job() {
+    return job;
+  }
+
+  /** Whether a member could make a ballot with this wrapped note. */
+  public boolean isGood(int authority, byte[] wrapped) {
+    try {
+      byte[] note = key.wrapping(manifest, job, authority, wrapped).unwrap(wrapped);
+      Parameters parameters = manifest.parameters();
+      MaskReply reply = MaskReply.decode(parameters, MaskNote.decode(parameters, note).mask());
+      Point shared = manifest.sessionKey(authority).multiply(k);
+      Scalar sigma = Mask.sigma(manifest, job.name(), authority, reply.serial(), shared);
+      return Schnorr.verifyAll(List.of(reply.slot().claim(manifest, job.name(), authority)))[0]
+          && commitment(reply.mask(), reply.rho().add(sigma))
+              .equals(Point.decode(reply.commitment()));
+    } catch (IllegalArgumentException spoiled) {
+      return false;
+    }
+  }
+
+  private Point commitment(List<Scalar> mask, Scalar blinding) {
+    return StagedBatch.of(List.of(mask))
+        .combine(
+            (values, sums) -> manifest.generators().com(sums.get(), values, blinding),
+            (_, points) -> points.getFirst())
+        .values()
+        .getFirst();
+  }
+}

@@ -1,0 +1,2 @@
+/** The public sums, the authorities' openings, and the result that follows from them. */
+package org.quorate.protocol.tally;
