@@ -16,11 +16,9 @@ recurred, and "booth" meant four things.
 | `tlog` | log formats | `group` |
 | `protocol` | ballots and the tally, as pure functions | `group`, `tlog` |
 | `election` | the definition, keys, roll and their files | `protocol`, `net` |
-| `client` | `reading` the log, `casting`, the `terminal` and the `site` | `election` |
+| `client` | reading the log, posting to it, casting, the terminal and the site | `election` |
 | `replica` | `worker` and `sequencer` | `client`, `consensus` |
-| `authority` | `issuing` masks and `counting`, which do not use each other | `client` |
-| `audit` | verifying, mirroring, monitoring | `client` |
-| `organiser` | member lists, codes, mail, set-up, the result | `audit` |
+| `authority` | `issuing` masks and `counting`, which do not use each other | `client` | reading the log, posting to it, casting, the terminal and the site | `audit` | verifying, mirroring, monitoring | `client` | reading the log, posting to it, casting, the terminal and the site | `organiser` | member lists, codes, mail, set-up, the result | `audit` |
 | `cli` | the `quorate` command | all of the above |
 | `lab` | drills, liars, experiments, benchmarks, fuzzing | anything; nothing uses it |
 
@@ -31,9 +29,35 @@ recurred, and "booth" meant four things.
 - **The site is in `client`**, not `organiser`. The page is the members' other client, and needs only a manifest.
 - **`replica` uses `client`.** A worker that restores a log or repairs a file reads the record as any reader does.
 - **`tlog` uses `group`**, which verifies its Ed25519 signatures.
-- **Tests of lower modules compile `lab/fixture`'s sources**, through the pom's `test.fixtures`. They need throwaway elections that
-  hold every key. A test dependency on `lab` would be a cycle, and keeping those classes lower down would ship them to nodes.
 - **The lab's commands join by a `ServiceLoader`** (`MoreCommands`). So `cli` names no class of the lab, and its jar can be deleted.
+
+## Fixtures
+
+Tests need throwaway elections that hold every key, and so does the lab. In 0.3.0 those classes lay in `lab`, and eight modules'
+tests compiled their sources again. That was a cycle which Maven could not see. The options were:
+
+| option | why not |
+|---|---|
+| test-jars | The lab ships these classes, so every build of the product would have to compile tests. |
+| a fixture module above `election` | The tests of `protocol` and `election` need it too, and would have to leave their modules. |
+| keep them in the product's jars | Forgers would be on every node's class path. |
+
+So a fixture lies in `src/fixtures` of the lowest module that it needs: `protocol`, `election` or `cli`. It is compiled once, with
+that module, and packed in a second jar with the classifier `fixtures`. Its package is still under `org.quorate.lab`, so
+`ModuleRulesTest` forbids the product to use it, and `scripts/check-release` finds it if it gets into a node's jar.
+
+## Rooms
+
+A room is a package within a module. `organiser` had 58 files in one, `protocol` about 100, and `client/reading` also held writers.
+We split them by a table of every use of a name, taken from the compiler. It showed what each split would make public before we made it.
+
+`protocol` was the hard one. Splitting by subject alone would have made an authority's signing key public, since the manifest, the
+log's entries and the openings all sign with it. They now take an `AuthoritySigner`, which signs and shows no key. About 120 names
+did become public. They are encodings, sizes, labels, bases and the verifier's equations.
+
+`masking` stays one large room. The voter, the sealer, the issuer of masks, the standby tables and the private sums share `Mask`, the
+mask seed and the sessions' states. A boundary between them would have to show those to everyone. The same split hides them from the
+protocol's other classes, and lets only `ballot` make a `VerifiedBallot`. `ModuleRulesTest` checks that the rooms point one way.
 
 ## Once each
 
@@ -41,6 +65,8 @@ recurred, and "booth" meant four things.
 |---|---|
 | big-endian fields | `ByteReader` and `ByteWriter`. `Format` adds the protocol's header, and `FieldCodec` its scalars, heads and times. |
 | rate limits | `TokenBucket`. `RateLimit`, `Quota` and `RetryBudget` are policies over it. |
+| a usual wait | `RunningMedian` where samples come by the thousand (posts, acks), and `RecentMedian` where they are few (rounds, downloads) |
+| a member's hedged request | `Errand` |
 | a future's failure | `Futures` |
 | atomic rename | `PendingFile` |
 | checksummed log | `RecordLog`, and `Checksum` for other files |
@@ -55,12 +81,26 @@ protocol's refused it. The stricter rule stayed. The frozen vectors show that no
 - `FirstFormatSegment` reads 0.2.0's batch files, whose framing is not `RecordLog`'s. It never writes.
 - The registrar's `Register` and the mail's `SentLog` are lines of text. The register overwrites a spare's secret in place, which an
   append-only log cannot do, and the sent log has no checksums.
+- Five classes pass over a slow peer. We set out to make them one, and found that they share little but a doubling. Each judges by
+  the only evidence that its user has:
+
+  | class | a fault is | the rest is measured in | it ends by |
+  |---|---|---|---|
+  | `SourceHealth` | a failed read | time | one request let through |
+  | `WorkerRecord` | a late ack | time | four trials on which nothing depends |
+  | `Leaders` | a second wasted turn | time-outs | itself |
+  | `BoardLinks` | a post held while others are served | receipts, and at most f links rest | one post served alone |
+  | `Detector` | being behind the other authorities | nothing: it probes all the time | catching up |
+
+- `PublicRecord` keeps a running mean of its small requests, not a median. Replacing it would change when a reader asks a second source.
+- The launcher and `LabCommands` both name the lab's commands, since the launcher must explain a missing lab folder. A test holds them equal.
 - The field and vector arithmetic is unrolled by limb, for speed.
 - What else a duplicate finder shows is declaration, not logic: options with different help texts, Netty's callback signatures,
   constructors, and the licence at the head of each bundle.
 
-A few methods that only drills call stay in the product, such as `VotingClient.abandon` and `postLosingFirstReply`. They work on the
-client's private parts, so moving them would mean making those public.
+A few methods that only the lab calls stay in the product, such as `VotingClient.atHome`, `Ballot.sign` and `Wrapping.wrapInstead`.
+They work on private parts, so moving them would mean making those public. `MaskIssuer` can still leave a note unwrapped, which lets
+tests make ballots without ML-KEM. No server accepts an order for one.
 
 ## Names
 
