@@ -1,5 +1,6 @@
 package org.quorate.client.posting;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -159,9 +160,20 @@ final class BoardLinks {
 
   private Endpoint worker(Link link, int skip) {
     List<Endpoint> all = workers.apply(link.replica);
-    // A batch goes to the workers of its origin's place, so a cell's places must differ.
-    int place = cell() * (links.size() + 1) + link.replica - 1;
+    int place = place(cell(), link.replica, links.size(), all.size());
     return all.get((place + link.moves + skip) % all.size());
+  }
+
+  /**
+   * A batch goes to the workers of its origin's place, so a cell's places must differ. The step
+   * between cells shares no factor with the number of workers, or some would get no cell.
+   */
+  static int place(int cell, int replica, int replicas, int workers) {
+    int step = replicas + 1;
+    while (!BigInteger.valueOf(step).gcd(BigInteger.valueOf(workers)).equals(BigInteger.ONE)) {
+      step++;
+    }
+    return cell * step + replica - 1;
   }
 
   /**
