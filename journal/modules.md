@@ -104,8 +104,8 @@ tests make ballots without ML-KEM. No server accepts an order for one.
 
 ## Names
 
-No two classes share a name, which `ModuleRulesTest` also checks. A name says what the class does: `BallotMaker`, `ReplyJudge`,
-`EnvelopeBuilder` and `VoterArithmetic` were `Inquiry`, `Testimony`, `Mailbag` and `Curve`. A booth is a place where many voters share
+No two classes share a name, which `ModuleRulesTest` also checks. A name says what the class does: `ReplyJudge`,
+`EnvelopeBuilder` and `VoterArithmetic` were `Testimony`, `Mailbag` and `Curve`. A booth is a place where many voters share
 connections. The `quorate_booth_*` metrics and the folder `web/booth` keep the older, wider sense, since operators' files name them.
 
 ## A wrong guess
