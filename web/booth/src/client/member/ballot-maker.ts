@@ -222,6 +222,7 @@ export class BallotMaker extends Errand<Sitting> {
     for (const j of masks.liars) this.maskLiars.add(j);
     if (question.kind === "open") {
       place.standby = masks.standby;
+      place.askedToHelp = [];
       place.lacking = this.authorities();
     } else {
       this.standing.refund(this.world.now());
@@ -256,13 +257,16 @@ export class BallotMaker extends Errand<Sitting> {
   /** Asks one more authority for the masks that she lacks, or leaves if all have been asked. */
   private fetch(place: Sitting): void {
     const wanted = place.unexcused();
-    const canHelp = (helper: number) => wanted.some((j) => !place.absences.hasSaid(helper, j));
+    const canHelp = (helper: number) =>
+      !place.askedToHelp.includes(helper) && wanted.some((j) => !place.absences.hasSaid(helper, j));
     this.helpers.putLast(place.lacking);
     const helper = this.helpers.next(canHelp);
     if (canHelp(helper)) {
+      place.askedToHelp.push(helper);
       const peer = server(helper, this.helpers.index(this.member, this.world.servers(helper)));
       this.ask(place, peer, { kind: "fetch", session: place.session, wanted });
     } else {
+      this.sealers.putLast(place.lacking);
       this.leave(place);
     }
   }

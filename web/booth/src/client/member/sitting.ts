@@ -12,6 +12,8 @@ export class Sitting extends Place {
   session = 0;
   /** The authorities whose masks the session still lacks. */
   lacking: number[] = [];
+  /** Those that she has asked to fetch them. */
+  askedToHelp: number[] = [];
   /** Those that the sealer has fixed for it to go without. */
   standby: number[] = [];
   committed: boolean[] | undefined;

@@ -250,6 +250,7 @@ public final class BallotMaker extends Errand<Sitting> {
     if (ask.question instanceof Ask.Open open) {
       named = open.without();
       place.standby = masks.standby();
+      place.askedToHelp.clear();
       place.lacking.clear();
       for (int j = 1; j <= sizes.authorities(); j++) {
         place.lacking.add(j);
@@ -284,15 +285,18 @@ public final class BallotMaker extends Errand<Sitting> {
     helpers.putLast(place.lacking);
     int helper = helpers.next(j -> canHelp(place, j, wanted));
     if (canHelp(place, helper, wanted)) {
+      place.askedToHelp.add(helper);
       Peer server = Peer.server(helper, helpers.index(member, world.servers(helper)));
       ask(place, server, new Ask.Fetch(place.session, wanted));
     } else {
+      sealers.putLast(place.lacking);
       leave(place);
     }
   }
 
   private static boolean canHelp(Sitting place, int helper, Set<Integer> wanted) {
-    return wanted.stream().anyMatch(j -> !place.absences.hasSaid(helper, j));
+    return !place.askedToHelp.contains(helper)
+        && wanted.stream().anyMatch(j -> !place.absences.hasSaid(helper, j));
   }
 
   private static Set<Integer> unexcused(Sitting place) {

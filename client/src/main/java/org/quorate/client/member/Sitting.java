@@ -27,6 +27,9 @@ final class Sitting extends Place {
   /** The authorities whose masks the session still lacks. */
   final Set<Integer> lacking = new HashSet<>();
 
+  /** Those that she has asked to fetch them. */
+  final Set<Integer> askedToHelp = new HashSet<>();
+
   /** Those that the sealer has fixed for it to go without. */
   Set<Integer> standby = Set.of();
 

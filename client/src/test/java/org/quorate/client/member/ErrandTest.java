@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
@@ -38,6 +39,22 @@ final class ErrandTest {
     int absent = open() % 7 + 1;
     world.answer(maker, masks(absent, 4, Set.of(absent)));
     assertInstanceOf(Ask.Commit.class, latest());
+  }
+
+  /** Only a server that is up can hold her until they return, or tell her of the close. */
+  @Test
+  void whenEveryHelperHasFailedSheGoesToASealerWhoseMaskSheHad() {
+    int sealer = open();
+    Set<Integer> up = Set.of(sealer, sealer % 7 + 1, (sealer + 1) % 7 + 1);
+    List<Integer> down = IntStream.rangeClosed(1, 7).filter(j -> !up.contains(j)).boxed().toList();
+    Map<Integer, List<Integer>> notes = new HashMap<>();
+    up.forEach(j -> notes.put(j, down));
+    world.answer(maker, new Answer.Masks(notes, Set.of(), Set.of()));
+    world.pass(60_000, maker);
+    List<Ask> later = world.asks.subList(2, world.asks.size());
+    assertEquals(down, later.stream().limit(4).map(ask -> ask.to.number()).sorted().toList());
+    assertInstanceOf(Ask.Hello.class, later.get(4).question);
+    assertTrue(up.contains(later.get(4).to.number()));
   }
 
   @Test
