@@ -13,13 +13,13 @@ final class Backlogs {
   /** A member may stay away for 50 s at a time, and be turned away once more when she returns. */
   private static final Duration LAST_ANSWER = Duration.ofMinutes(2);
 
-  private static final int CROWD = 1500;
+  private static final int CROWD = 3000;
   private static final Duration RUSH = Duration.ofSeconds(3);
   private static final int A_LINE = 100;
 
   private Backlogs() {}
 
-  /** A crowd comes while the authorities share two cores. All must get their receipts so. */
+  /** A crowd comes while the authorities share one core. All must get their receipts so. */
   static void overload(LiveElection e) throws Exception {
     e.awaitMinimumTurnout();
     starve(e.authorities());
@@ -31,7 +31,7 @@ final class Backlogs {
     e.close();
   }
 
-  /** The deadline passes while a crowd waits for authorities that share two cores. */
+  /** The deadline passes while a crowd waits for authorities that share one core. */
   static void deadline(LiveElection e) throws Exception {
     long deadline = e.manifest.definition().closes().toEpochMilli();
     Closings.sleepUntil(deadline - 5000);
@@ -48,7 +48,7 @@ final class Backlogs {
     e.each(e.replicas(1, 2), Machine::pause);
     e.withoutQuorum(
         () -> {
-          e.voters.rush(2 * CROWD, RUSH);
+          e.voters.rush(CROWD, RUSH);
           awaitLine(e);
         });
     e.each(e.replicas(1, 2), Machine::resume);
@@ -77,14 +77,14 @@ final class Backlogs {
                 >= A_LINE);
   }
 
-  /** The two are picked at random, since other scenarios run beside this one. */
+  /** The core is picked at random, since other scenarios run beside this one. */
   private static void starve(List<Machine> some) throws IOException {
     Cores.Split all = Cores.split(1);
     List<Integer> cores = new ArrayList<>(all.voters().numbers());
     cores.addAll(all.servers().numbers());
     Collections.shuffle(cores);
     for (Machine machine : some) {
-      machine.confineTo(new Cores(cores.subList(0, 2)));
+      machine.confineTo(new Cores(cores.subList(0, 1)));
     }
   }
 }
