@@ -53,8 +53,8 @@ choose_jvm_options() {
       fi
       # Nearly all of a node's objects die young, so a plain collector pauses briefly.
       ((cores > 2)) && collector=(-XX:+UseParallelGC) || collector=(-XX:+UseSerialGC)
-      # What survives twice is a session or an index, and would only be copied again and again.
-      collector+=(-XX:InitialTenuringThreshold=2 -XX:MaxTenuringThreshold=2)
+      # What survives once is a connection, a session or an index, and would only be copied again and again.
+      collector+=(-XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1)
       # The other half of the memory is for the page cache and for network buffers.
       mib=$(($(machine_mib) / 2 / nodes))
       mib=$((mib < 384 ? 384 : mib > 8192 ? 8192 : mib))

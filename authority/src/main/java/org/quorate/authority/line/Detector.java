@@ -30,6 +30,9 @@ public final class Detector<S> {
   /** How long an authority is reported after a bad mask. */
   private static final int BAD_MASK_REMEMBERED = 60_000;
 
+  /** In a crowd the quicker servers' lines come and go, while the slower ones are still loaded. */
+  private static final int CROWD_LINGERS = 30_000;
+
   private static final long FAR = Long.MAX_VALUE / 4;
 
   /** One server of one authority. */
@@ -80,6 +83,8 @@ public final class Detector<S> {
 
   /** How far behind a server is silent. */
   private int silent = SILENT;
+
+  private long crowdedUntil = -FAR;
 
   private volatile List<Integer> reported = List.of();
 
@@ -189,7 +194,8 @@ public final class Detector<S> {
    * are busy too, and its members are waiting anyway.
    */
   void judge(boolean hasLine, long now) {
-    silent = hasLine ? SILENT_IN_A_LINE : SILENT;
+    crowdedUntil = hasLine ? now + CROWD_LINGERS : crowdedUntil;
+    silent = now < crowdedUntil ? SILENT_IN_A_LINE : SILENT;
     long[] answered = parties.stream().mapToLong(party -> party.answered).toArray();
     Arrays.sort(answered);
     // Its own answers count only as far as they go: a busy sealer must not blame the others.
@@ -216,6 +222,11 @@ public final class Detector<S> {
   /** Whether all its servers are late. */
   boolean isLate(int authority) {
     return party(authority).behind > LATE;
+  }
+
+  /** Whether a member's order should stop waiting for it, once enough notes name it. */
+  boolean isFarBehind(int authority) {
+    return party(authority).behind > (long) silent * LATE / SILENT;
   }
 
   boolean givesBadMasks(int authority, long now) {

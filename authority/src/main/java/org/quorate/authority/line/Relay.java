@@ -242,7 +242,7 @@ public final class Relay<S, J> {
         continue;
       }
       if (mayLeaveOut(order, j, leftOut)
-          && (detector.isLate(j) || detector.givesBadMasks(j, now))) {
+          && (detector.isFarBehind(j) || detector.givesBadMasks(j, now))) {
         leftOut.add(j);
       } else if (order.forSession && order.pass == 0 && isNewlySilent(order, j)) {
         agreed = true;
@@ -290,7 +290,7 @@ public final class Relay<S, J> {
   /** The order's notes were written before their authors found this one silent. */
   private boolean isNewlySilent(Order<J> order, int authority) {
     return order.named[authority] < threshold
-        && detector.isLate(authority)
+        && detector.isFarBehind(authority)
         && detector.isAgreedSilent(authority);
   }
 

@@ -37,7 +37,7 @@ public final class CastingLimits {
   public static final int SHORTEST_ABSENCE = 4_000;
 
   /** She is never without a connection for longer, so she hears of the close within a minute. */
-  public static final int LONGEST_ABSENCE = 50_000;
+  public static final int LONGEST_ABSENCE = 35_000;
 
   /** A quote is broken once she has waited twice as long, and this much more. */
   public static final int QUOTE_SLACK = 5_000;

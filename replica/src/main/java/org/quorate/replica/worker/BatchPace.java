@@ -18,9 +18,9 @@ final class BatchPace {
   private static final double BUSY_RATE = 200;
 
   /** A beat costs the board about as much as thirty ballots, and a ballot waits half a beat. */
-  private static final int BUSY_MS = 48;
+  private static final int BUSY_MS = 24;
 
-  private static final int LONGEST_MS = 2 * BUSY_MS;
+  private static final int LONGEST_MS = 4 * BUSY_MS;
 
   /** Each update moves the rate this far, so that it settles in about half a second. */
   private static final double SMOOTHING = 0.3;
