@@ -42,7 +42,7 @@ final class PlantedLoopsTest {
   void framesThatShareLoopsWithStrangers() {
     assertFinds(
         Variant.SHARES_LOOPS,
-        () -> Runs.storm(3, 10).at(0, Scenarios::makeUnequal).with(Variant.ACCEPTS_ALL),
+        () -> Runs.storm(3, 25).at(0, Scenarios::makeUnequal).with(Variant.ACCEPTS_ALL),
         run -> run.count(Count.STANDBY_SLOTS) + run.count(Count.FETCHES) == 0);
   }
 
