@@ -193,9 +193,13 @@ class PostingTest extends ClientFixture {
 
   @Test
   void aSilentReplicaYieldsToOthers() {
+    AtomicInteger firstAsked = new AtomicInteger();
     cluster.conduct =
         (call, honest) ->
-            call.is("/ballots") && !call.toAuthority() && call.node() == 1
+            call.is("/ballots")
+                    && !call.toAuthority()
+                    && call.node()
+                        == firstAsked.updateAndGet(first -> first == 0 ? call.node() : first)
                 ? Cluster.silent()
                 : honest.get();
     IntStream.range(0, 30).mapToObj(this::vote).toList().forEach(CompletableFuture::join);
