@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.independent.Recording.Outcome;
+import org.quorate.net.Request;
 
 /** Scenarios in which more members come than can be served, and voting ends while they wait. */
 final class Backlogs {
@@ -42,17 +43,26 @@ final class Backlogs {
     awaitAnswers(e);
   }
 
-  /** The board stalls under a crowd. The officer closes as it returns, with ballots under way. */
+  /**
+   * The board stalls under a crowd. The officer closes as it returns, with ballots under way. Her
+   * order is signed beforehand, since the crowd may be gone in the time that her command takes.
+   */
   static void close(LiveElection e) throws Exception {
     e.awaitMinimumTurnout();
+    byte[] order = Closings.signOrder(e);
     e.each(e.replicas(1, 2), Machine::pause);
     e.withoutQuorum(
         () -> {
           e.voters.rush(CROWD, RUSH);
           awaitLine(e);
+          Thread.sleep(RUSH);
         });
     e.each(e.replicas(1, 2), Machine::resume);
-    e.close();
+    e.seen.mayClose = System.currentTimeMillis();
+    Machine replica = e.replicas().getLast();
+    e.await(
+        "the order is logged",
+        () -> e.headPoller.ask(replica, Request.post("/close", order)).status() == 200);
     awaitAnswers(e);
   }
 

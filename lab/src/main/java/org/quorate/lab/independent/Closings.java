@@ -2,6 +2,7 @@ package org.quorate.lab.independent;
 
 import static org.quorate.lab.independent.LiveElection.both;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -101,15 +102,20 @@ final class Closings {
     e.expect(
         e.receiptsSince(0) < Scenario.MINIMUM_TURNOUT, "too many voted before the first order");
     e.expectRefusal(ORDER, Scenario.MINIMUM_TURNOUT + " ballots");
-    TreeHead head = head(e, e.headPoller.size(e.replicas().getFirst()));
-    var key = OfficerKeyring.read(e.dir.resolve("officer.key")).signing();
-    byte[] order = Close.ordered(e.manifest, key, Instant.now(), head).encode(e.manifest);
+    byte[] order = signOrder(e);
     e.voters.arriving(true);
     postInVain(e, order);
     e.awaitMinimumTurnout();
     postInVain(e, order);
     e.awaitReceipts("after the early orders");
     e.close();
+  }
+
+  /** The officer's order for the first replica's latest head. */
+  static byte[] signOrder(LiveElection e) throws IOException {
+    TreeHead head = head(e, e.headPoller.size(e.replicas().getFirst()));
+    var key = OfficerKeyring.read(e.dir.resolve("officer.key")).signing();
+    return Close.ordered(e.manifest, key, Instant.now(), head).encode(e.manifest);
   }
 
   private static void postInVain(LiveElection e, byte[] order) {

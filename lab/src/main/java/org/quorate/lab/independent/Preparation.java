@@ -45,7 +45,9 @@ final class Preparation {
     long began = System.currentTimeMillis();
     launcher.require(dir, keys);
     long now = System.currentTimeMillis();
-    long opens = now + Math.clamp(REST_OF_SET_UP * (now - began), 18_000, 90_000);
+    // A late start costs a long election nothing, and leaves a short one no time to vote in.
+    long least = scenario.open().toMinutes() == 0 ? 50_000 : 18_000;
+    long opens = now + Math.clamp(REST_OF_SET_UP * (now - began), least, 90_000);
     writeList(dir.resolve("members.csv"), people(0, MEMBERS));
     Files.writeString(dir.resolve("election.toml"), toml(scenario, machines, opens));
     launcher.require(dir, List.of("election define election.toml --election election"));
