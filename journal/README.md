@@ -27,6 +27,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 
 | file | subject |
 |---|---|
+| [the-line](the-line.md) | Why a server holds members in a line, and what the collapse of 0.3.0 taught |
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
 | [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
 | [relay](relay.md) | One connection for a member: her sealer carries her masks |
