@@ -1,16 +1,20 @@
 import { at, times } from "../../protocol/bytes.ts";
 import type { World } from "./world.ts";
 
-/** Goes round some organisations in random order. Each has its turn in every round. */
+/**
+ * Goes round some organisations in a random order. Each round repeats the last one's order, so she
+ * tries all the others before she tries one again.
+ */
 export class Turns {
-  private left: number[] = [];
-  private round = -1;
+  private left: number[];
+  private had: number[] = [];
+  private round = 0;
 
-  constructor(
-    private readonly count: number,
-    private readonly world: World,
-  ) {
-    this.refill();
+  constructor(count: number, world: World) {
+    this.left = shuffled(
+      times(count, (i) => i + 1),
+      (bound) => world.random(bound),
+    );
   }
 
   /** The next that suits her. If none does, the next of any. */
@@ -33,6 +37,7 @@ export class Turns {
 
   /** Moves this one to the front of this round. */
   putFirst(number: number): void {
+    this.had = this.had.filter((other) => other !== number);
     this.left = [number, ...this.left.filter((other) => other !== number)];
   }
 
@@ -42,15 +47,15 @@ export class Turns {
   }
 
   private takeFirst(): number {
-    return at(this.left.splice(0, 1), 0);
+    const first = at(this.left.splice(0, 1), 0);
+    this.had.push(first);
+    return first;
   }
 
   private refill(): void {
     this.round++;
-    this.left = shuffled(
-      times(this.count, (i) => i + 1),
-      (bound) => this.world.random(bound),
-    );
+    this.left = this.had;
+    this.had = [];
   }
 }
 

@@ -7,31 +7,34 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
-/** Goes round some organisations in random order. Each has its turn in every round. */
+/**
+ * Goes round some organisations in a random order. Each round repeats the last one's order, so she
+ * tries all the others before she tries one again.
+ */
 final class Turns {
-  private final int count;
-  private final RandomGenerator random;
   private final List<Integer> left = new ArrayList<>();
-  private int round = -1;
+  private final List<Integer> had = new ArrayList<>();
+  private int round;
 
   Turns(int count, RandomGenerator random) {
-    this.count = count;
-    this.random = random;
-    refill();
+    for (int number = 1; number <= count; number++) {
+      left.add(number);
+    }
+    Collections.shuffle(left, random);
   }
 
   /** The next that suits her. If none does, the next of any. */
   int next(IntPredicate suits) {
     for (int rounds = 0; rounds < 2; rounds++) {
       while (!left.isEmpty()) {
-        int next = left.removeFirst();
+        int next = takeFirst();
         if (suits.test(next)) {
           return next;
         }
       }
       refill();
     }
-    return left.removeFirst();
+    return takeFirst();
   }
 
   /** Moves these to the end of this round. */
@@ -47,6 +50,7 @@ final class Turns {
   /** Moves this one to the front of this round. */
   void putFirst(int number) {
     left.removeIf(other -> other == number);
+    had.removeIf(other -> other == number);
     left.addFirst(number);
   }
 
@@ -55,12 +59,14 @@ final class Turns {
     return Math.floorMod((long) member + round, processes);
   }
 
+  private int takeFirst() {
+    had.add(left.removeFirst());
+    return had.getLast();
+  }
+
   private void refill() {
     round++;
-    left.clear();
-    for (int number = 1; number <= count; number++) {
-      left.add(number);
-    }
-    Collections.shuffle(left, random);
+    left.addAll(had);
+    had.clear();
   }
 }
