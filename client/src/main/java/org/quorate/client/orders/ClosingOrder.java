@@ -13,6 +13,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Receipt;
 
 /** The officer's signed order to close. Authorities learn of it from the board. */
@@ -61,7 +62,11 @@ public final class ClosingOrder {
             .formatted(patience.toSeconds()));
   }
 
+  /** A replica that has yet to reach the order's head has refused nothing, and is asked again. */
   private Answer read(byte[] entry, Response reply) {
+    if (reply.status() == 409 && reply.text().contains(LogRule.SHORT_OF_HEAD)) {
+      throw new IllegalArgumentException("the replica is behind");
+    }
     return reply.status() == 409 || reply.status() == 422
         ? new Answer(0, SafeText.blanked(reply.text().strip()))
         : new Answer(Receipt.verify(reply.body(), entry, manifest.policy()).index(), "");

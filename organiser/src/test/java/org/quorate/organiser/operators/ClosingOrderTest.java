@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,27 @@ class ClosingOrderTest {
     String message = assertThrows(IOException.class, () -> order.post(PATIENCE)).getMessage();
     assertTrue(message.contains("no replica proved the close"), message);
     claimClosed(byThisOrder, 3);
+    assertEquals(1, order.post(PATIENCE));
+  }
+
+  @Test
+  void replicasThatHaveYetToReachTheNamedHeadRefuseNothing() throws Exception {
+    byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
+    Response behind =
+        Response.text(409, "this replica's log is shorter than the head that the close names");
+    AtomicInteger posts = new AtomicInteger();
+    network.script =
+        request -> {
+          if (request.path().equals("/checkpoint")) {
+            return Optional.of(Response.ok(head));
+          }
+          if (request.body().length == 0) {
+            return Optional.of(Response.text(404, "the board is open"));
+          }
+          return Optional.of(
+              posts.incrementAndGet() <= 2 ? behind : Response.ok(receipt(request.body(), 3)));
+        };
+    ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
     assertEquals(1, order.post(PATIENCE));
   }
 

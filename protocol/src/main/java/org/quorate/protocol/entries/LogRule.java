@@ -25,6 +25,9 @@ import org.quorate.protocol.definition.Definition;
  * the caller's to check. Thread-safe.
  */
 public final class LogRule {
+  /** Part of the cause given by a replica that has yet to reach the head that a close names. */
+  public static final String SHORT_OF_HEAD = "log is shorter than the head that the close names";
+
   /** Room for an authority's right opening and for wrong ones kept as evidence. */
   public static final int MAX_OPENINGS_PER_AUTHORITY = 4;
 
@@ -166,7 +169,7 @@ public final class LogRule {
   /** Turnout counts at the head that the order names, so an early order never comes to life. */
   private Fit fitOrder(long headSize) {
     if (headSize > size) {
-      return Fit.later("the log is shorter than the head that the order names");
+      return Fit.later("the " + SHORT_OF_HEAD);
     }
     int found = Collections.binarySearch(changes, headSize);
     long ballotsInHead = headSize - 1 - (found < 0 ? -found - 1 : found);

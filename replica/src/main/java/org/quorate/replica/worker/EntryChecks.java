@@ -77,7 +77,7 @@ final class EntryChecks {
   private Verdict check(Close close) {
     for (TreeHead head : close.heads()) {
       if (head.size() > log.tree().size()) {
-        return early("this replica's log is shorter than the head that the close names");
+        return early("this replica's " + LogRule.SHORT_OF_HEAD);
       }
       if (!log.extendsHead(head)) {
         return Verdict.invalid("the close names a head of another log");
