@@ -101,6 +101,9 @@ final class AmendmentRaces {
       boolean amended = action.equals("revoke") ? !said.contains(her.person()) : now != null;
       int given = now == null ? -1 : now.code().member();
       e.seen.amendments.add(new Amended(her.code().member(), given, amended));
+      if (interrupt) {
+        e.seen.interrupted.add(her.code().member());
+      }
       done += amended ? 1 : 0;
     }
     e.note("`roll %s` won %d races of %d".formatted(action, done, racers.size()));

@@ -111,6 +111,16 @@ final class PromiseCheck {
         expect(REFUSALS, replay.ballots.containsKey(asked.old()), asked + " has not voted");
       }
     }
+    // A code that a killed command may have let out is replaced in its turn.
+    for (Change first : replay.changes) {
+      for (Change second : replay.changes) {
+        if (seen.interrupted.contains(first.revoked())
+            && second.revoked() == first.activated()
+            && reported.remove(new Change(first.revoked(), second.activated()))) {
+          reported.addAll(List.of(first, second));
+        }
+      }
+    }
     for (Change change : replay.changes) {
       expect(LOG_RULE, reported.remove(change), "the registrar was not told of " + change);
     }

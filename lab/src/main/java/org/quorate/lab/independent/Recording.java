@@ -90,6 +90,9 @@ final class Recording {
    */
   final Set<String> liars = new HashSet<>();
 
+  /** The old indices of a command that was killed, and so may have replaced a code twice. */
+  final Set<Integer> interrupted = new HashSet<>();
+
   /** Members who began after this met no failing node and no crowd. */
   long calmFrom = Long.MAX_VALUE;
 

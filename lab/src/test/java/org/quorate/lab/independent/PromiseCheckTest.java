@@ -46,6 +46,16 @@ class PromiseCheckTest {
   }
 
   @Test
+  void onlyAKilledCommandMayReplaceACodeTwice() {
+    SampleRecording sample = new SampleRecording();
+    replace(sample, 5, new byte[] {1, 5, 1, 0, 0, 0, 10, 1, 0, 0, 0, 11});
+    sample.seen.amendments.set(0, new Amended(3, 11, true));
+    assertTrue(PromiseCheck.of(sample.seen).stream().anyMatch(b -> b.what().contains("Change")));
+    sample.seen.interrupted.add(3);
+    assertTrue(PromiseCheck.of(sample.seen).stream().noneMatch(b -> b.what().contains("Change")));
+  }
+
+  @Test
   void aLiarsFalseRefusalAndOwnHeadBreakNoPromise() {
     SampleRecording sample = new SampleRecording();
     sample.seen.liars.add("replica-1");
