@@ -36,8 +36,8 @@ public final class CastingLimits {
   /** The least time that she stays away when told to come back, since that costs a handshake. */
   public static final int SHORTEST_ABSENCE = 4_000;
 
-  /** She is never without a connection for longer, so she hears of the close within a minute. */
-  public static final int LONGEST_ABSENCE = 35_000;
+  /** She is never without a connection for longer, so she tries four nodes in two minutes. */
+  public static final int LONGEST_ABSENCE = 29_000;
 
   /** A quote is broken once she has waited twice as long, and this much more. */
   public static final int QUOTE_SLACK = 5_000;
