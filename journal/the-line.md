@@ -48,7 +48,13 @@ All were virtual machines of 4 cores. [Performance](../docs/performance.md) has 
 | A third of the evening, with 10 replicas and 6 counters on 16 cores | The board could not keep up. The gates shut, the logs said why, the backlog drained, and the close was answered. | Nothing. A board's cost does not shrink with its load. |
 | The evening at full size (b300b8c) | Nobody was lost, and there was no storm. The healthy wait was 150 / 404 ms, and the p99 5.5 s while an authority was dead. Generators were short of CPU, and paused for full collections. | The board's beat went from 48 ms to 24. Generators got a node's heap. |
 | 3,600 a second on 7 authority cores that can serve 1,650 | Nobody was lost. But 90,877 slots went on standby. The quicker servers' lines came and went, so they judged the slower ones by the short limit. | The long limit lingers for 30 s after a line. |
-| 11,000 a second on those cores, and a close with 202,474 waiting | One member had no answer two minutes later. A try that fails cost her 50 s, so she had only two or three. | Her longest gap is 35 s. |
+| 11,000 a second on those cores, and a close with 202,474 waiting | One member had no answer two minutes later. A try that fails cost her 50 s, so she had only two or three. | Her longest gap went to 35 s. |
+| The evening again, with the shorter beat (0b083e8) | Nobody was lost. The healthy wait was 142 / 483 ms, and the p99 9.1 s while an authority was dead. So the beat was not the cause of the miss, or the busy generators hide its gain. | Nothing. We have no profile of the dead authority's window. |
+| 21 random schedules from home (4a4f20a) | Seed 8101 left one member with no answer two minutes after the close. Two authorities stay paused in it. We guessed that a new shuffle had sent her to the same two twice running. | Each round repeats the last one's order. |
+| The same (24b7b01) | Seed 8101 again left one of 8,246 waiting. At 35 s she is sure of only three tries in two minutes, and three nodes may be silent. | Her longest gap is 29 s, which gives four tries. At 28 s she made 31 connections in ten minutes, where a test allows 30. |
+| The same (26d671d) | All 21 kept every promise. The last answer in 8101 came after 101 s. | Nothing. |
+
+The CPU comparison ran at 4a4f20a against 8461f0c, which is 0.3.0's casting with the new instruments. `faults-in-turn` ran at b300b8c.
 
 ## Wrong guesses
 
@@ -63,3 +69,6 @@ All were virtual machines of 4 cores. [Performance](../docs/performance.md) has 
 - A member with no ticket gets in by lottery, so a burst is not served in order, and its last sleepers return after the servers have gone idle.
 - A sealer that is slow by less than her patience keeps her. Letting it name itself gained nothing in the simulator.
 - A starved server that falls 600 ms behind before its peers have any line is still taken for silent.
+- Four tries in two minutes leave no margin: with three authorities silent, one shed connection makes her late. Her vote is not at stake then, only the news of the close.
+  Spending her budget in volleys of `t` tries, with one long gap between volleys, would bound this at any gap. It is not built.
+- A dead authority costs the evening seconds at the p99, where the simulator shows none. The simulator has neither cold code nor tunnels, and its servers are a third busy.
