@@ -12,6 +12,8 @@ A [sixth pass](#the-sixth-pass) at `c72807f` found those two closed. One scenari
 A [seventh pass](#the-seventh-pass) at `c91e3e6` passed every scenario. One finding, about an old page, remains.
 An [eighth pass](#the-eighth-pass), on version 2, has a new harness that is in the repository. It found two faults,
 both fixed, and no wrong tally, lost ballot or fork. A [ninth pass](#the-ninth-pass) at `919308d` passed every scenario.
+A [tenth pass](#the-tenth-pass), on the line, added six scenarios and found three faults, all fixed. At `6782c50` all 17 scenarios
+passed, again with no wrong tally, lost ballot or fork.
 
 ## Method
 
@@ -422,6 +424,74 @@ model-reviewed. **All eleven passed at `919308d`**, with 41,069 ballots and 697,
 | `few-authorities` | 1,120 | 74 |
 
 The same commit ran [100,000 seeds](simulator.md#on-version-2) and [twenty random schedules](drills.md#seeds-401-to-420-on-version-2).
+
+## The tenth pass
+
+A tenth model that wrote none of Quorate ran the harness after the line had replaced the client and the sealer, and extended it. This too is
+model-run and model-reviewed. It added `liars`, `overload`, `backlog-close`, `backlog-deadline`, `bad-sectors` and `backups`, and these checks:
+
+| promise | check |
+|---|---|
+| Liars within the bounds break nothing | Members' verdicts and every honest reply are judged as before. Of a liar's replies, only heads that a quorum signed are. The lies are the drill's, so they are not independent. |
+| A close in a backlog loses nobody | Everyone has her answer within two minutes, and some who came 3 s before the close must have been too late. Every counted ballot has its receipt. |
+| "Closed" is true | A ballot of hers is counted only if another of her devices holds its receipt. |
+| Standby is for failures | In `early-close`, where nothing fails, every slot is fresh once members have had their first receipts. |
+| Damage in every copy is mended | A bundle and the roll become whole again byte for byte, on every node that has them. |
+| No second tally | All replicas and five authorities go back to snapshots after the result, and the officer closes that log. The five must stop with fork evidence, and it must give no result. |
+
+### Findings
+
+The unchanged harness passed 4 of its 11 scenarios at `5e523c4`. Five failed for a "closed" given to a member who had a ballot (finding 1), and `deadline` for that and finding 2. `clocks` asked a route that had gone.
+
+| | fault | state |
+|---|---|---|
+| 1 | **The terminal told a member who had voted that the board held no ballot for her code.** One node's proof of the close now ends a visit, and it shows nothing about her. The page already said only that voting had ended. | Fixed: the terminal asks f + 1 replicas. The judge now allows such a verdict, as the client defines it. |
+| 2 | **A member asked dead helpers for ever.** She was fetching masks when four authorities died, and never went back to a node that was up. Six had no answer 57 s after the close. | Fixed in `923d34d`: she asks each helper once for a session. |
+| 3 | **`quorate close` said that the order was refused and voting went on, and the election closed.** The order names the highest head. Two replicas that were a moment behind it answered 409, and another logged it. | Fixed in `9139ed5`: such a replica is asked again. |
+| 4 | **Starved authorities are put on standby.** With seven on one core and nothing failing, 15% to 33% of the ballots had a standby slot, in four runs of `overload`. | Open. Everyone got her receipt. |
+
+By reading, a sealer's cells all led to one worker if the number of workers divided the number of replicas plus one. That was fixed in `0b083e8`.
+
+### The whole passes
+
+Each ran every scenario once, four at a time, on 32 shared cores. In both, every log held exactly the receipted ballots, and every published tally was right.
+
+**At `4a4f20a`, 15 of 17 passed**, in 433 s at load averages of up to 167. `clocks` failed for finding 3. `amendments` failed for a fault in the check.
+The registrar's command was killed as it handed out 33 codes, so its second run revoked those and made others, as the manual says. The judge wanted one
+amendment for each. It now allows two in a chain, for a killed command only.
+
+**At `6782c50`, all 17 passed**, in 538 s at load averages of up to 213. The last member had her answer 9 s after the officer's close in a
+backlog, and 17 s after the end of the grace period. `26d671d` changed `CastingLimits` afterwards, and no scenario was run on it.
+
+| scenario | ballots at `6782c50` | with a standby slot | seconds |
+|---|---|---|---|
+| `crashes` | 3,709 | 1,869 | 143 |
+| `overload` | 5,143 | 1,704 | 165 |
+| `extension` | 3,300 | 570 | 183 |
+| `clocks` | 7,778 | 5,024 | 194 |
+| `backups` | 2,369 | 0 | 114 |
+| `lost-disks` | 2,615 | 845 | 88 |
+| `backlog-deadline` | 2,866 | 0 | 126 |
+| `liars` | 2,148 | 1,891 | 101 |
+| `bad-sectors` | 2,940 | 366 | 100 |
+| `backlog-close` | 2,498 | 0 | 98 |
+| `damaged-disks` | 2,262 | 63 | 99 |
+| `empty-quorum` | 4,586 | 0 | 160 |
+| `damaged-at-start` | 1,959 | 106 | 84 |
+| `deadline` | 2,166 | 0 | 123 |
+| `few-authorities` | 1,067 | 998 | 81 |
+| `amendments` | 3,333 | 0 | 111 |
+| `early-close` | 1,238 | 0 | 53 |
+
+### What went wrong in the check
+
+- Two cores served a crowd of 1,500 with no line, so the authorities now get one core and 3,000.
+- The backlog was gone in the time that the officer's command took to start. Her order is now signed beforehand.
+- On a busy machine, two elections of about 30 s were nearly over before their nodes were up. Set-up now allows them 50 s.
+- A rehearsal at `df185fa` passed 15 of 17. `backlog-close` and `deadline` failed for the two reasons just above.
+- It took heads that a liar had signed alone for broken promises.
+
+It does not cover browsers, partitions, power loss, organisations of several processes, a line that runs out of sockets, or more than f liars.
 
 ## Not covered
 
