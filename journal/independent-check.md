@@ -507,3 +507,5 @@ By the first seven passes:
 - Clients that stop reading, against a node with a heap larger than 512 MiB, over HTTP/1.1, or while a large log is counted.
 - The systemd units, the checks on member lists and election files, and translations.
 - A damaged roll or table, and restoring a node from a backup of its keys.
+
+At `26d671d`, which shortened her longest gap, the code's author ran `deadline`, `backlog-close`, `backlog-deadline`, `overload` and `liars` with the harness unchanged. All five passed.

@@ -55,6 +55,7 @@ All were virtual machines of 4 cores. [Performance](../docs/performance.md) has 
 | The same (26d671d) | All 21 kept every promise. The last answer in 8101 came after 101 s. | Nothing. |
 
 The CPU comparison ran at 4a4f20a against 8461f0c, which is 0.3.0's casting with the new instruments. `faults-in-turn` ran at b300b8c.
+The bursts' first runs had a longest gap of 35 s, and their second runs were at 26d671d. With 0.3.0's casting `burst-small` lost nobody either, and gave 796 to 1,599 receipts a second, but put 122,268 slots on standby.
 
 ## Wrong guesses
 
