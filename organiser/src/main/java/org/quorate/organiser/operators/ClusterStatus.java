@@ -63,7 +63,7 @@ public record ClusterStatus(
     HALTED,
     /** It closes connections, or ignores them while its peers hear it. No more is known. */
     BUSY,
-    /** It ignores connections, as an overloaded node and a lost machine both do. */
+    /** Nothing comes back. It may be overloaded or lost, or the way from this machine may be. */
     UNKNOWN,
     DOWN;
 

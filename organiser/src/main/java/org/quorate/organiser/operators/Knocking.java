@@ -2,6 +2,7 @@ package org.quorate.organiser.operators;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
@@ -18,9 +19,19 @@ record Knocking(Network network) {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final Duration PAUSE = Duration.ofMillis(150);
 
+  /** How the system says that it has no route, or cannot look up a name. */
+  private static final Pattern NO_WAY =
+      Pattern.compile("is unreachable|No route|not known|resolution|resolve");
+
   /** Whether a request ended with the node still turning connections away. */
   static boolean foundBusy(Throwable failure) {
     return Futures.cause(failure) instanceof Unreachable e && e.dropped();
+  }
+
+  /** Whether a request could not leave this machine, or found no way to the address. */
+  static boolean foundNoWay(Throwable failure) {
+    return Futures.cause(failure) instanceof Unreachable e
+        && (e.local() || NO_WAY.matcher(String.valueOf(e.getMessage())).find());
   }
 
   /** Whether a request ended with no sign of anything at the address. */

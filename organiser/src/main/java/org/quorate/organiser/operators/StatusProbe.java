@@ -200,6 +200,9 @@ public final class StatusProbe {
     if (Knocking.wasIgnored(failure)) {
       return new Reply<>(place, State.UNKNOWN, null, "no answer: it may be overloaded or down");
     }
+    if (Knocking.foundNoWay(failure)) {
+      return new Reply<>(place, State.UNKNOWN, null, cause(failure));
+    }
     return Knocking.foundBusy(failure)
         ? new Reply<>(place, State.BUSY, null, "it closes new connections")
         : new Reply<>(place, State.DOWN, null, cause(failure));
@@ -325,8 +328,12 @@ public final class StatusProbe {
     long replicasUp = replicas.stream().filter(r -> anyUp(r, "worker")).count();
     if (replicasUp < definition.quorum()) {
       problems.add(
-          "The board needs %d replicas and has %d.".formatted(definition.quorum(), replicasUp)
-              + busy(replicas, "worker"));
+          tooFew(
+              replicas,
+              "replica",
+              "worker",
+              "The board needs %d replicas and has %d."
+                  .formatted(definition.quorum(), replicasUp)));
       if (nodes.stream()
           .flatMap(node -> node.parts().stream())
           .anyMatch(part -> part.state() == State.JOINING)) {
@@ -342,8 +349,12 @@ public final class StatusProbe {
       long serving = authorities.stream().filter(a -> anyUp(a, "server")).count();
       if (serving < needed) {
         problems.add(
-            "Casting needs %d authorities with a server up, and has %d.".formatted(needed, serving)
-                + busy(authorities, "server"));
+            tooFew(
+                authorities,
+                "authority",
+                "server",
+                "Casting needs %d authorities with a server up, and has %d."
+                    .formatted(needed, serving)));
       }
     } else {
       long counting =
@@ -352,8 +363,11 @@ public final class StatusProbe {
               .count();
       if (counting < threshold) {
         problems.add(
-            "The count needs %d authorities and has %d.".formatted(threshold, counting)
-                + busy(authorities, "counter"));
+            tooFew(
+                authorities,
+                "authority",
+                "counter",
+                "The count needs %d authorities and has %d.".formatted(threshold, counting)));
       }
     }
     return problems;
@@ -368,15 +382,26 @@ public final class StatusProbe {
     return node.parts().stream().anyMatch(p -> p.role().contains(role) && p.state() == state);
   }
 
-  private static String busy(List<Node> nodes, String role) {
+  /**
+   * Gives the count only if some node answered, since silence from all may be this machine's fault.
+   */
+  private static String tooFew(List<Node> nodes, String kind, String role, String count) {
+    if (nodes.stream()
+        .flatMap(node -> node.parts().stream())
+        .allMatch(part -> part.state() == State.UNKNOWN || part.state() == State.DOWN)) {
+      return "No %s answered. All are down or overloaded, or this machine is cut off from them."
+          .formatted(kind);
+    }
     long busy =
         nodes.stream()
             .filter(n -> !anyUp(n, role))
             .filter(n -> any(n, role, State.BUSY) || any(n, role, State.UNKNOWN))
             .count();
     return busy == 0
-        ? ""
-        : " Another %d take no new connection, and may only be too busy to answer.".formatted(busy);
+        ? count
+        : count
+            + " Another %d take no new connection, and may only be busy or out of this machine's reach."
+                .formatted(busy);
   }
 
   private static IntStream numbers(List<?> nodes) {

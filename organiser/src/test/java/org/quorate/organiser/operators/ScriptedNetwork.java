@@ -21,6 +21,9 @@ import org.quorate.net.Unreachable;
 final class ScriptedNetwork implements Network {
   final Map<String, Response> replies = new ConcurrentHashMap<>();
 
+  /** Why an address with no reply cannot be reached. */
+  volatile String failure = "refused";
+
   /** What every address says to some requests, in place of its one reply. */
   volatile Function<Request, Optional<Response>> script = _ -> Optional.empty();
 
@@ -28,7 +31,7 @@ final class ScriptedNetwork implements Network {
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     Response reply = script.apply(request).orElse(replies.get(to.address()));
     return reply == null
-        ? CompletableFuture.failedFuture(new Unreachable("refused", false))
+        ? CompletableFuture.failedFuture(new Unreachable(failure, false))
         : reply.now();
   }
 

@@ -100,6 +100,28 @@ class StatusProbeTest {
         ask().problems());
   }
 
+  @Test
+  void aMachineThatIsCutOffClaimsNothingOfTheNodes() {
+    for (String failure :
+        List.of(
+            "Network is unreachable", "No route to host", "Temporary failure in name resolution")) {
+      network.failure = failure;
+      ClusterStatus status = ask();
+      assertEquals(
+          List.of(
+              "No replica answered. All are down or overloaded, or this machine is cut off from them.",
+              "No authority answered. All are down or overloaded, or this machine is cut off from them."),
+          status.problems());
+      String table = StatusTable.of(manifest.definition(), status).replaceAll(" +", " ");
+      assertTrue(table.contains(":201 unknown - " + failure), table);
+    }
+    List.of(1, 2, 3).forEach(j -> authority(j, 11));
+    assertEquals(
+        List.of(
+            "No replica answered. All are down or overloaded, or this machine is cut off from them."),
+        ask().problems());
+  }
+
   private ClusterStatus askAll() {
     List.of(1, 2, 3, 4).forEach(r -> replica(r, 10, false));
     List.of(1, 2, 3).forEach(j -> authority(j, 11));
@@ -131,6 +153,8 @@ class StatusProbeTest {
     for (int r = 1; r <= 3; r++) {
       replica(r, 10, true, 3);
     }
+    network.replies.put(
+        manifest.definition().authority(2).counter(), Response.text(503, "starting"));
     assertEquals(List.of("The count needs 2 authorities and has 1."), ask().problems());
     authority(1, 11);
     assertEquals(List.of(), ask().problems());
