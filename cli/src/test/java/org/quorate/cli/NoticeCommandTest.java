@@ -187,20 +187,23 @@ class NoticeCommandTest {
     assertTrue(
         notice(
                 0,
-                election.replicaKeyFile(3),
+                election.replicaKeyFile(2),
                 "add-worker",
                 ports.nextAddress(),
                 ports.nextAddress())
             .contains("--worker 2"));
-    replica("worker", 3, ReplicaPart.worker(2));
+    // On a quiet board a sealer posts to one worker of each replica. For replica 2 it is the
+    // second.
+    replica("worker", 2, ReplicaPart.worker(2));
 
-    voteUntilServed(() -> booth, "server respond");
+    voteUntilServed(() -> booth, "server respond", "worker ballots");
+    served.remove("worker ballots");
     while (count("worker ballots").get() == 0) {
       assertTrue(voted < MEMBERS, () -> "never used: " + served);
       Credential credential = election.credentials().credential(voted++);
       var made = (Prepared.Ballot) booth.prepare(credential, new boolean[] {true}).join();
       assertInstanceOf(
-          Verdict.Receipt.class, booth.post(credential.member(), made.bytes(), 3).join());
+          Verdict.Receipt.class, booth.post(credential.member(), made.bytes(), 2).join());
     }
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
     assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
