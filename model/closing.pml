@@ -143,12 +143,11 @@ inline close() {
 
 /* ---- Amendments ---- */
 
-#if defined(FAULT_NO_CAP)
-#define roomToRevoke true
-#elif defined(FAULT_CAP_ON_LOGGED)
 #define roomToRevoke (revocations(board) < 1)
+#ifdef FAULT_CAP_AT_ACKS
+#define sequencersKeep true
 #else
-#define roomToRevoke (ackedBob + ackedCy < 1)
+#define sequencersKeep roomToRevoke
 #endif
 
 #ifdef FAULT_REPLACE_AFTER_BALLOT
@@ -346,8 +345,8 @@ active proctype election() {
   /* The lying replica can keep a certificate, and have it ordered later. */
   :: d_step { !calm && takesEntries && roomToRevoke -> ackedBob = true }
   :: d_step { !calm && takesEntries && roomToRevoke -> ackedCy = true }
-  :: d_step { takesEntries && ackedBob && !has(board, REVOKE_BOB) -> append(REVOKE_BOB) }
-  :: d_step { takesEntries && ackedCy && !has(board, REVOKE_CY) -> append(REVOKE_CY) }
+  :: d_step { takesEntries && ackedBob && sequencersKeep && !has(board, REVOKE_BOB) -> append(REVOKE_BOB) }
+  :: d_step { takesEntries && ackedCy && sequencersKeep && !has(board, REVOKE_CY) -> append(REVOKE_CY) }
   :: d_step { !calm && has(node[0].memory, CLOSE) -> node[0].confirmed = true }
   :: d_step { !calm && has(node[1].memory, CLOSE) -> node[1].confirmed = true }
 #endif

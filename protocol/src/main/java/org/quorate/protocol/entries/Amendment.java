@@ -46,11 +46,9 @@ public record Amendment(int revoke, int activate) {
     }
   }
 
-  /**
-   * How many revocations without a new code an honest replica acks. The log's rule has no limit.
-   */
+  /** How many revocations without a new code the board takes. Readers of a log set no limit. */
   public static int revocationLimit(Definition definition) {
-    return Math.max(definition.spares(), Math.max(1, definition.members() / 10));
+    return LogRule.Limits.of(definition).revocations();
   }
 
   /** Reads an amendment, and checks that every registrar signed it for this election. */

@@ -40,6 +40,10 @@ public final class LogRule {
           definition.minimumTurnout(),
           definition.closes());
     }
+
+    int revocations() {
+      return Math.max(spares, Math.max(1, members / 10));
+    }
   }
 
   /** Whether an entry may come next and, if not, whether a longer log could change that. */
@@ -129,6 +133,25 @@ public final class LogRule {
       case LogEvent.Closed() -> Fit.NOW;
       case LogEvent.Opened opened -> fitOpening(opened);
     };
+  }
+
+  /**
+   * As {@link #fit}, for an entry that the board is yet to order. It also keeps the limit on
+   * revocations, which a log of release 0.3.0 may have passed.
+   */
+  public synchronized Fit fitNew(LogEvent event) {
+    Fit fit = fit(event);
+    return !fit.never() && isRevocationPastLimit(event)
+        ? Fit.never(
+            "the board takes at most %d revocations without a new code, and has logged them"
+                .formatted(limits.revocations()))
+        : fit;
+  }
+
+  private boolean isRevocationPastLimit(LogEvent event) {
+    return event instanceof LogEvent.Amended(int _, int activate)
+        && activate == Amendment.NONE
+        && amendments.revoked() >= limits.revocations();
   }
 
   /** Only an active credential can vote or be revoked. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -235,12 +236,14 @@ final class ChainStore implements AutoCloseable {
   }
 
   private void apply(Block block) {
+    Predicate<Item> offer =
+        Payload.isFirstVersion(block.payload()) ? ledger::offerWithoutLimit : ledger::offer;
     List<Feed.Batch> batches = new ArrayList<>();
     for (Certificate certificate : Payload.decode(block.payload())) {
       BatchHeader header = certificate.header();
       List<Feed.Entry> entries = new ArrayList<>();
       for (int index = 0; index < header.items().size(); index++) {
-        if (ledger.offer(header.items().get(index))) {
+        if (offer.test(header.items().get(index))) {
           entries.add(new Feed.Entry(header.items().get(index), index));
         }
       }

@@ -27,15 +27,22 @@ final class Ledger {
   /** Tells whether the batch would add anything. No batch does once it has been applied. */
   boolean wants(BatchHeader header) {
     for (Item item : header.items()) {
-      if (admits(item)) {
+      if (rule.fitNew(item.event()).now()) {
         return true;
       }
     }
     return false;
   }
 
-  /** Appends the item if the rule admits it, and tells whether it did. */
+  /**
+   * Appends the item if the rule and the limit on revocations admit it, and tells whether it did.
+   */
   boolean offer(Item item) {
+    return rule.fitNew(item.event()).now() && offerWithoutLimit(item);
+  }
+
+  /** For what an earlier release may have ordered. */
+  boolean offerWithoutLimit(Item item) {
     if (!admits(item)) {
       return false;
     }

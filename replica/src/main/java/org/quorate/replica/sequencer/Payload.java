@@ -5,23 +5,40 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Block;
 
-/** A block's payload: a list of whole certificates, or no bytes at all for none. */
+/** A block's payload: a version and a list of whole certificates, or no bytes at all for none. */
 public final class Payload {
   /** The room for certificates in one block, in bytes. */
-  static final int ROOM = Block.MAX_PAYLOAD_BYTES - Integer.BYTES;
+  static final int ROOM = Block.MAX_PAYLOAD_BYTES - 1 - Integer.BYTES;
+
+  private static final int VERSION = 2;
 
   private Payload() {}
 
   public static byte[] encode(List<Certificate> certificates) {
     return certificates.isEmpty()
         ? new byte[0]
-        : new ByteWriter().countedList(certificates, Certificate::write).bytes();
+        : new ByteWriter().u8(VERSION).countedList(certificates, Certificate::write).bytes();
+  }
+
+  /**
+   * Releases up to 0.3.0 wrote the list alone, which starts with a zero, and set no limit on
+   * revocations. Their committed blocks keep that meaning, so no replica votes for a new one.
+   */
+  static boolean isFirstVersion(byte[] payload) {
+    return payload.length > 0 && payload[0] == 0;
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static List<Certificate> decode(byte[] payload) {
     return payload.length == 0
         ? List.of()
-        : ByteReader.whole(payload, in -> in.countedList(Integer.MAX_VALUE, Certificate::read));
+        : ByteReader.whole(
+            payload,
+            in -> {
+              if (!isFirstVersion(payload)) {
+                in.version(VERSION);
+              }
+              return in.countedList(Integer.MAX_VALUE, Certificate::read);
+            });
   }
 }

@@ -41,7 +41,7 @@ public final class RestoredLog implements AutoCloseable {
   public void add(BatchHeader batch) {
     List<Feed.Entry> entries = new ArrayList<>();
     for (Item item : batch.items()) {
-      if (!ledger.offer(item)) {
+      if (!ledger.offerWithoutLimit(item)) {
         throw new IllegalArgumentException("entry " + ledger.size() + " breaks the log's rule");
       }
       entries.add(new Feed.Entry(item, entries.size()));

@@ -280,6 +280,9 @@ final class SequencerCore implements AutoCloseable {
       if (block.parent().equals(BlockId.GENESIS) && !permit.isGranted()) {
         return false;
       }
+      if (Payload.isFirstVersion(block.payload())) {
+        return false;
+      }
       List<Certificate> certificates;
       try {
         certificates = Payload.decode(block.payload());

@@ -27,8 +27,7 @@ final class Admission {
       ADMITTED,
       /** May be admitted later. */
       EARLY,
-      /** Valid, but beyond what this replica vouches for. An honest peer may have sent it. */
-      CAPPED,
+
       INVALID
     }
 

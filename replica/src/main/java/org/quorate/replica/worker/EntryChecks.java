@@ -5,7 +5,6 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
-import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.replica.worker.Admission.Candidate;
@@ -24,14 +23,12 @@ final class EntryChecks {
   private final Manifest manifest;
   private final LogIndex log;
   private final Deadline deadline;
-  private final RevocationCap revocations;
 
   EntryChecks(Replica replica, LogIndex log, Deadline deadline) {
     this.replica = replica;
     this.manifest = replica.manifest();
     this.log = log;
     this.deadline = deadline;
-    this.revocations = new RevocationCap(manifest.definition(), log);
   }
 
   /**
@@ -43,11 +40,6 @@ final class EntryChecks {
     LogRule.Fit fit = log.fit(candidate.item());
     if (fit.never()) {
       return log.decided(candidate.item()) ? Verdict.ADMITTED : Verdict.invalid(fit.cause());
-    }
-    if (fit.now()
-        && candidate.item().event() instanceof LogEvent.Amended(int _, int activate)
-        && activate == Amendment.NONE) {
-      return revocations.admit(candidate.item(), () -> check(candidate));
     }
     Verdict verdict = check(candidate);
     return fit.now() || !verdict.admitted() ? verdict : early(fit.cause());

@@ -213,9 +213,7 @@ final class Intake implements AutoCloseable {
   }
 
   private CompletableFuture<Response> refuse(Item.Kind kind, Verdict verdict) {
-    if (verdict.kind() == Verdict.Kind.CAPPED) {
-      return Response.text(403, verdict.cause()).now();
-    }
+
     if (verdict.kind() == Verdict.Kind.EARLY) {
       boolean tryAgain = kind == Item.Kind.BALLOT || kind == Item.Kind.AMENDMENT;
       return (tryAgain
@@ -237,7 +235,7 @@ final class Intake implements AutoCloseable {
     }
     return switch (item.kind()) {
       case BALLOT -> proveForMember(409, position);
-      default -> Response.text(409, log.fit(item).cause()).now();
+      default -> Response.text(log.isOverLimit(item) ? 403 : 409, log.fit(item).cause()).now();
     };
   }
 

@@ -88,7 +88,12 @@ final class LogIndex implements Closeable {
 
   /** Whether the item could come next in this log. */
   LogRule.Fit fit(Item item) {
-    return rule.fit(item.event());
+    return rule.fitNew(item.event());
+  }
+
+  /** Whether only the limit on revocations keeps the item out. */
+  boolean isOverLimit(Item item) {
+    return fit(item).never() && !rule.fit(item.event()).never();
   }
 
   boolean extendsHead(TreeHead other) {

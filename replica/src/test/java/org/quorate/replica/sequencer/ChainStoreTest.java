@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -17,6 +18,7 @@ import org.quorate.consensus.BlockId;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Vote;
+import org.quorate.protocol.entries.LogRule;
 
 class ChainStoreTest {
   private static final int COMPACT_BYTES = 32 << 10;
@@ -47,6 +49,29 @@ class ChainStoreTest {
   private static ChainStore open(Disk disk, long compactBytes) {
     return new ChainStore(
         disk, "owner", compactBytes, new Ledger(LocalBoard.MANIFEST, LocalBoard.LIMITS));
+  }
+
+  @Test
+  void onlyBlocksOfEarlierReleasesRevokePastTheLimit() {
+    var oneRevocation = new LogRule.Limits(10, 0, 0, Instant.EPOCH);
+    SimDisk disk = new SimDisk();
+    for (int run = 0; run < 2; run++) {
+      Ledger ledger = new Ledger(LocalBoard.MANIFEST, oneRevocation);
+      try (ChainStore chain = new ChainStore(disk, "owner", Long.MAX_VALUE, ledger)) {
+        for (int member = 0; run == 0 && member < 4; member++) {
+          Item item = new Item(Item.Kind.AMENDMENT, member + 1, new byte[32]);
+          byte[] payload =
+              Payload.encode(List.of(FakeKeys.certify(new BatchHeader(1, 0, List.of(item)), 3)));
+          Block block =
+              new Block(
+                  member + 1,
+                  chain.committed(),
+                  member < 2 ? LocalBoard.firstVersion(payload) : payload);
+          chain.append(new History(List.of(block), null));
+        }
+        assertEquals(3, ledger.size());
+      }
+    }
   }
 
   private ChainStore filled(Disk disk, long compactBytes) {

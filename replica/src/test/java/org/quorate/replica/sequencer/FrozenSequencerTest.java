@@ -77,7 +77,7 @@ class FrozenSequencerTest {
 
   private static Block block(long round, BlockId parent, BatchHeader batch) {
     Certificate certificate = new Certificate(batch, List.of(new Ack(1, true, filled(64, 10))));
-    return new Block(round, parent, Payload.encode(List.of(certificate)));
+    return new Block(round, parent, LocalBoard.firstVersion(Payload.encode(List.of(certificate))));
   }
 
   private static QuorumCertificate finalization(Block block) {
@@ -100,6 +100,8 @@ class FrozenSequencerTest {
         new Envelope(List.of(CERTIFICATE), MESSAGES, List.of(new HeadVote(7, filled(9, 12), true)));
     Frozen.same("envelope", Envelope.decode(Frozen.same("envelope", envelope.encode())).encode());
     assertEquals(CERTIFICATE, Certificate.decode(Frozen.same("certificate", CERTIFICATE.encode())));
+    byte[] payload = Frozen.same("payload", Payload.encode(List.of(CERTIFICATE)));
+    assertEquals(List.of(CERTIFICATE), Payload.decode(payload));
     List<Feed.Entry> entries = List.of(new Feed.Entry(EVERY_KIND.items().get(1), 511));
     Feed.Batch batch = new Feed.Batch(EVERY_KIND.digest(), 2, 300, entries);
     Feed feed = new Feed(5, List.of(batch), 9, 8, filled(3, 13), true);

@@ -9,6 +9,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,11 @@ final class LocalBoard implements AutoCloseable {
 
   static StartPermit beforeOpening() {
     return new StartPermit(Instant.MAX, InstantSource.fixed(Instant.EPOCH));
+  }
+
+  /** The payload as release 0.3.0 wrote it. */
+  static byte[] firstVersion(byte[] payload) {
+    return Arrays.copyOfRange(payload, Math.min(1, payload.length), payload.length);
   }
 
   static Item ballot(int member) {

@@ -44,6 +44,11 @@ enum PlantedBug {
   SIGNS_HEADS_UNSYNCED("replica/sequencer", "ChainStore", "log.sync();", ""),
   SIGNS_HEADS_BEFORE_CATCHING_UP(
       "replica/sequencer", "SequencerCore", "simplex.isReady() ? heads", "true ? heads"),
+  VOTES_FOR_OLD_PAYLOADS(
+      "replica/sequencer",
+      "SequencerCore",
+      "if (Payload.isFirstVersion(block.payload()))",
+      "if (false)"),
   COUNTS_FORGED_HEADS(
       "replica/sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
   TOO_FEW_VERIFIERS(

@@ -47,6 +47,7 @@ final class SimChecker {
   private final Map<Ballot, Set<Integer>> honestVoters = new HashMap<>();
   private final Map<Long, Set<Ballot>> possibleQuorums = new HashMap<>();
   private final Map<BlockId, BlockId> parents = new HashMap<>();
+  private final Set<BlockId> unlimited = new HashSet<>();
   private boolean closed;
   long largestCertified;
   long highestRound;
@@ -155,6 +156,9 @@ final class SimChecker {
   void saw(Message message) {
     if (message instanceof Block block) {
       parents.put(block.id(), block.parent());
+      if (Payload.isFirstVersion(block.payload())) {
+        unlimited.add(block.id());
+      }
     }
   }
 
@@ -186,6 +190,8 @@ final class SimChecker {
         check(
             signing.notarized == null || signing.notarized.equals(vote.subject()),
             "notarized two blocks in one round");
+        check(
+            !unlimited.contains(vote.subject()), "notarized a block with no limit on revocations");
         signing.notarized = vote.subject();
         checkAncestry(vote.subject());
       }

@@ -35,7 +35,9 @@ enum SimLiar {
   /** Holds its proposals back, for a little less than the others wait. */
   SLOW_LEADER,
   /** Tells starting replicas that nothing has happened, or that far too much has. */
-  MISREPORT;
+  MISREPORT,
+  /** Proposes payloads of the first version, to which no limit on revocations applies. */
+  OLD_PAYLOAD;
 
   private static final int SLOW_LEADER_MS = 35;
 
@@ -46,6 +48,12 @@ enum SimLiar {
     for (Message message : honest.consensus()) {
       switch (this) {
         case TWIN -> out.add(message);
+        case OLD_PAYLOAD ->
+            out.add(
+                message instanceof Block block
+                    ? new Block(
+                        block.round(), block.parent(), LocalBoard.firstVersion(block.payload()))
+                    : message);
         case EQUIVOCATE -> equivocate(message, keys, to, out);
         case CENSOR -> censor(message, keys, out);
         case STALL -> {

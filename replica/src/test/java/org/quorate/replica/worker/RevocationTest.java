@@ -8,12 +8,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.consensus.Digest;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.replica.sequencer.Certificate;
 
 /** The registrar's file alone cannot empty the roll. */
 class RevocationTest {
@@ -46,18 +50,29 @@ class RevocationTest {
     }
   }
 
+  /** Each worker has room for the last two, and none sees what the others have acked. */
   @Test
-  void revocationsThatAreNotYetInTheLogCount() throws IOException {
-    try (TestBoard board = new TestBoard(folder, 1, e -> e.spares(2)).startAll()) {
+  void revocationsThatRaceThroughSeveralWorkersStopAtTheLimit() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 2, e -> e.spares(2)).startAll()) {
       revokeFirst(board, LIMIT - 2);
-      board.lost = request -> request.path().equals(PeerProtocol.SUBMIT);
+      Set<Digest> certified = ConcurrentHashMap.newKeySet();
+      board.lost =
+          request -> {
+            boolean submits = request.path().equals(PeerProtocol.SUBMIT);
+            if (submits) {
+              certified.add(Certificate.decode(request.body()).digest());
+            }
+            return submits;
+          };
       List<CompletableFuture<Response>> answers =
-          IntStream.range(100, 103).mapToObj(m -> board.send(1, 1, revoke(board, m))).toList();
-      Response first =
-          (Response) CompletableFuture.anyOf(answers.toArray(CompletableFuture<?>[]::new)).join();
-      assertTrue(first.text().contains("revocations are on their way"), first.text());
+          IntStream.range(0, 4)
+              .mapToObj(i -> board.insist(1, 1 + i % 2, revoke(board, 100 + i)))
+              .toList();
+      TestBoard.eventually("more than two are certified", () -> certified.size() > 2);
       board.lost = _ -> false;
-      assertEquals(2, answers.stream().filter(answer -> answer.join().status() == 200).count());
+      assertEquals(
+          List.of(200, 200, 403, 403),
+          answers.stream().map(answer -> answer.join().status()).sorted().toList());
     }
   }
 }
