@@ -2,7 +2,9 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
 import type { Browser } from "playwright-core";
+import { Board } from "../src/client/board.ts";
 import { NO_REPLY, type Reply } from "../src/client/network.ts";
+import { ReplyJudge } from "../src/client/reply-judge.ts";
 import { at, type Bytes, concat, header, Tag, u8, u16, u32, u64 } from "../src/protocol/bytes.ts";
 import { Point, randomScalar, sign } from "../src/protocol/group.ts";
 import { encodeTicket, readGreeting } from "../src/protocol/line.ts";
@@ -11,7 +13,7 @@ import { onStandby } from "./support/ballots.ts";
 import { answer, cast, launch, newDevice, press } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { arrive, type Meddler, manifestOf } from "./support/member.ts";
-import { eventually, java, ROOT } from "./support/programs.ts";
+import { eventually, java, quorate, ROOT } from "./support/programs.ts";
 
 const ANSWERS = [true, false];
 const ALL = [1, 2, 3, 4, 5, 6, 7];
@@ -347,4 +349,31 @@ test("she does not ask authorities that the others know to be silent", async (t)
   const member = arrive(cluster, lastMember++, skipSilent);
   assert.deepEqual(await standbyOf(member), [5, 6, 7]);
   assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 0]);
+});
+
+// It closes the election, so it comes last.
+test("her sealer proves that her post was too late, with f + 1 replicas' signatures", async () => {
+  const member = lastMember++;
+  let proof = NO_REPLY;
+  const late = arrive(cluster, member, async (call, send) => {
+    if (call.path !== "/ballots") return send(call);
+    // She would try replicas during the close. They stay silent, so only the proof can end it.
+    if (!ALL.map(addressOf).includes(call.address)) return new Promise(() => {});
+    const beats = setInterval(() => call.onBeat?.(concat(u8(0), u8(0), u32(0))), 100);
+    await quorate("close", ...cluster.asOperator("officer"), "--yes");
+    proof = await send(call).finally(() => clearInterval(beats));
+    return proof;
+  });
+  assert.equal((await late.cast(ANSWERS)).kind, "closed");
+
+  const board = new Board(manifestOf(cluster), () => assert.fail());
+  const judge = (whose: number, body: Bytes) =>
+    new ReplyJudge(board, whose).judge("post", { ...proof, body }).kind;
+  const [count, first] = [at(proof.body, 2), proof.body.slice(3, 68)];
+  assert.equal(judge(member, proof.body), "settled");
+  assert.equal(judge(member + 1, proof.body), "failed");
+  assert.equal(judge(member, flipped(proof.body, 10)), "failed");
+  const start = (signers: number) => concat(header(Tag.notCast), u8(signers));
+  assert.equal(judge(member, concat(start(count - 1), proof.body.slice(68))), "failed");
+  assert.equal(judge(member, concat(start(count), first, first, proof.body.slice(133))), "failed");
 });

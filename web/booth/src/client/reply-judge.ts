@@ -1,10 +1,15 @@
-import { type Bytes, check, equal, Invalid, Reader, Tag } from "../protocol/bytes.ts";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { type Bytes, check, equal, Invalid, Reader, Tag, times } from "../protocol/bytes.ts";
 import { readAmendment } from "../protocol/entries.ts";
 import { COME_BACK, isTicketFor, readBeat, readGreeting } from "../protocol/line.ts";
+import { leafHash } from "../tlog/merkle.ts";
+import { isStated } from "../tlog/receipt.ts";
 import type { Board, Logged, Verdict } from "./board.ts";
 import type { Question } from "./member/ask.ts";
 import { type Answer, FAILED } from "./member/world.ts";
 import type { Reply } from "./network.ts";
+
+const NOT_CAST = 412;
 
 const settled = (verdict: Verdict): Answer => ({ kind: "settled", verdict });
 
@@ -43,6 +48,8 @@ export class ReplyJudge {
       case 410:
         board.closeEntry(body);
         return { kind: "refused", verdict: { kind: "closed" } };
+      case NOT_CAST:
+        return this.notCast(body);
       case 404:
         return asked === "look-up" ? { kind: "no-ballot" } : FAILED;
       case 400:
@@ -66,6 +73,23 @@ export class ReplyJudge {
       return settled({ kind: "receipt", logged });
     check(Reader.of(Tag.ballot, logged.entry).u32() === this.member, "another member's ballot");
     return settled({ kind: "already-voted", logged });
+  }
+
+  /** The close, and f + 1 replicas' signed word that it came with no ballot of hers. */
+  private notCast(body: Bytes): Answer {
+    const { board, member } = this;
+    const input = Reader.of(Tag.notCast, body);
+    const signed = times(input.u8(), () => ({ replica: input.u8(), signature: input.raw(64) }));
+    const close = input.rest();
+    board.closeEntry(close);
+    const statement = `not cast\n${bytesToHex(leafHash(board.proven(close).entry))}\n${member}\n`;
+    const holds = signed.every(
+      ({ replica, signature }, i) =>
+        replica > (signed[i - 1]?.replica ?? 0) &&
+        isStated(board.manifest, replica, statement, signature),
+    );
+    check(holds && signed.length > board.manifest.faults, "too few say that she has no ballot");
+    return settled({ kind: "closed" });
   }
 
   private revoked(body: Bytes): Answer {

@@ -73,6 +73,7 @@ export const Tag = {
   delivery: 0x25,
   opened: 0x26,
   greeting: 0x29,
+  notCast: 0x2a,
 } as const;
 
 export const header = (tag: number): Bytes => Uint8Array.of(VERSION, tag);

@@ -92,6 +92,12 @@ function cosigns(signature: Bytes, text: string, key: Bytes): boolean {
   return time < 2n ** 63n && verifies(signature.slice(8), message, key);
 }
 
+/** Whether this is a replica's signature on a statement about the log. Replicas count from 1. */
+export function isStated(policy: Policy, replica: number, statement: string, signature: Bytes) {
+  const key = policy.replicas[replica - 1]?.cosignerKey;
+  return !!key && verifies(signature, `statement/v1\n${policy.origin}\n${statement}`, key);
+}
+
 function signatureLines(text: string) {
   const lines = text.split("\n");
   check(lines.pop() === "" && lines.length <= MAX_SIGNATURES, "not a list of signatures");

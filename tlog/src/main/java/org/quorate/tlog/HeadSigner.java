@@ -25,6 +25,11 @@ public final class HeadSigner {
     this.cosigner = cosigner;
   }
 
+  /** Signs something about this log that is not a head, for {@link Policy#isStated}. */
+  public byte[] state(String statement) {
+    return cosigner.sign(NoteKey.stated(origin, statement));
+  }
+
   /** A clock that is wildly wrong still gives a cosignature that the other replicas take. */
   public HeadSignature sign(TreeHead head, long clockSeconds) {
     long unixSeconds = Math.clamp(clockSeconds, 1, HeadSignature.LATEST_TIME);

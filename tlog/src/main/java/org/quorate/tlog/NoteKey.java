@@ -68,6 +68,11 @@ record NoteKey(String name, Type type, Ed25519PublicKey key, int id, int replica
             cosigned(text, time), Arrays.copyOfRange(signature, TIME_BYTES, signature.length));
   }
 
+  /** A statement's message. Its first line keeps it from being taken for a cosignature. */
+  static byte[] stated(String origin, String statement) {
+    return ("statement/v1\n" + origin + "\n" + statement).getBytes(UTF_8);
+  }
+
   /** The message that c2sp.org/tlog-cosignature signs. */
   static byte[] cosigned(String text, long unixSeconds) {
     return ("cosignature/v1\ntime " + unixSeconds + "\n" + text).getBytes(UTF_8);

@@ -134,6 +134,11 @@ public final class Policy {
     return signedHead(parsed.head(), bytes, signed);
   }
 
+  /** Whether this is that replica's signature from {@link HeadSigner#state}. */
+  public boolean isStated(int replica, String statement, byte[] signature) {
+    return key(cosigners, replica).key().accepts(NoteKey.stated(origin, statement), signature);
+  }
+
   /** Checks both of a replica's signatures on a head. */
   public void check(TreeHead head, HeadSignature signature) {
     checkCosignature(head, signature);

@@ -48,7 +48,7 @@ public final class CastingServer implements AutoCloseable {
 
   private static final Response OUT_OF_HOURS = Response.text(410, "voting is not open");
   private static final Response NOT_HERS =
-      Response.text(421, "this server carries only ballots that it has just sealed; ask a replica");
+      Response.text(421, "this server carries only ballots that it has sealed; ask a replica");
 
   /**
    * How large a server is.
@@ -66,6 +66,7 @@ public final class CastingServer implements AutoCloseable {
   private final Metrics metrics;
   private final SessionTable sessions;
   private final RecentSeals seals;
+  private final NotCastProofs notCast;
   private final RateLimit forgeries;
   private final List<Pin> pins;
   private final Held held = new Held();
@@ -96,7 +97,8 @@ public final class CastingServer implements AutoCloseable {
     this.uptime = () -> nanos.getAsLong() / 1_000_000;
     this.metrics = metrics;
     sessions = new SessionTable(capacity.sessions, nanos);
-    seals = new RecentSeals(nanos);
+    seals = new RecentSeals(capacity.sessions, nanos);
+    notCast = new NotCastProofs(self.manifest(), network);
     forgeries = new RateLimit(FORGERIES_PER_SECOND, FORGERY_BURST, nanos);
     pins = self.definition().authorities().stream().map(peer -> Pin.of(peer.pin())).toList();
     Gate<Entrant> gate = new Gate<>(capacity.threads, capacity.places, new Random());
@@ -294,7 +296,7 @@ public final class CastingServer implements AutoCloseable {
     waiting.tell(() -> work.askGate(gate -> gate.beatForPost(uptime.getAsLong())));
     CompletableFuture<Response> verdict = board.poster().apply(ballot.member(), http.body());
     Futures.then(
-        verdict,
+        verdict.thenCompose(reply -> notCast.prove(ballot.member(), reply)),
         (reply, _) -> {
           work.tellGate(gate -> gate.posted(since, reply != null, uptime.getAsLong()));
           waiting.answer(reply == null ? CastingSteps.FULL : reply.thenClose());

@@ -1,27 +1,31 @@
 package org.quorate.authority.issuing;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
 
 /**
- * The seals that this server has just given out. Each buys one relayed post, so that nobody can
- * spend the server's standing with the replicas on junk. Thread-safe.
+ * The seals that this server has given out. Each buys one relayed post, so that nobody can spend
+ * the server's standing with the replicas on junk. Thread-safe. When it is full, the oldest goes.
  */
 final class RecentSeals {
-  /** A voter posts as soon as she has checked and saved her ballot. */
-  private static final long LIFETIME = Duration.ofSeconds(30).toNanos();
+  /** She has her seal from when she reviews her answers until she presses Cast. */
+  private static final long LIFETIME = SessionTable.LIFETIME.toNanos();
 
   private final LinkedHashMap<Long, Long> givenAt = new LinkedHashMap<>();
+  private final int capacity;
   private final LongSupplier uptime;
 
-  RecentSeals(LongSupplier uptime) {
+  RecentSeals(int capacity, LongSupplier uptime) {
+    this.capacity = capacity;
     this.uptime = uptime;
   }
 
   synchronized void add(byte[] seal) {
     givenAt.put(key(seal), uptime.getAsLong());
+    if (givenAt.size() > capacity) {
+      givenAt.pollFirstEntry();
+    }
   }
 
   /** True once for each seal. */

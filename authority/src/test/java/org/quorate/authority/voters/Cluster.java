@@ -29,6 +29,7 @@ import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.client.health.LineStatus;
 import org.quorate.client.posting.BallotPoster;
+import org.quorate.client.reading.NotCast;
 import org.quorate.net.Caller;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -237,7 +238,10 @@ final class Cluster implements AutoCloseable {
 
   private CompletableFuture<Response> serve(Call call, int frame) {
     if (!call.toAuthority) {
-      return board.handle(call.request).now();
+      return (call.is(NotCast.PATH)
+              ? board.notCast(call.node, call.request)
+              : board.handle(call.request))
+          .now();
     }
     framesAtWork.addAndGet(frame);
     CompletableFuture<Response> passedOn = new CompletableFuture<>();

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.client.posting.LookUps;
+import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -67,6 +68,18 @@ final class FakeBoard {
       case "tile" -> tile(Tile.parse(request.path()));
       default -> Response.text(404, "no such route");
     };
+  }
+
+  synchronized Response notCast(int replica, Request request) {
+    int member = Integer.parseInt(request.path().substring(NotCast.PATH.length()));
+    return closedAt < 0 || positions.containsKey(member)
+        ? Response.text(404, "no")
+        : Response.ok(saysNotCast(replica, member));
+  }
+
+  /** What a replica signs once the board has closed, whether or not it is true. */
+  synchronized byte[] saysNotCast(int replica, int member) {
+    return parties.signers.get(replica - 1).state(NotCast.statement(tree.leaf(closedAt), member));
   }
 
   private Response tile(Tile tile) {

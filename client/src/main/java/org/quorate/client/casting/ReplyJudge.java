@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Verdict;
+import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Entry;
@@ -46,6 +47,9 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
                 ? new Answer.Unrecognised()
                 : new Answer.Settled(revoked(Proven.decode(reply.body())));
         case 410 -> new Answer.Refused(closed(Proven.decode(reply.body())));
+        case NotCast.STATUS ->
+            new Answer.Settled(
+                closed(NotCast.decode(reply.body()).closedWithout(member, parts.policy())));
         case 404 -> question instanceof Ask.LookUp ? new Answer.NoBallot() : FAILED;
         case 400, 413, 422 ->
             post ? new Answer.Refused(new Verdict.Invalid(printable(reply.text()))) : FAILED;

@@ -4,9 +4,12 @@ import static org.quorate.lab.fuzz.Decoders.text;
 import static org.quorate.lab.fuzz.Decoders.utf8;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.quorate.client.posting.LookUps;
+import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.Proven;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
@@ -80,6 +83,13 @@ final class BoardDecoders extends Samples {
         "proven",
         new Proven(new byte[2], receipt).encode(),
         input -> Proven.decode(input).verify(policy));
+    canonical(
+        "not-cast",
+        new NotCast(
+            new TreeMap<>(Map.of(1, new byte[64], 3, new byte[64])),
+            new Proven(new byte[2], receipt)),
+        NotCast::encode,
+        NotCast::decode);
     add("evidence", evidence, input -> ForkEvidence.verify(input, policy));
     add("evidence-context", evidence, ForkEvidence::context);
     canonical(

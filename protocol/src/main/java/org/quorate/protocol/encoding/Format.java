@@ -30,6 +30,7 @@ public enum Format {
   RELAY_FRAME(0x27, "relay frame", 8192),
   RELAY_REPLY(0x28, "reply to a relay frame", 8192),
   GREETING(0x29, "greeting", 128),
+  NOT_CAST(0x2a, "proof of no ballot", 4096),
   AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
   PUBLIC_SUMS(0x31, "public sums", 1024),
   PRIVATE_SUMS(0x32, "private sums", 192),

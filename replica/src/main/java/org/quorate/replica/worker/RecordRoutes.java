@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.client.reading.NotCast;
+import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
+import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
@@ -22,11 +25,16 @@ final class RecordRoutes {
   private final Replica replica;
   private final LogIndex log;
   private final WorkerStore store;
+  private final HeadSigner signer;
 
   RecordRoutes(Replica replica, LogIndex log, WorkerStore store) {
     this.replica = replica;
     this.log = log;
     this.store = store;
+    ReplicaKeyring keys = replica.keys();
+    signer =
+        new HeadSigner(
+            replica.manifest().policy(), replica.peers().self(), keys.log(), keys.cosigner());
   }
 
   private SignedHead head() {
@@ -35,6 +43,14 @@ final class RecordRoutes {
 
   CompletableFuture<Response> checkpoint() {
     return note(head());
+  }
+
+  /** This replica's part of a {@link NotCast}. */
+  CompletableFuture<Response> notCast(int member) {
+    long close = log.closePosition();
+    return close == LogIndex.UNDECIDED || log.hasEntryFor(member)
+        ? Response.text(404, "the board is open, or has an entry for this member").now()
+        : Response.ok(signer.state(NotCast.statement(log.tree().leaf(close), member))).now();
   }
 
   /** For restoring a board. It may be stale, so no other reader is shown it. */

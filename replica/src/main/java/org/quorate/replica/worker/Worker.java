@@ -14,6 +14,7 @@ import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.member.Held;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
@@ -180,6 +181,7 @@ public final class Worker implements Closeable {
             .get(MEMBERS, whenReady(request -> intake.member(member(MEMBERS, request))))
             .post(LookUps.PATH, whenReady(intake::hints))
             .get(HINTS, whenReady(request -> intake.hint(member(HINTS, request))))
+            .get(NotCast.PATH, whenReady(request -> record.notCast(member(NotCast.PATH, request))))
             .get("/close", whenReady(_ -> intake.closeEntry()))
             .get("/checkpoint", whenReady(_ -> record.checkpoint()))
             .get("/" + SavedRecord.CHECKPOINT, _ -> record.savedCheckpoint())

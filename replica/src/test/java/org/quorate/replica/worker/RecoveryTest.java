@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Merkle;
 
 class RecoveryTest {
   private static final Clock NOW = Clock.systemUTC();
@@ -98,6 +100,7 @@ class RecoveryTest {
       List<byte[]> ballots = board.ballots(0, 20);
       List<Long> positions = board.cast(ballots, 1, 1, 2, 3, 4);
       assertEquals(404, board.ask(1, 1, Request.get("/close")).status());
+      assertEquals(404, board.ask(4, 1, Request.get(NotCast.PATH + 20)).status());
 
       board.stop(3, 1);
       board.start(3, 1, AFTER_CLOSE);
@@ -108,6 +111,13 @@ class RecoveryTest {
       Proven close = Proven.decode(late.body());
       assertArrayEquals(board.election.scheduledClose(), close.entry());
       assertEquals(21, close.verify(board.manifest.policy()).index());
+      byte[] word = board.ask(4, 1, Request.get(NotCast.PATH + 20)).body();
+      assertTrue(
+          board
+              .manifest
+              .policy()
+              .isStated(4, NotCast.statement(Merkle.leaf(close.entry()), 20), word));
+      assertEquals(404, board.ask(4, 1, Request.get(NotCast.PATH + 19)).status());
       assertEquals(positions, board.cast(ballots, 1, 4));
     }
   }

@@ -1,0 +1,72 @@
+package org.quorate.authority.issuing;
+
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.quorate.base.Futures;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.reading.NotCast;
+import org.quorate.client.reading.Proven;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.Policy;
+
+/**
+ * Gathers the proof that a ballot came after the close. Without it, everyone whose review spans the
+ * close would make f + 1 new connections to replicas.
+ */
+final class NotCastProofs {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Policy policy;
+  private final Network network;
+  private final Supplier<AddressBook> books;
+
+  NotCastProofs(Manifest manifest, Network network) {
+    this.policy = manifest.policy();
+    this.network = network;
+    books = Directory.books(network, manifest.definition());
+  }
+
+  /** The board's verdict on her post. A 410 becomes a {@link NotCast}, if replicas sign in time. */
+  CompletableFuture<Response> prove(int member, Response verdict) {
+    if (verdict.status() != 410) {
+      return verdict.now();
+    }
+    Proven close = Proven.decode(verdict.body());
+    String statement = NotCast.statement(Merkle.leaf(close.entry()), member);
+    SortedMap<Integer, byte[]> signatures = new TreeMap<>();
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    for (int r = 1; r <= policy.replicas(); r++) {
+      int replica = r;
+      var workers = books.get().publicPorts(replica);
+      Futures.then(
+          network.send(
+              workers.get(member % workers.size()), Request.get(NotCast.PATH + member), TIMEOUT),
+          (reply, _) -> {
+            if (reply == null
+                || answer.isDone()
+                || !policy.isStated(replica, statement, reply.body())) {
+              return;
+            }
+            byte[] proof;
+            synchronized (signatures) {
+              signatures.put(replica, reply.body());
+              if (signatures.size() <= policy.faults()) {
+                return;
+              }
+              proof = new NotCast(signatures, close).encode();
+            }
+            answer.complete(Response.bytes(NotCast.STATUS, proof));
+          });
+    }
+    network.after(TIMEOUT, () -> answer.complete(verdict));
+    return answer;
+  }
+}
