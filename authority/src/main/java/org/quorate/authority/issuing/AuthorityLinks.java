@@ -135,7 +135,7 @@ final class AuthorityLinks {
             .filter(j -> j != self.number())
             .boxed()
             .toList();
-    Waiting nobody = new Waiting(new Hold());
+    Waiting nobody = new Waiting(new Hold(), true);
     Wish wish =
         new Wish(
             order.job(),
@@ -188,8 +188,11 @@ final class AuthorityLinks {
 
   private void send(Relay.Frame<Endpoint, Wish> frame) {
     List<MaskJob> jobs = frame.jobs().stream().map(Wish::job).toList();
+    boolean ahead = frame.jobs().stream().allMatch(wish -> wish.waiting.ahead);
     Futures.then(
-        frame.link.authority == self.number() ? issueHere(jobs) : ask(frame.link.server, jobs),
+        frame.link.authority == self.number()
+            ? issueHere(jobs, ahead)
+            : ask(frame.link.server, jobs, ahead),
         (reply, _) ->
             change(
                 () -> {
@@ -202,18 +205,22 @@ final class AuthorityLinks {
   }
 
   /** Its own masks queue like any other's, so that the detector knows when it is slow itself. */
-  private CompletableFuture<RelayFrame.Reply> issueHere(List<MaskJob> jobs) {
+  private CompletableFuture<RelayFrame.Reply> issueHere(List<MaskJob> jobs, boolean ahead) {
     Job.Masks frame = new Job.Masks(jobs, new Hold(), new CompletableFuture<>());
-    if (!work.addFrame(self.number(), frame)) {
+    if (!work.addFrame(self.number(), frame, ahead)) {
       frame.reply().cancel(false);
     }
     return frame.reply();
   }
 
-  private CompletableFuture<RelayFrame.Reply> ask(Endpoint server, List<MaskJob> jobs) {
+  private CompletableFuture<RelayFrame.Reply> ask(
+      Endpoint server, List<MaskJob> jobs, boolean ahead) {
     RelayFrame frame = new RelayFrame(self.number(), jobs);
     return network
-        .send(server, Request.post(PATH, frame.encode()), TIMEOUT)
+        .send(
+            server,
+            Request.post(ahead ? CastingServer.AHEAD + PATH : PATH, frame.encode()),
+            TIMEOUT)
         .thenApply(
             reply -> {
               if (reply.status() != 200) {

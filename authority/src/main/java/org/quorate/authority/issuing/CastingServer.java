@@ -41,6 +41,9 @@ import org.quorate.protocol.masking.RelayFrame;
  * nothing. It holds every other request until {@link CastingSteps} or the board has answered it.
  */
 public final class CastingServer implements AutoCloseable {
+  /** Begins the path of a request whose members have not pressed Cast. */
+  static final String AHEAD = "/ahead";
+
   /** Bad signatures that a connection may send before its requests move to the suspects' lane. */
   private static final int FORGERIES_PER_SECOND = 20;
 
@@ -135,16 +138,15 @@ public final class CastingServer implements AutoCloseable {
     routes.get(
         Greeter.PATH,
         holding("hello", (request, waiting) -> pass(greeter.greet(request.path()), waiting)));
-    for (Step step : Step.values()) {
-      String name = step.name().toLowerCase(Locale.ROOT);
-      Lane lane = Lane.of(step, false);
-      Lane ahead = Lane.of(step, true);
-      routes.post("/" + name, holding(name, (http, waiting) -> take(step, lane, http, waiting)));
-      routes.post(
-          "/ahead/" + name, holding(name, (http, waiting) -> take(step, ahead, http, waiting)));
+    for (String prefix : List.of("", AHEAD)) {
+      for (Step step : Step.values()) {
+        String name = step.name().toLowerCase(Locale.ROOT);
+        routes.post(
+            prefix + "/" + name, holding(name, (http, waiting) -> take(step, http, waiting)));
+      }
+      routes.post(prefix + AuthorityLinks.PATH, counted("relay", this::relay));
     }
     routes.post("/ballots", holding("post", this::post));
-    routes.post(AuthorityLinks.PATH, counted("relay", this::relay));
     routes.get(LineStatus.PATH, _ -> Response.json(report.status()).now());
   }
 
@@ -197,13 +199,17 @@ public final class CastingServer implements AutoCloseable {
     return counted(
         step,
         request -> {
-          Waiting waiting = new Waiting(request.hold());
+          Waiting waiting = new Waiting(request.hold(), isAhead(request));
           serve.accept(request, waiting);
           if (!waiting.reply.isDone()) {
             held.add(waiting, uptime.getAsLong());
           }
           return waiting.reply;
         });
+  }
+
+  private static boolean isAhead(Request request) {
+    return request.path().startsWith(AHEAD);
   }
 
   private static void pass(CompletableFuture<Response> reply, Waiting waiting) {
@@ -227,12 +233,12 @@ public final class CastingServer implements AutoCloseable {
         "quorate.booth.replies", "Replies given", "step", step, "status", Integer.toString(status));
   }
 
-  private void take(Step step, Lane usual, Request http, Waiting waiting) {
+  private void take(Step step, Request http, Waiting waiting) {
     long connection = http.caller().connection();
     try {
       CastingRequest request = CastingRequest.decode(self.parameters(), http.body());
       Response refusal = refusal(step, request);
-      Lane lane = forgeries.isEmpty(connection) ? Lane.SUSPECT : usual;
+      Lane lane = forgeries.isEmpty(connection) ? Lane.SUSPECT : Lane.of(step, waiting.ahead);
       if (refusal != null) {
         waiting.answer(refusal);
       } else if (!work.add(lane, new Job.Signed(request, connection, waiting))) {
@@ -315,7 +321,7 @@ public final class CastingServer implements AutoCloseable {
       return OUT_OF_HOURS.now();
     }
     Job.Masks job = new Job.Masks(frame.jobs(), http.hold(), new CompletableFuture<>());
-    return work.addFrame(frame.sender(), job)
+    return work.addFrame(frame.sender(), job, isAhead(http))
         ? job.reply().thenApply(reply -> Response.ok(reply.encode()))
         : CastingSteps.FULL.now();
   }

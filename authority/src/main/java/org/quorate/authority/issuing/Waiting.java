@@ -10,12 +10,17 @@ import org.quorate.protocol.line.Beat;
 /** A member's request, from its arrival to its answer. Thread-safe. */
 final class Waiting implements Held.Waiter {
   final Hold hold;
+
+  /** She has not pressed Cast, so its work may gather with others'. */
+  final boolean ahead;
+
   final CompletableFuture<Response> reply = new CompletableFuture<>();
 
   private volatile Supplier<Beat> news = () -> Beat.WORKING;
 
-  Waiting(Hold hold) {
+  Waiting(Hold hold, boolean ahead) {
     this.hold = hold;
+    this.ahead = ahead;
   }
 
   /** What her beats say from now on. */

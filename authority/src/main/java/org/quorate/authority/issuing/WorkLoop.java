@@ -43,8 +43,8 @@ final class WorkLoop implements AutoCloseable {
   }
 
   /** False if that authority has far too many masks waiting. */
-  boolean addFrame(int authority, Job.Masks frame) {
-    return queue(() -> rounds.addFrame(authority, frame, frame.jobs().size()));
+  boolean addFrame(int authority, Job.Masks frame, boolean ahead) {
+    return queue(() -> rounds.addFrame(authority, frame, frame.jobs().size(), ahead));
   }
 
   <T> T askGate(Function<Gate<Entrant>, T> question) {

@@ -68,20 +68,41 @@ public final class Rounds<J> {
 
   private record Queued<J>(J job, int size) {}
 
+  /** A lane, or one authority's frames. Its two queues have one share between them. */
   private static final class Source<J> {
-    final Queue<Queued<J>> queue = new ArrayDeque<>();
+    final Queue<Queued<J>> urgent = new ArrayDeque<>();
+    final Queue<Queued<J>> ahead = new ArrayDeque<>();
     final int share;
     int size;
 
     Source(int share) {
       this.share = share;
     }
+
+    boolean add(J job, int jobSize, boolean isAhead) {
+      if (size >= ROUNDS_HELD * share) {
+        return false;
+      }
+      (isAhead ? ahead : urgent).add(new Queued<>(job, jobSize));
+      size += jobSize;
+      return true;
+    }
+
+    /** Moves jobs until so much has gone, and gives what is left of that. */
+    int move(Queue<Queued<J>> from, int room, List<J> to) {
+      while (room > 0 && !from.isEmpty()) {
+        Queued<J> next = from.remove();
+        size -= next.size;
+        room -= next.size;
+        to.add(next.job);
+      }
+      return room;
+    }
   }
 
   /** The lanes, and then each authority's frames. */
   private final List<Source<J>> sources = new ArrayList<>();
 
-  private final Source<J> ahead;
   private final Source<J> suspects;
   private long nextRound = Long.MIN_VALUE;
   private long nextAhead = Long.MIN_VALUE;
@@ -93,18 +114,21 @@ public final class Rounds<J> {
     for (int j = 1; j <= authorities; j++) {
       sources.add(new Source<>(SHARE));
     }
-    ahead = source(Lane.AHEAD);
     suspects = source(Lane.SUSPECT);
   }
 
   /** False if the lane is full. */
   public boolean add(Lane lane, J request) {
-    return add(source(lane), request, 1);
+    return source(lane).add(request, 1, lane == Lane.AHEAD);
   }
 
-  /** False if that authority has far too many masks waiting. */
-  public boolean addFrame(int authority, J frame, int masks) {
-    return add(sources.get(Lane.values().length + authority - 1), frame, Math.max(1, masks));
+  /**
+   * False if that authority has far too many masks waiting.
+   *
+   * @param ahead whether none of the frame's members is waiting yet
+   */
+  public boolean addFrame(int authority, J frame, int masks, boolean ahead) {
+    return sources.get(Lane.values().length + authority - 1).add(frame, Math.max(1, masks), ahead);
   }
 
   /** When the next round is due, if the gate would let so many in; never, if there is no work. */
@@ -113,9 +137,9 @@ public final class Rounds<J> {
     for (Source<J> source : sources) {
       if (source.size >= source.share && !source.equals(suspects)) {
         return Long.MIN_VALUE;
-      } else if (source.size > 0) {
-        due = Math.min(due, source.equals(ahead) ? nextAhead : nextRound);
       }
+      due = source.urgent.isEmpty() ? due : Math.min(due, nextRound);
+      due = source.ahead.isEmpty() ? due : Math.min(due, nextAhead);
     }
     return due;
   }
@@ -123,20 +147,15 @@ public final class Rounds<J> {
   /** The next round's jobs. The caller then lets up to {@link #OPENS} members in. */
   public List<J> take(long now) {
     List<J> jobs = new ArrayList<>();
+    boolean gathered = now >= nextAhead;
     nextRound = now + GATHER;
     for (Source<J> source : sources) {
-      if (source.equals(ahead)) {
-        if (source.size == 0 || (now < nextAhead && source.size < source.share)) {
-          continue;
-        }
-        nextAhead = now + GATHER_AHEAD;
+      int room = source.share;
+      if (!source.ahead.isEmpty() && (gathered || source.size >= source.share)) {
+        nextAhead = gathered ? now + GATHER_AHEAD : nextAhead;
+        room = source.move(source.ahead, room, jobs);
       }
-      for (int taken = 0; taken < source.share && !source.queue.isEmpty(); ) {
-        Queued<J> next = source.queue.remove();
-        source.size -= next.size;
-        taken += next.size;
-        jobs.add(next.job);
-      }
+      var _ = source.move(source.urgent, room, jobs);
     }
     return jobs;
   }
@@ -144,14 +163,5 @@ public final class Rounds<J> {
   @SuppressWarnings("EnumOrdinal")
   private Source<J> source(Lane lane) {
     return sources.get(lane.ordinal());
-  }
-
-  private static <J> boolean add(Source<J> source, J job, int size) {
-    if (source.size >= ROUNDS_HELD * source.share) {
-      return false;
-    }
-    source.queue.add(new Queued<>(job, size));
-    source.size += size;
-    return true;
   }
 }

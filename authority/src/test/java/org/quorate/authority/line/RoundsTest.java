@@ -34,6 +34,19 @@ final class RoundsTest {
   }
 
   @Test
+  void theirFramesGatherWithThemAndDelayNobodyWhoWaits() {
+    assertTrue(rounds.addFrame(1, "first", 1, true));
+    assertEquals(List.of("first"), rounds.take(100));
+    assertTrue(rounds.addFrame(1, "reading", 1, true));
+    assertTrue(rounds.addFrame(1, "waiting", 1, false));
+    assertTrue(rounds.addFrame(2, "reading too", 1, true));
+    assertEquals(104, rounds.dueAt(0));
+    assertEquals(List.of("waiting"), rounds.take(104));
+    assertEquals(140, rounds.dueAt(0));
+    assertEquals(List.of("reading", "reading too"), rounds.take(140));
+  }
+
+  @Test
   void aFloodOfFetchesNeitherDelaysNorRefusesACommitOrARespond() {
     for (boolean ahead : List.of(false, true)) {
       while (rounds.add(Lane.of(Step.MASK, ahead), "fetch")) {}
@@ -48,12 +61,12 @@ final class RoundsTest {
   @Test
   void aFloodOfFramesOrForgeriesGetsOnlyItsShare() {
     for (int i = 0; i < 256; i++) {
-      assertTrue(rounds.addFrame(7, "flood", 48));
+      assertTrue(rounds.addFrame(7, "flood", 48, i % 2 == 0));
       assertTrue(rounds.add(Lane.SUSPECT, "forgery"));
     }
-    assertFalse(rounds.addFrame(7, "flood", 48));
+    assertFalse(rounds.addFrame(7, "flood", 48, false));
     assertFalse(rounds.add(Lane.SUSPECT, "forgery"));
-    assertTrue(rounds.addFrame(1, "honest", 48));
+    assertTrue(rounds.addFrame(1, "honest", 48, false));
     List<String> taken = rounds.take(0);
     assertEquals(2, Collections.frequency(taken, "flood"));
     assertEquals(2, Collections.frequency(taken, "forgery"));

@@ -37,7 +37,11 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
   private static final List<Integer> VICTIMS = List.of(1, 2, 3);
 
   /** A frame at the server that is to issue its masks. Its reply is null if it is refused. */
-  record Masks(int jobs, BooleanSupplier isGivenUp, Consumer<RelayFrame.@Nullable Reply> reply)
+  record Masks(
+      int jobs,
+      boolean ahead,
+      BooleanSupplier isGivenUp,
+      Consumer<RelayFrame.@Nullable Reply> reply)
       implements Server.Job {}
 
   final Processor.Strand loop;
@@ -158,8 +162,13 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
     Trip trip = new Trip(frame, to);
     trips.add(trip);
     int jobs = frame.jobs().size();
+    boolean ahead =
+        frame.jobs().stream()
+            .flatMap(Optional::stream)
+            .allMatch(call -> call.ask.question instanceof Ask.Open open && open.ahead());
     if (to.equals(server)) {
-      crowd.time.after(0, () -> queue(to, new Masks(jobs, () -> false, reply -> end(trip, reply))));
+      crowd.time.after(
+          0, () -> queue(to, new Masks(jobs, ahead, () -> false, reply -> end(trip, reply))));
       return;
     }
     crowd.counts.add(Count.FRAMES, 1);
@@ -172,7 +181,7 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
             crowd.time.after(
                 to.lie() == AuthorityLie.JUST_IN_TIME ? SILENT - 100 : 0,
                 () -> carry(to, server, cost, () -> end(trip, reply)));
-    carry(server, to, cost, () -> queue(to, new Masks(jobs, () -> trip.ended, back)));
+    carry(server, to, cost, () -> queue(to, new Masks(jobs, ahead, () -> trip.ended, back)));
   }
 
   @Override

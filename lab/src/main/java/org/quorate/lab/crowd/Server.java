@@ -62,7 +62,9 @@ final class Server {
   }
 
   boolean addFrame(int sender, FrameLinks.Masks frame) {
-    boolean added = rounds.addFrame(sender, frame, frame.jobs());
+    boolean added =
+        rounds.addFrame(
+            sender, frame, frame.jobs(), frame.ahead() && !crowd.has(Variant.NO_AHEAD_GATHER));
     work();
     return added;
   }
