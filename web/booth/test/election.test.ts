@@ -234,9 +234,9 @@ test("a reload inside the booth asks again, and casts once", async () => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);
   await page.goto(link(4));
-  await answer(page, () => true);
   await page.route("**/respond", () => {});
-  await Promise.all([page.waitForRequest("**/respond"), press(page, "Cast my ballot")]);
+  await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
+  await press(page, "Cast my ballot");
   await page.reload();
   await page.unroute("**/respond");
   await answer(page, choice(4));

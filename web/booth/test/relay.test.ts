@@ -119,7 +119,7 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   for (const yes of [true, false]) {
     if (!yes) await press(page, "Change my answers");
     log.push("review");
-    await Promise.all([page.waitForResponse("**/commit"), answer(page, () => yes)]);
+    await Promise.all([page.waitForResponse("**/respond"), answer(page, () => yes)]);
   }
   log.push("cast");
   await cast(page);
@@ -131,14 +131,15 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
     const own = lines.filter((line) => !line.includes("/checkpoint"));
     return own.map((line) => line.replace(sealer, "sealer").replace(/hello\/\d+/, "hello/I"));
   };
+  const review = ["review", ...["open", "commit", "respond"].map((s) => `POST sealer /ahead/${s}`)];
   assert.deepEqual(plain(log), plain((await twin).trim().split("\n")));
   assert.deepEqual(
     plain(log).map((line) => line.replace(/ \d+$/, "")),
     [
       "GET sealer /hello/I/look-up",
-      ...["review", "POST sealer /ahead/open", "POST sealer /ahead/commit"],
-      ...["review", "POST sealer /ahead/open", "POST sealer /ahead/commit"],
-      ...["cast", "POST sealer /respond", "POST sealer /ballots", "Receipt"],
+      ...review,
+      ...review,
+      ...["cast", "POST sealer /ballots", "Receipt"],
     ],
   );
   assert.equal(connections.size, 1, JSON.stringify([...connections]));

@@ -31,8 +31,10 @@ function fields(question: Question): unknown[] {
       return [question.session, `[${question.wanted}]`];
     case "commit":
       return [question.session, question.answers, question.ahead];
+    case "respond":
+      return [question.session, question.ahead];
     default:
-      return "session" in question ? [question.session] : [];
+      return [];
   }
 }
 

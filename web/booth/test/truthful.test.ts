@@ -101,9 +101,9 @@ test("Leave without voting casts nothing, however slowly the page reloads", asyn
     }`);
   const ballots = watchBallots(page);
   const code = nextCode();
-  await review(code, page);
   const responds: Route[] = [];
   await page.route("**/respond", (route) => responds.push(route));
+  await Promise.all([page.waitForRequest("**/respond"), review(code, page)]);
   await press(page, "Cast my ballot");
   // This answer leaves the old page running, as a reload that has yet to arrive does.
   await page.route(cluster.site, (route) => route.fulfill({ status: 204 }), { times: 1 });

@@ -59,7 +59,6 @@ export class SessionSteps {
         return { path: "/mask", body: session.maskRequest(to, key.order(step.wanted)), read };
       }
       case "commit": {
-        // She reads the reply at once, to find any lie while she has time. The response waits for Cast.
         const read = blaming((reply) => {
           this.response = session.respond(reply);
           return { kind: "committed" };
@@ -68,7 +67,7 @@ export class SessionSteps {
       }
       case "respond": {
         const read = blaming((reply) => ({ kind: "sealed", ballot: session.finish(reply) }));
-        return { path: "/respond", body: this.response, read };
+        return { path: pathOf("/respond", step.ahead), body: this.response, read };
       }
     }
   }

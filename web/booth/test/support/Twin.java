@@ -41,7 +41,7 @@ final class Twin {
         answers[0] = !answers[0];
         System.out.println("review");
         visit.review(answers.clone());
-        link.awaitReplyTo("/commit");
+        link.awaitReplyTo("/respond");
       }
       System.out.println("cast");
       System.out.println(visit.cast(answers).get().getClass().getSimpleName());

@@ -30,7 +30,7 @@ export type Question =
       readonly answers: boolean[];
       readonly ahead: boolean;
     }
-  | { readonly kind: "respond"; readonly session: number }
+  | { readonly kind: "respond"; readonly session: number; readonly ahead: boolean }
   | { readonly kind: "post" }
   | { readonly kind: "look-up" };
 

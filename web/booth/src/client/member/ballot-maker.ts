@@ -11,9 +11,8 @@ import type { Answer, Masks, World } from "./world.ts";
 const within = (part: number[], whole: number[]) => part.every((j) => whole.includes(j));
 
 /**
- * A member's way to a ballot. She says hello as she arrives, opens and commits when she reviews her
- * answers, and responds once she has pressed Cast. It ends with her first ballot, so she never
- * holds two.
+ * A member's way to a ballot. She says hello as she arrives, and has a ballot sealed while she
+ * reviews her answers. The errand gives up only one ballot, and only once she has pressed Cast.
  */
 export class BallotMaker extends Errand<Sitting> {
   private readonly sealers: Turns;
@@ -61,7 +60,7 @@ export class BallotMaker extends Errand<Sitting> {
     this.standing.waits(this.world.now());
     for (const place of this.places) {
       if (place.committed?.some((bit, i) => bit !== chosen[i])) {
-        // She never responds for other answers than she committed to.
+        // A session holds the answers that she committed to, so new answers need a new one.
         place.absences = this.noAbsences();
         this.open(place, []);
       } else if (place.ask === undefined) {
@@ -128,9 +127,8 @@ export class BallotMaker extends Errand<Sitting> {
     } else if (answer.kind === "committed") {
       this.reach(place, Stage.commit);
     } else if (answer.kind === "sealed") {
-      this.end();
-      this.standing.renew(this.world.now());
-      this.world.made(answer.ballot, place.peer);
+      place.ballot = answer.ballot;
+      this.reach(place, Stage.seal);
     } else if (answer.kind === "wrong-masks") {
       for (const j of answer.liars) this.maskLiars.add(j);
       this.open(place, place.standby);
@@ -151,7 +149,8 @@ export class BallotMaker extends Errand<Sitting> {
   /** A helper's failure costs her only that helper. She keeps her session. */
   private failed(place: Sitting, ask: Ask, answer: Answer): void {
     if (ask.question.kind !== "fetch") this.leave(place);
-    if (answer.kind !== "unrecognised" || this.sayUnrecognised.has(ask.to.number)) return;
+    if (answer.kind !== "unrecognised" || !ask.to.isAuthority) return;
+    if (this.sayUnrecognised.has(ask.to.number)) return;
     if (this.sayUnrecognised.add(ask.to.number).size >= this.sizes.threshold) {
       this.world.delayed("CODE_NOT_RECOGNISED", NOT_MOVING);
     }
@@ -197,9 +196,13 @@ export class BallotMaker extends Errand<Sitting> {
     } else if (stage === Stage.allMasks) {
       place.committed = answers;
       this.ask(place, peer, { kind: "commit", session, answers, ahead: !isCast });
-    } else if (stage === Stage.commit && isCast) {
-      this.ask(place, peer, { kind: "respond", session });
     } else if (stage === Stage.commit) {
+      this.ask(place, peer, { kind: "respond", session, ahead: !isCast });
+    } else if (stage === Stage.seal && isCast) {
+      this.end();
+      this.standing.renew(this.world.now());
+      this.world.made(place.ballot, peer);
+    } else if (stage === Stage.seal) {
       this.standing.rests();
     }
   }

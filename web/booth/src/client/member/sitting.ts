@@ -1,9 +1,17 @@
+import type { Bytes } from "../../protocol/bytes.ts";
 import type { Absences } from "./absences.ts";
 import type { Peer } from "./ask.ts";
 import { Place } from "./errand.ts";
 
 /** What she has from a sealer so far. */
-export const Stage = { nothing: 0, greeting: 1, someMasks: 2, allMasks: 3, commit: 4 } as const;
+export const Stage = {
+  nothing: 0,
+  greeting: 1,
+  someMasks: 2,
+  allMasks: 3,
+  commit: 4,
+  seal: 5,
+} as const;
 
 /** A member's place at one sealer, with her session there. */
 export class Sitting extends Place {
@@ -17,6 +25,8 @@ export class Sitting extends Place {
   /** Those that the sealer has fixed for it to go without. */
   standby: number[] = [];
   committed: boolean[] | undefined;
+  /** Her ballot, once the stage is seal. It leaves the errand only when she presses Cast. */
+  ballot: Bytes = new Uint8Array();
 
   /** `among` is how many servers she knew that authority to have when she chose this one. */
   constructor(

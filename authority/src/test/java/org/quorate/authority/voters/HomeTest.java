@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,36 +50,38 @@ import org.quorate.protocol.masking.OpenRequest;
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {
   @Test
-  void sheSendsFiveRequestsToOneServerAndTwoFollowCast() {
+  void sheSendsFiveRequestsToOneServerAndOneFollowsCast() {
     Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
     visit.greeted().join();
     assertEquals(List.of("/hello/0/look-up"), paths());
     visit.review(Parties.answers()).join();
-    assertEquals(List.of("/hello/0/look-up", "/ahead/open", "/ahead/commit"), paths());
+    assertEquals(
+        List.of("/hello/0/look-up", "/ahead/open", "/ahead/commit", "/ahead/respond"), paths());
 
     assertAllFresh(receipt(visit));
-    assertEquals(List.of("/respond", "/ballots"), paths().subList(3, paths().size()));
+    assertEquals(List.of("/ballots"), paths().subList(4, paths().size()));
     assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
   }
 
   @Test
-  void answersChangedAfterTheCommitGetANewSessionAndTheOldOneNoResponse() {
+  void answersChangedAfterTheSealGetANewSessionAndOnlyItsBallotIsPosted() {
     Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
     visit.review(new boolean[] {false, false, false}).join();
     byte[] first = decode(hers("/commit").getFirst()).session();
 
     assertArrayEquals(Parties.answers(), read(receipt(visit)));
-    assertEquals(1, hers("/respond").size());
-    assertFalse(Arrays.equals(first, decode(hers("/respond").getFirst()).session()));
+    assertEquals(1, hers("/ballots").size());
+    assertFalse(Arrays.equals(first, decode(hers("/respond").getLast()).session()));
     assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
   }
 
   @Test
-  void nothingIsRespondedOrPostedOrUsedUpUnlessSheCasts() {
+  void nothingIsPostedOrUsedUpUnlessSheCasts() {
     Visit visit = arriveAt(1, 0);
     visit.review(Parties.answers()).join();
+    assertFalse(visit.prepared().isDone());
     visit.leave();
-    assertTrue(hers().noneMatch(call -> call.is("/respond") || call.is("/ballots")));
+    assertEquals(List.of(), hers("/ballots"));
     cast(0);
   }
 
@@ -119,9 +122,18 @@ class HomeTest extends ClientFixture {
   }
 
   @Test
-  void aSealerThatStallsAfterHerReviewIsReplacedAtCastWithItsTicket() {
+  void aSealerThatStallsAfterHerReviewCostsHerNoNewSession() {
     Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
     visit.review(Parties.answers()).join();
+    cluster.conduct = (call, honest) -> call.isTo(Set.of(1)) ? Cluster.silent() : honest.get();
+    receipt(visit);
+    assertEquals(1, hers("/open").size());
+  }
+
+  @Test
+  void aSealerThatStallsAtTheDeadlineIsReplacedWithItsTicket() {
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    visit.greeted().join();
     cluster.clock.now = Parties.CLOSES;
     cluster.conduct =
         (call, honest) -> call.is("/respond") && call.node() == 1 ? Cluster.silent() : honest.get();
@@ -148,16 +160,25 @@ class HomeTest extends ClientFixture {
   @Test
   void aHeldMemberIsToldWhyAndHoldsTwoPlacesAtMost() {
     cluster.clock.now = Parties.OPENS.minusSeconds(1);
+    LongAccumulator most = new LongAccumulator(Math::max, 0);
+    cluster.conduct =
+        (_, honest) -> {
+          most.accumulate(heldOpens());
+          return honest.get();
+        };
     CompletableFuture<Delay> told = new CompletableFuture<>();
     var verdict =
         arriveAt(1, 0, Duration.ZERO, (delay, _) -> told.complete(delay)).cast(Parties.answers());
     assertEquals(Delay.AUTHORITIES_SAY_EARLY, told.join());
-    eventually("her probe", () -> hers("/open").size() > 1);
-    eventually(
-        "her keeping one place",
-        () -> hers("/open").stream().filter(call -> !call.request().hold().hasLeft()).count() == 1);
+    eventually("her second probe", () -> hers("/open").size() > 2);
+    eventually("her keeping one place", () -> heldOpens() == 1);
+    assertEquals(2, most.get());
     cluster.clock.now = Parties.OPENS;
     assertInstanceOf(Verdict.Receipt.class, verdict.join());
+  }
+
+  private long heldOpens() {
+    return hers("/open").stream().filter(call -> !call.request().hold().hasLeft()).count();
   }
 
   @Test

@@ -57,8 +57,8 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   /** The time on the first ticket that she is given. */
   final CompletableFuture<Instant> greeted = new CompletableFuture<>();
 
-  /** Completes when she has first committed. */
-  final CompletableFuture<Boolean> committed = new CompletableFuture<>();
+  /** Completes when she has first had a ballot sealed. */
+  final CompletableFuture<Boolean> sealed = new CompletableFuture<>();
 
   private final ClientParts parts;
   private final ReplyJudge judge;
@@ -151,7 +151,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
               .open(key(open.ahead()), ask.to.number(), open);
       case Ask.Fetch fetch -> session(fetch.session()).fetch(ask.to.number(), fetch);
       case Ask.Commit commit -> session(commit.session()).commit(commit);
-      case Ask.Respond(int session) -> session(session).respond();
+      case Ask.Respond respond -> session(respond.session()).respond(respond);
       case Ask.Post _ ->
           plain(
               ask,
@@ -231,7 +231,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     switch (known) {
       case Answer.Greeted(Ticket ticket, var _) ->
           greeted.complete(Instant.ofEpochMilli(ticket.time()));
-      case Answer.Committed _ -> committed.complete(true);
+      case Answer.Sealed _ -> sealed.complete(true);
       case Answer.ComeBack _ -> parts.totals().count(Event.COME_BACKS);
       default -> {}
     }

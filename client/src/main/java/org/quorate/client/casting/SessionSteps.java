@@ -119,9 +119,6 @@ final class SessionSteps {
                                     masks(unwrap, delivery(CastingRequest.Step.MASK, reply)))));
   }
 
-  /**
-   * She reads the reply at once, to find any lie while she has time. The response waits for Cast.
-   */
   CompletableFuture<Exchange> commit(Ask.Commit commit) {
     ahead = commit.ahead();
     return step(curve.commit, commit.answers())
@@ -138,8 +135,8 @@ final class SessionSteps {
                                 })));
   }
 
-  CompletableFuture<Exchange> respond() {
-    ahead = false;
+  CompletableFuture<Exchange> respond(Ask.Respond respond) {
+    ahead = respond.ahead();
     return completedFuture(
         new Exchange(
             request("/respond", response),

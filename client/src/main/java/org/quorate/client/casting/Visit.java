@@ -28,13 +28,13 @@ public final class Visit {
   }
 
   /**
-   * She is shown these answers, so the client opens a session and commits to them. She may still
-   * change them. The future completes once it has first committed.
+   * She is shown these answers, so the client has a ballot sealed, and keeps it in memory. She may
+   * still change them. The future completes at the first seal.
    */
   public CompletableFuture<?> review(boolean[] answers) {
     boolean[] shown = layout.check(answers.clone());
     runner.tell(maker -> maker.review(shown));
-    return runner.committed;
+    return runner.sealed;
   }
 
   /** She presses Cast. The ballot is finished and posted, without being saved. */

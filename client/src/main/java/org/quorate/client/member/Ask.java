@@ -29,7 +29,7 @@ public final class Ask {
   @SuppressWarnings("ArrayRecordComponent")
   public record Commit(int session, boolean[] answers, boolean ahead) implements Question {}
 
-  public record Respond(int session) implements Question {}
+  public record Respond(int session, boolean ahead) implements Question {}
 
   public record Post() implements Question {}
 

@@ -13,9 +13,8 @@ import org.quorate.client.member.Sitting.Stage;
 import org.quorate.protocol.line.Beat;
 
 /**
- * A member's way to a ballot. She says hello as she arrives, opens and commits when she reviews her
- * answers, and responds once she has pressed Cast. It ends with her first ballot, so she never
- * holds two.
+ * A member's way to a ballot. She says hello as she arrives, and has a ballot sealed while she
+ * reviews her answers. The errand gives up only one ballot, and only once she has pressed Cast.
  */
 public final class BallotMaker extends Errand<Sitting> {
   private final Turns sealers;
@@ -61,7 +60,7 @@ public final class BallotMaker extends Errand<Sitting> {
     standing.waits(world.now());
     for (Sitting place : List.copyOf(places)) {
       if (place.committed != null && !Arrays.equals(place.committed, chosen)) {
-        // She never responds for other answers than she committed to.
+        // A session holds the answers that she committed to, so new answers need a new one.
         place.absences = new Absences(sizes.threshold(), maskLiars);
         open(place, maskLiars);
       } else if (place.ask == null) {
@@ -133,9 +132,8 @@ public final class BallotMaker extends Errand<Sitting> {
       case Answer.Masks masks -> takeMasks(place, ask, masks);
       case Answer.Committed _ -> reach(place, Stage.COMMIT);
       case Answer.Sealed(byte[] ballot) -> {
-        end();
-        standing.renew(world.now());
-        world.made(ballot, place.peer);
+        place.ballot = ballot;
+        reach(place, Stage.SEAL);
       }
       case Answer.WrongMasks(Set<Integer> liars) -> {
         maskLiars.addAll(liars);
@@ -163,6 +161,7 @@ public final class BallotMaker extends Errand<Sitting> {
       leave(place);
     }
     if (answer instanceof Answer.Unrecognised
+        && ask.to.isAuthority()
         && sayUnrecognised.add(ask.to.number())
         && sayUnrecognised.size() >= sizes.threshold()) {
       world.delayed(Delay.CODE_NOT_RECOGNISED, Beat.NOT_MOVING);
@@ -220,9 +219,12 @@ public final class BallotMaker extends Errand<Sitting> {
         place.committed = answers;
         ask(place, place.peer, new Ask.Commit(place.session, answers, !cast));
       }
-      case COMMIT -> {
+      case COMMIT -> ask(place, place.peer, new Ask.Respond(place.session, !cast));
+      case SEAL -> {
         if (cast) {
-          ask(place, place.peer, new Ask.Respond(place.session));
+          end();
+          standing.renew(world.now());
+          world.made(place.ballot, place.peer);
         } else {
           standing.rests();
         }

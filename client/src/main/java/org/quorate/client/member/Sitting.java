@@ -12,7 +12,8 @@ final class Sitting extends Place {
     GREETING,
     SOME_MASKS,
     ALL_MASKS,
-    COMMIT
+    COMMIT,
+    SEAL
   }
 
   /** How many servers she knew that authority to have when she chose this one. */
@@ -34,6 +35,9 @@ final class Sitting extends Place {
   Set<Integer> standby = Set.of();
 
   boolean @Nullable [] committed;
+
+  /** Her ballot, once the stage is SEAL. It leaves the errand only when she presses Cast. */
+  byte[] ballot = {};
 
   Sitting(Peer peer, int among, Absences absences) {
     super(peer);

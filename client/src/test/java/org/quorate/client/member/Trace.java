@@ -327,7 +327,7 @@ final class Trace implements World {
           line(session, set(without), ticket == null ? "none" : ticket.time(), ahead);
       case Ask.Fetch fetch -> line(fetch.session(), set(fetch.wanted()));
       case Ask.Commit commit -> line(commit.session(), commit.answers()[0], commit.ahead());
-      case Ask.Respond respond -> line(respond.session());
+      case Ask.Respond respond -> line(respond.session(), respond.ahead());
       case Answer.ComeBack away -> words(away.beat());
       case Answer.Settled settled -> name(settled.verdict());
       case Answer.Refused refused -> name(refused.verdict());

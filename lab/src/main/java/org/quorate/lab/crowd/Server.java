@@ -153,7 +153,7 @@ final class Server {
     boolean inHours = crowd.now() < crowd.votingEnds();
     return switch (call.ask.question) {
       case Ask.Commit commit -> inHours && call.voter().hasSession(commit.session(), this);
-      case Ask.Respond(int session) -> inHours && call.voter().hasSession(session, this);
+      case Ask.Respond respond -> inHours && call.voter().hasSession(respond.session(), this);
       case Ask.Fetch _ -> inHours;
       default -> true;
     };
@@ -180,9 +180,12 @@ final class Server {
       return Lane.FETCHING;
     }
     boolean ahead =
-        question instanceof Ask.Open open
-            ? open.ahead()
-            : question instanceof Ask.Commit commit && commit.ahead();
+        switch (question) {
+          case Ask.Open open -> open.ahead();
+          case Ask.Commit commit -> commit.ahead();
+          case Ask.Respond respond -> respond.ahead();
+          default -> false;
+        };
     if (ahead && !crowd.has(Variant.NO_AHEAD_GATHER)) {
       return Lane.AHEAD;
     }
