@@ -24,6 +24,12 @@ public final class Relay<S, J> {
    */
   private static final int MAX_REFUSALS = 4;
 
+  /**
+   * Orders for no session that one authority may owe. They pass no gate, so with no limit members
+   * could make an authority fall behind.
+   */
+  private static final int MAX_FETCHES = 48;
+
   /** What it has the server do. No method may call the relay back. */
   public interface Effects<S, J> {
     /** Sends a frame. The server later calls {@link #answered} or {@link #failed}. */
@@ -103,6 +109,9 @@ public final class Relay<S, J> {
   /** For each authority, what no server of it has been sent yet. */
   private final List<List<Item<J>>> unsent = new ArrayList<>();
 
+  /** For each authority, the orders for no session that are in its unanswered frames. */
+  private final int[] fetches;
+
   /** {@code needed} is how many authorities' masks a ballot takes. */
   public Relay(
       Detector<S> detector, int authorities, int threshold, int needed, Effects<S, J> effects) {
@@ -114,6 +123,7 @@ public final class Relay<S, J> {
     for (int j = 1; j <= authorities; j++) {
       unsent.add(new ArrayList<>());
     }
+    fetches = new int[authorities + 1];
   }
 
   /**
@@ -148,20 +158,36 @@ public final class Relay<S, J> {
       int authority = j;
       List<Item<J>> waiting = unsent.get(j - 1);
       waiting.removeIf(item -> !item.isOwedBy(authority));
-      while (!waiting.isEmpty()) {
-        PeerLink<S> link = detector.choose(j);
-        if (link == null) {
+      for (PeerLink<S> link; !waiting.isEmpty() && (link = detector.choose(j)) != null; ) {
+        List<Item<J>> some = takeFrame(waiting, j);
+        if (some.isEmpty()) {
           break;
         }
-        List<Item<J>> some = waiting.subList(0, Math.min(waiting.size(), RelayFrame.MAX_JOBS));
-        send(link, List.copyOf(some), now);
-        some.clear();
+        send(link, some, now);
       }
     }
   }
 
-  public void answered(Frame<S, J> frame, RelayFrame.Reply reply, long now) {
+  private List<Item<J>> takeFrame(List<Item<J>> waiting, int authority) {
+    List<Item<J>> some = new ArrayList<>();
+    for (var each = waiting.iterator(); each.hasNext() && some.size() < RelayFrame.MAX_JOBS; ) {
+      Item<J> item = each.next();
+      if (item.order.forSession || fetches[authority] < MAX_FETCHES) {
+        fetches[authority] += item.order.forSession ? 0 : 1;
+        some.add(item);
+        each.remove();
+      }
+    }
+    return some;
+  }
+
+  private void end(Frame<S, J> frame) {
     frames.remove(frame);
+    frame.items.forEach(item -> fetches[frame.link.authority] -= item.order.forSession ? 0 : 1);
+  }
+
+  public void answered(Frame<S, J> frame, RelayFrame.Reply reply, long now) {
+    end(frame);
     int authority = frame.link.authority;
     detector.answered(frame.link, frame.sentAt, reply.silent());
     boolean repeats = false;
@@ -187,7 +213,7 @@ public final class Relay<S, J> {
 
   /** Its orders go out again at the next tick. */
   public void failed(Frame<S, J> frame) {
-    frames.remove(frame);
+    end(frame);
     detector.failed(frame.link, frame.sentAt);
     frame.items.forEach(item -> item.order.refusals[frame.link.authority]++);
     move(frame);

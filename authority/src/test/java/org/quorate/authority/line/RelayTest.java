@@ -73,6 +73,22 @@ final class RelayTest implements Relay.Effects<Integer, String> {
     assertEquals(1, masked);
   }
 
+  @Test
+  void fetchesCannotCrowdALinkThoughTheirMembersLeave() {
+    for (int i = 0; i < 1_000; i++) {
+      var order = relay.place("fetch", List.of(7), false);
+      relay.flush(now);
+      if (i < 900) {
+        relay.cancel(order);
+      }
+    }
+    order();
+    assertEquals(
+        49, sent.stream().filter(f -> f.link.authority == 7).mapToInt(f -> f.jobs().size()).sum());
+    pass(200, _ -> true, _ -> List.of());
+    assertEquals(101, delivered.size());
+  }
+
   @Override
   public void send(Relay.Frame<Integer, String> frame) {
     sent.add(frame);
