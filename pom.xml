@@ -130,7 +130,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
+          <argLine>--add-modules=jdk.incubator.vector --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
           <systemPropertyVariables>
             <quorate.home>${maven.multiModuleProjectDirectory}</quorate.home>
           </systemPropertyVariables>

@@ -1,7 +1,7 @@
 # What the simulator found
 
-> This is the board's simulator. Of a worker it runs only the code that asks for acks and gives them. Intake, the storage of batches and fetching are not simulated, and
-> have ordinary tests and drills. Casting has [a simulator of its own](crowd-in-virtual-time.md).
+> The board has two simulators. The quick one runs the sequencer and the workers' acks. The other runs [whole replicas](#whole-replicas).
+> Casting has [a simulator of its own](crowd-in-virtual-time.md).
 
 ## Why it runs the files too
 
@@ -79,5 +79,33 @@ a repeated vote that had long been durable. It now looks for that vote's own byt
 
 ## What it does not cover
 
-Threads, real signatures and real files are covered by `SequencerTest` and the drills. The liars follow scripts and
+Threads, real signatures and real files are left to the simulator of whole replicas. The liars follow scripts and
 do not search for attacks. Runs are short, about 33 rounds each, so long catch-ups are scripted in `ScenarioTest`.
+
+## Whole replicas
+
+A worker's intake, storage and fetching are threads that block, read the clock and use real files. They had only tests on real sockets, where a crash
+cannot be put between a write and its sync, and a failure cannot be run again.
+
+| option | result |
+|---|---|
+| Rewrite the worker as a state machine, like the sequencer | It would change the hottest code of the board for a test's sake. |
+| Hand each class a clock, an executor and a disk | Seams in about twenty classes, and fetching would still block. |
+| **Load the same classes with other calls to the JDK** | Chosen. `SimLoader` redirects about twenty methods, and the product is unchanged. |
+
+The threads become virtual threads on a scheduler of the simulator's own, so locks and futures work as they are. Only clocks, timed waits, new threads and syncs
+are replaced. If a real thread wakes a simulated one, the run fails and says so. The scheduler needs a constructor that the JDK does not publish, and so `--add-opens`.
+
+A crash copies the folder, less what was not synced, and the old process then closes where nobody hears it. Leaving its threads blocked would have kept
+its files and memory for ever.
+
+**What went wrong.**
+
+- The same seed gave two runs. The election opened at the current second, and batches go at multiples of 24 ms on the wall clock. With a fixed opening, a seed
+  gives the same run even with other keys, since each link draws from a generator of its own.
+- Printing from a simulated thread met the test runner's own threads at a lock. So nodes log nothing, and only the scheduler prints.
+- Believing a fetched entry without its leaf hash survived the first 20 or so seeds, because a full bundle existed only once the faults were nearly over. The last power cut now costs
+  a worker its disk, and seed 2 finds it. The other 11 planted bugs are found by seed 0 or 1.
+
+**It does not cover** a thread that is interrupted between two blocking calls, so no data race. Nor a lost name in a folder, a torn write, a segment that fills, the close,
+or more than four replicas.

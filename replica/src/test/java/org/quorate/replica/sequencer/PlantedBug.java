@@ -5,19 +5,14 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.tools.ToolProvider;
+import org.quorate.replica.SourceEdit;
 
-/**
- * Bugs that the simulator must find. Each is one edit to a copy of a source file, compiled and
- * loaded apart, so that the product has no switch for any of them.
- */
+/** Bugs that the simulator must find. */
 enum PlantedBug {
   SMALL_QUORUM("consensus", "Membership", "return size - faults();", "return size - faults() - 1;"),
   FINALIZES_AFTER_NULLIFYING(
@@ -71,13 +66,14 @@ enum PlantedBug {
   LOGS_A_MEMBER_TWICE("protocol/entries", "LogRule", "if (voted.get(member))", "if (false)"),
   IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != Checksum.of(record)", "false");
 
-  private final Path source;
+  private final String folder;
+  private final String type;
   private final String right;
   private final String wrong;
 
   PlantedBug(String folder, String type, String right, String wrong) {
-    String module = folder.replaceFirst("/.*", "");
-    source = Path.of("..", module, "src/main/java/org/quorate", folder, type + ".java");
+    this.folder = folder;
+    this.type = type;
     this.right = right;
     this.wrong = wrong;
   }
@@ -85,7 +81,7 @@ enum PlantedBug {
   /** Returns the first failure among the seeds below the limit. */
   Optional<String> hunt(Path scratch, int seeds) throws IOException, ReflectiveOperationException {
     String classPath = System.getProperty("java.class.path");
-    compile(scratch, classPath);
+    new SourceEdit(folder, type, right, wrong).compileInto(scratch);
     List<URL> urls = new ArrayList<>(List.of(scratch.toUri().toURL()));
     for (String entry :
         Pattern.compile(java.io.File.pathSeparator).splitAsStream(classPath).toList()) {
@@ -107,22 +103,5 @@ enum PlantedBug {
       }
     }
     return Optional.empty();
-  }
-
-  private void compile(Path scratch, String classPath) throws IOException {
-    Matcher site =
-        Pattern.compile(Pattern.quote(right).replace(" ", "\\E\\s+\\Q"))
-            .matcher(Files.readString(source));
-    if (site.results().count() != 1) {
-      throw new IllegalStateException(source + " must hold exactly one: " + right);
-    }
-    Path copy = scratch.resolve(source.getFileName());
-    Files.writeString(copy, site.replaceFirst(Matcher.quoteReplacement(wrong)));
-    String[] arguments = {
-      "-proc:none", "-cp", classPath, "-d", scratch.toString(), copy.toString()
-    };
-    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
-      throw new IllegalStateException(this + " does not compile");
-    }
   }
 }

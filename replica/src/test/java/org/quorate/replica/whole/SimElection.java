@@ -1,0 +1,91 @@
+package org.quorate.replica.whole;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.election.WorkerAddresses;
+import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.memory.Altered;
+import org.quorate.lab.fixture.memory.LocalCaster;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.MemberKey;
+
+/**
+ * An election that many runs share, and three ballots of each member. They fill more than a bundle.
+ *
+ * @param rivals as valid as {@code ballots}
+ * @param spoiled well signed, with false proofs
+ */
+public record SimElection(
+    LocalElection local,
+    List<ReplicaKeyring> keys,
+    List<byte[]> ballots,
+    List<byte[]> rivals,
+    List<byte[]> spoiled) {
+  public static final int MEMBERS = 320;
+  public static final int REPLICAS = 4;
+  public static final int WORKERS = 2;
+
+  static SimElection create(Path folder) throws IOException {
+    LocalElection election =
+        LocalElection.builder(
+                IntStream.range(0, 3)
+                    .mapToObj(j -> AuthorityAddresses.single(address(0, j)))
+                    .toList(),
+                IntStream.rangeClosed(1, REPLICAS).mapToObj(SimElection::addresses).toList())
+            .members(MEMBERS)
+            .questions(1)
+            .opens(Instant.parse("2100-01-01T00:00:00Z"))
+            .create(folder);
+    Manifest manifest = election.folder().manifest();
+    List<MemberKey> members =
+        MemberKey.derive(
+            manifest.definition(),
+            IntStream.range(0, MEMBERS).mapToObj(election.credentials()::credential).toList());
+    LocalCaster caster =
+        new LocalCaster(
+            manifest,
+            election.folder(),
+            IntStream.rangeClosed(1, 3)
+                .mapToObj(j -> election.authorityKeys(j).secrets())
+                .toList());
+    List<boolean[]> answers = Collections.nCopies(MEMBERS, new boolean[] {true});
+    List<byte[]> ballots = caster.cast(members, answers);
+    return new SimElection(
+        election,
+        IntStream.rangeClosed(1, REPLICAS).mapToObj(election::replicaKeys).toList(),
+        ballots,
+        caster.cast(members, answers),
+        IntStream.range(0, MEMBERS)
+            .mapToObj(
+                m ->
+                    Altered.tau(Ballot.decode(manifest.parameters(), ballots.get(m)), Scalar.ONE)
+                        .sign(manifest, members.get(m)))
+            .toList());
+  }
+
+  private static ReplicaAddresses addresses(int replica) {
+    return new ReplicaAddresses(
+        IntStream.rangeClosed(1, WORKERS)
+            .mapToObj(w -> new WorkerAddresses(address(replica, w), address(replica, 10 + w)))
+            .toList(),
+        address(replica, 0));
+  }
+
+  /** No socket is opened. */
+  private static String address(int replica, int port) {
+    return "127.0.0.1:" + (1100 + 100 * replica + port);
+  }
+
+  public Manifest manifest() {
+    return local.folder().manifest();
+  }
+}

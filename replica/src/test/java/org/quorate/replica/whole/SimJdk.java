@@ -1,0 +1,155 @@
+package org.quorate.replica.whole;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Condition;
+import java.util.stream.BaseStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.helpers.NOPLogger;
+
+/**
+ * What {@link SimLoader} calls in place of the JDK's clocks, threads, timed waits and syncs. Each
+ * method stands for the one of its name. An instance method takes its object first.
+ */
+public final class SimJdk {
+  private SimJdk() {}
+
+  public static long nanoTime() {
+    return SimThreads.current().nanos;
+  }
+
+  /** Real threads share the output's lock. */
+  public static Logger getLogger(Class<?> unused) {
+    return NOPLogger.NOP_LOGGER;
+  }
+
+  public static Instant now() {
+    return SimThreads.current().clock.instant();
+  }
+
+  public static int nextInt(ThreadLocalRandom unused, int bound) {
+    return (int) (nanoTime() % bound);
+  }
+
+  public static <T> BaseStream<T, ?> parallel(Stream<T> stream) {
+    return stream;
+  }
+
+  public static IntStream parallel(IntStream stream) {
+    return stream;
+  }
+
+  public static Thread start(Thread.Builder.OfPlatform unused, Runnable task) {
+    return SimThreads.current().start(task);
+  }
+
+  public static Thread start(Thread.Builder.OfVirtual unused, Runnable task) {
+    return SimThreads.current().start(task);
+  }
+
+  public static Thread unstarted(Thread.Builder.OfPlatform unused, Runnable task) {
+    return SimThreads.current().unstarted(task);
+  }
+
+  public static ThreadFactory factory(Thread.Builder.OfPlatform unused) {
+    return SimThreads.current()::unstarted;
+  }
+
+  public static ExecutorService newVirtualThreadPerTaskExecutor() {
+    return Executors.newThreadPerTaskExecutor(SimThreads.current()::unstarted);
+  }
+
+  public static void sleep(Duration time) throws Exception {
+    await(new CountDownLatch(1), time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  public static boolean await(CountDownLatch latch, long time, TimeUnit unit) throws Exception {
+    return endsWithin(unit.toNanos(time), latch::await);
+  }
+
+  public static long awaitNanos(Condition condition, long nanos) throws Exception {
+    long end = nanoTime() + nanos;
+    endsWithin(nanos, condition::await);
+    return end - nanoTime();
+  }
+
+  public static boolean tryAcquire(Semaphore semaphore, long time, TimeUnit unit) throws Exception {
+    return endsWithin(unit.toNanos(time), semaphore::acquire);
+  }
+
+  /** {@link SimLoader} removes the monitors, so there is none to release. */
+  public static void timedWait(TimeUnit unit, Object monitor, long time) throws Exception {
+    await(
+        SimThreads.current().notices.computeIfAbsent(monitor, _ -> new CountDownLatch(1)),
+        time,
+        unit);
+  }
+
+  public static void notifyAll(Object monitor) {
+    CountDownLatch notice = SimThreads.current().notices.remove(monitor);
+    if (notice != null) {
+      notice.countDown();
+    }
+  }
+
+  public static <T> T get(CompletableFuture<T> future, long time, TimeUnit unit) throws Exception {
+    return SimThreads.current().within(unit.toNanos(time), future::get);
+  }
+
+  public static <T> CompletableFuture<T> completeOnTimeout(
+      CompletableFuture<T> future, T value, long time, TimeUnit unit) {
+    SimThreads.current().after(unit.toNanos(time), () -> future.complete(value));
+    return future;
+  }
+
+  public static Executor delayedExecutor(long time, TimeUnit unit, Executor executor) {
+    return task -> SimThreads.current().after(unit.toNanos(time), () -> executor.execute(task));
+  }
+
+  public static FileChannel open(Path file, OpenOption... options) throws IOException {
+    return SimThreads.current().files.opened(file, FileChannel.open(file, options));
+  }
+
+  public static int write(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
+    return SimThreads.current().files.write(channel, bytes, position);
+  }
+
+  public static void force(FileChannel channel, boolean unused) {
+    SimThreads.current().files.sync(channel);
+  }
+
+  private interface Wait {
+    void block() throws InterruptedException;
+  }
+
+  private static boolean endsWithin(long nanos, Wait wait) throws Exception {
+    Callable<Boolean> call =
+        () -> {
+          wait.block();
+          return true;
+        };
+    try {
+      return SimThreads.current().within(nanos, call);
+    } catch (TimeoutException late) {
+      return false;
+    }
+  }
+}

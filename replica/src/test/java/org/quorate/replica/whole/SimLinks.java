@@ -1,0 +1,185 @@
+package org.quorate.replica.whole;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.quorate.base.AwaitingRepair;
+import org.quorate.base.Futures;
+import org.quorate.base.Overloaded;
+import org.quorate.net.Caller;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
+
+/** The network. Each link keeps its messages in order, and draws from a generator of its own. */
+final class SimLinks {
+  static final int VOTERS = 0;
+
+  private static final boolean VERBOSE = Boolean.getBoolean("quorate.simulator.verbose");
+
+  private record Port(Host host, Handler handler) {}
+
+  private static final class Link {
+    final SplittableRandom random;
+    long lastArrival;
+
+    Link(long seed) {
+      random = new SplittableRandom(seed);
+    }
+  }
+
+  /** Replicas that only voters and their own processes reach. */
+  final Set<Integer> cutOff = new HashSet<>();
+
+  int jitterMs = 2;
+  double loss;
+
+  /** The replica that spoils what its peers fetch from it, or -1. */
+  int liar = -1;
+
+  /** A sum over all deliveries and their times, by which two runs can be compared. */
+  long trace;
+
+  private final SimThreads threads;
+  private final long seed;
+  private final Map<String, Port> ports = new HashMap<>();
+  private final Map<Integer, Link> links = new HashMap<>();
+  private int hosts;
+
+  SimLinks(SimThreads threads, long seed) {
+    this.threads = threads;
+    this.seed = seed;
+  }
+
+  private void carry(Host from, Host to, Runnable arrival) {
+    int pair = from.number << 16 | to.number;
+    Link link = links.computeIfAbsent(pair, _ -> new Link(seed << 32 | pair));
+    boolean between = from.replica != to.replica && from.replica != VOTERS && to.replica != VOTERS;
+    boolean cut = between && (cutOff.contains(from.replica) || cutOff.contains(to.replica));
+    if (!from.closed && !cut && link.random.nextDouble() >= loss) {
+      long wait = 100_000 + link.random.nextLong(jitterMs * 1_000_000L);
+      link.lastArrival = Math.max(link.lastArrival + 1, threads.nanos + wait);
+      trace += link.lastArrival * pair;
+      threads.after(link.lastArrival - threads.nanos, arrival);
+    }
+  }
+
+  /** One run of one process. Once closed, it is silent. */
+  final class Host implements Network {
+    private final int number = hosts++;
+    private final int replica;
+    private final Pin pin;
+    private boolean closed;
+
+    Host(int replica, Pin pin) {
+      this.replica = replica;
+      this.pin = pin;
+    }
+
+    @Override
+    public Listener listen(ListenOptions options, Handler handler) {
+      if (!closed) {
+        ports.put(options.address(), new Port(this, handler));
+      }
+      return new Listener() {
+        @Override
+        public int port() {
+          return 0;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+      if (VERBOSE) {
+        threads.print(
+            "replica %d, host %d, to %s: %s, %d bytes"
+                .formatted(replica, number, to.address(), request, request.body().length));
+      }
+      CompletableFuture<Response> answer = new CompletableFuture<>();
+      Port port = closed ? null : ports.get(to.address());
+      Cancel timer =
+          threads.after(
+              port == null ? 1_000_000 : timeout.toNanos(),
+              () -> answer.completeExceptionally(new Unreachable("no answer", port != null)));
+      Futures.then(answer, (_, _) -> timer.cancel());
+      if (port != null) {
+        Request received =
+            new Request(
+                request.method(),
+                request.path(),
+                request.body(),
+                request.headers(),
+                new Caller(number, pin));
+        Host server = port.host();
+        carry(
+            this,
+            server,
+            () ->
+                server.serve(
+                    port.handler(),
+                    received,
+                    reply -> carry(server, this, () -> answer.complete(reply))));
+      }
+      return answer;
+    }
+
+    private void serve(Handler handler, Request request, Consumer<Response> back) {
+      if (!closed) {
+        Futures.then(
+            CompletableFuture.completedFuture(request).thenCompose(handler::handle),
+            (reply, failure) ->
+                back.accept(reply == null ? refusal(failure) : told(request, reply)));
+      }
+    }
+
+    private Response refusal(Throwable failure) {
+      Throwable cause = Futures.cause(failure);
+      if (!closed && !(cause instanceof Overloaded || cause instanceof AwaitingRepair)) {
+        threads.fail(new AssertionError("a request's handler failed: " + cause, cause));
+      }
+      return Response.busy(Duration.ZERO);
+    }
+
+    private Response told(Request request, Response reply) {
+      boolean fetched = request.path().matches("/peer/1/(fetch|entries/.*)");
+      boolean own = pin != null && pin.equals(request.caller().pin());
+      if (replica != liar || !fetched || own || reply.body().length == 0) {
+        return reply;
+      }
+      byte[] lie = reply.body().clone();
+      lie[lie.length - 1] ^= 1;
+      return Response.ok(lie);
+    }
+
+    @Override
+    public Cancel after(Duration delay, Runnable task) {
+      return closed ? () -> {} : threads.after(delay.toNanos(), task);
+    }
+
+    boolean isClosed() {
+      return closed;
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      ports.values().removeIf(port -> port.host().equals(this));
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.quorate.replica.whole;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.net.Endpoint;
+import org.quorate.replica.node.ReplicaNode;
+import org.quorate.replica.node.ReplicaPart;
+
+/**
+ * A sequencer or a worker, as a real {@link ReplicaNode}. A crash silences it and copies its folder
+ * for the next run. The old run then closes in peace, where nothing that it does counts.
+ */
+final class SimProcess {
+  final int replica;
+
+  /** From 1, or 0 for the sequencer. */
+  final int worker;
+
+  /** It crashes after this many more writes and syncs, unless this is negative. */
+  int stepsToCrash = -1;
+
+  /** The size of the largest head in a receipt that it gave. */
+  long promised;
+
+  Path folder;
+
+  private final SimThreads threads;
+  private final SimLinks links;
+  private final SimElection election;
+  private SimLinks.Host host;
+  private CompletableFuture<ReplicaNode> node;
+  private int folders;
+
+  SimProcess(
+      SimThreads threads,
+      SimLinks links,
+      SimElection election,
+      Path root,
+      int replica,
+      int worker) {
+    this.threads = threads;
+    this.links = links;
+    this.election = election;
+    this.replica = replica;
+    this.worker = worker;
+    folder = root.resolve(replica + "-" + worker).resolve("0");
+  }
+
+  Endpoint publicPort() {
+    return Endpoints.worker(election.manifest().definition(), replica, worker - 1);
+  }
+
+  boolean isUp() {
+    return host != null;
+  }
+
+  void start() {
+    if (isUp()) {
+      return;
+    }
+    ReplicaKeyring keys = election.keys().get(replica - 1);
+    SimLinks.Host own = links.new Host(replica, keys.tls().pin());
+    CompletableFuture<ReplicaNode> started = new CompletableFuture<>();
+    host = own;
+    node = started;
+    var config =
+        new ReplicaNode.Config(
+            election.local().folder(),
+            keys,
+            folder,
+            worker == 0 ? ReplicaPart.SEQUENCER : ReplicaPart.worker(worker),
+            threads.clock,
+            null,
+            2,
+            failure -> {
+              if (!own.isClosed()) {
+                threads.fail(new AssertionError("a process stopped: " + failure, failure));
+              }
+            });
+    try {
+      started.complete(ReplicaNode.start(config, own));
+    } catch (IOException e) {
+      started.completeExceptionally(e);
+      throw new AssertionError("a process cannot start: " + e, e);
+    }
+  }
+
+  /** Returns the thread that closes the old run. */
+  Thread crash(boolean losePower) {
+    Path old = folder;
+    Thread closing = wipe();
+    try {
+      if (Files.exists(old)) {
+        threads.files.survive(old, folder, losePower);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return closing;
+  }
+
+  /** As {@link #crash}, but the next run has an empty disk. */
+  Thread wipe() {
+    folder = folder.resolveSibling(String.valueOf(++folders));
+    stepsToCrash = -1;
+    if (!isUp()) {
+      return threads.start(() -> {});
+    }
+    host.close();
+    host = null;
+    CompletableFuture<ReplicaNode> old = node;
+    return threads.start(() -> old.join().close());
+  }
+
+  /** Flips a bit in one of its batches or bundles. */
+  void rot(Random random) throws IOException {
+    try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+      List<Path> files =
+          all.filter(file -> file.toString().matches(".*/(segment-|entries/)\\d+"))
+              .filter(file -> file.toFile().length() > 1000)
+              .sorted()
+              .toList();
+      if (!files.isEmpty()) {
+        Path file = files.get(random.nextInt(files.size()));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[random.nextInt(bytes.length)] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+  }
+}

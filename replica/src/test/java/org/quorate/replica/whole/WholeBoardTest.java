@@ -1,0 +1,74 @@
+package org.quorate.replica.whole;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The quick fixed set of seeds, and the proof that this simulator can fail. */
+class WholeBoardTest {
+  private static SimElection election;
+  private static SimLoader product;
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void create(@TempDir Path shared) throws IOException {
+    election = SimElection.create(shared);
+    product = new SimLoader(shared);
+  }
+
+  private long run(SimLoader code, SimElection keys, long seed) throws Throwable {
+    try {
+      return (long)
+          code.loadClass(BoardRun.class.getName())
+              .getMethod("run", SimElection.class, Path.class, long.class)
+              .invoke(null, keys, Files.createTempDirectory(folder, "run").toRealPath(), seed);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(
+        Long.getLong("quorate.simulator.from", 0), Long.getLong("quorate.simulator.to", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSeedKeepsEveryPromise(long seed) throws Throwable {
+    run(product, election, seed);
+  }
+
+  @Test
+  void aSeedGivesTheSameRunWhateverTheKeys() throws Throwable {
+    SimElection other = SimElection.create(folder.resolve("other"));
+    assertEquals(run(product, election, 1), run(product, other, 1));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsAPlantedBug(WorkerBug bug) throws IOException {
+    bug.edit().compileInto(folder);
+    SimLoader changed = new SimLoader(folder);
+    AssertionError found =
+        assertThrows(
+            AssertionError.class,
+            () -> {
+              for (long seed = 0; seed < 30; seed++) {
+                run(changed, election, seed);
+              }
+            });
+    System.out.println(bug + ": " + found.getMessage());
+  }
+}

@@ -1,0 +1,37 @@
+package org.quorate.replica.whole;
+
+import org.quorate.replica.SourceEdit;
+
+/** Bugs in a worker's intake, storage and fetching that the simulator must find. */
+enum WorkerBug {
+  GIVES_A_RIVAL_HER_RECEIPT("Intake", "if (log.holds(position, item))", "if (true)"),
+  SAYS_NOT_VOTED_WHILE_BEHIND("Intake", "whenCurrent(() -> hint(member))", "hint(member)"),
+  ADMITS_FALSE_PROOFS("Admission", "results.get(i).ok()", "true"),
+  JUDGES_A_BATCH_BY_ITS_BEST(
+      "VerifyQueue", ".max(Comparator.comparing(", ".min(Comparator.comparing("),
+  NEVER_MAKES_ROOM("Worker", "sender.dropDecided();", ""),
+
+  ACKS_UNSYNCED("BatchStore", "current.log().sync();", ""),
+  FORGETS_EARLIER_RUNS("WorkerStore", "batches.indexEarlierRuns();", ""),
+  SERVES_HEADS_UNSAVED("WorkerStore", "heads.raise(head);", ""),
+  DELETES_NEEDED_BATCHES("BatchStore", "append(keep);", ""),
+
+  BELIEVES_FETCHED_ENTRIES(
+      "BundleAssembly", "&& Merkle.leaf(entry).equals(log.tree().leaf(position))", ""),
+  NEVER_FETCHES_A_BUNDLE("Bundler", "finder.elsewhere(found, window.patience());", ""),
+  NEVER_FETCHES_THE_TAIL("Bundler", "fetchTail(sizeAtLastTail);", "");
+
+  private final String type;
+  private final String right;
+  private final String wrong;
+
+  WorkerBug(String type, String right, String wrong) {
+    this.type = type;
+    this.right = right;
+    this.wrong = wrong;
+  }
+
+  SourceEdit edit() {
+    return new SourceEdit("replica/worker", type, right, wrong);
+  }
+}
