@@ -104,6 +104,25 @@ test("a second tab says that its answers were not used, after a reload too", asy
   assert.equal(ballots.size, 1);
 });
 
+test("her ballot and receipt lie where every release looks for them", async () => {
+  const page = await newDevice(browser);
+  await review(page, nextCode());
+  await cast(page);
+  const layout = await page.evaluate(`(async () => {
+    const result = (request) => new Promise((give) => (request.onsuccess = () => give(request.result)));
+    const database = await result(indexedDB.open("quorate", 1));
+    const store = () => database.transaction("ballots").objectStore("ballots");
+    const [ballot, receipt] = await result(store().getAll());
+    const keys = [...(await result(store().getAllKeys())), ...Object.keys(sessionStorage)];
+    const names = keys.map((key) => key.replace(/[0-9a-f]{64}/, "ID").replace(/[0-9]+$/, "N"));
+    return [...names, ballot.constructor.name, typeof receipt.position, typeof receipt.proof];
+  })()`);
+  assert.deepEqual(layout, [
+    ...["ballot/N", "receipt/N", "visit"].map((name) => `quorate/1/ID/${name}`),
+    ...["Uint8Array", "number", "string"],
+  ]);
+});
+
 test("she can leave a ballot, and nothing of her stays in the tab", async () => {
   const page = await newDevice(browser);
   const code = nextCode();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import javax.crypto.Cipher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,25 @@ class FrozenFilesTest {
         frozen("officer-keys"),
         new PassphraseKey("for tests only", locked.get("salt"))
             .crypt(Cipher.DECRYPT_MODE, new byte[PassphraseKey.NONCE_BYTES], locked.get("sealed")));
+  }
+
+  @Test
+  void aLineOfALockedRegisterStartsWithItsNonce() {
+    PassphraseKey key = new PassphraseKey("for tests only", new byte[16]);
+    byte[] line = key.seal(new byte[] {7});
+    assertArrayEquals(
+        new byte[] {7},
+        key.crypt(
+            Cipher.DECRYPT_MODE,
+            Arrays.copyOf(line, 12),
+            Arrays.copyOfRange(line, 12, line.length)));
+  }
+
+  /** The order was computed from the specification, by another program. */
+  @Test
+  void theOrderOfTheRoll() {
+    assertArrayEquals(
+        new int[] {5, 6, 4, 7, 0, 3, 2, 1}, CredentialSeed.rollOrder(new byte[32], 8));
   }
 
   @Test

@@ -24,6 +24,7 @@ public final class Frozen {
 
   /** Fails unless these are the sample's bytes, and returns them. */
   public static byte[] same(String name, byte[] written) {
+
     assertEquals(HexFormat.of().formatHex(read(name)), HexFormat.of().formatHex(written), name);
     return written;
   }

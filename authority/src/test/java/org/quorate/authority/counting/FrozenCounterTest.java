@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Json;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
@@ -35,6 +36,18 @@ class FrozenCounterTest {
     Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString("rw-------"));
     SumsCipher cipher = new SumsCipher(manifest, AuthorityKeyring.read(keys).secrets());
     assertEquals("the sums", new String(cipher.decrypt(HexFormat.of().parseHex(SEALED)), US_ASCII));
+  }
+
+  /** The open elections have no count that holds a close or an opening. */
+  @Test
+  void aCountAsJson() {
+    String frozen =
+        """
+        {"from":0,"to":9,"public_sums":"AQ==","private_sums":"Ag==",\
+        "closing":{"size":8,"root":"Aw==","entry":"BA=="},\
+        "openings":[{"position":8,"entry":"BQ=="}],"changes":[{"position":3,"entry":"Bg=="}]}""";
+    Count.Stored count = Json.read(frozen.getBytes(US_ASCII), Count.Stored.class);
+    assertEquals(frozen, Json.MAPPER.writeValueAsString(count));
   }
 
   @Test

@@ -197,6 +197,17 @@ class FrozenSequencerTest {
     }
   }
 
+  /** The time differs for each stamp, so the sample is that of a folder which was copied. */
+  @Test
+  void theStamp() throws IOException {
+    FolderStamp stamp = new FolderStamp(folder);
+    Files.writeString(folder.resolve("stamp"), "quorate/stamp/1 7 7\n");
+    assertTrue(stamp.showsCopy());
+    stamp.renew(1);
+    String written = Files.readString(folder.resolve("stamp"));
+    assertEquals("quorate/stamp/1 7 7\n", written.replaceAll("\\d{13}", "7"));
+  }
+
   @Test
   void aRestoredLog() throws IOException {
     try (RestoredLog log = new RestoredLog(folder, LocalBoard.MANIFEST, LocalBoard.LIMITS, 2)) {

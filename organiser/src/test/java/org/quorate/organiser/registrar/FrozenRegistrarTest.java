@@ -1,0 +1,142 @@
+package org.quorate.organiser.registrar;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.PassphraseKey;
+import org.quorate.election.Progress;
+import org.quorate.election.SetUp;
+import org.quorate.election.SigningRecord;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.MemberKey;
+
+/** Each step of a set-up with two registrars writes the frozen bytes again. */
+class FrozenRegistrarTest {
+  private static final Path FROZEN = Path.of("../testdata/vectors/registrars");
+
+  private final Path folder;
+  private final Path election;
+
+  FrozenRegistrarTest(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    election = folder.resolve("election");
+    try (Stream<Path> all = Files.walk(FROZEN)) {
+      for (Path file : all.skip(1).toList()) {
+        Path copy = Files.copy(file, folder.resolve(FROZEN.relativize(file)));
+        Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rwx------"));
+      }
+    }
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private void assertWrites(List<String> files, Step step) throws IOException {
+    for (String file : files) {
+      Files.deleteIfExists(folder.resolve(file));
+    }
+    step.run();
+    for (String file : files) {
+      assertFrozen(file, folder.resolve(file));
+    }
+  }
+
+  private static void assertFrozen(String sample, Path written) throws IOException {
+    assertEquals(
+        Files.readString(FROZEN.resolve(sample), ISO_8859_1),
+        Files.readString(written, ISO_8859_1),
+        sample);
+  }
+
+  private Registrar first() throws IOException {
+    return new Registrar(
+        MemberList.of(folder.resolve("members.csv")),
+        election,
+        folder.resolve("secret-1"),
+        Progress.NONE);
+  }
+
+  @Test
+  void theRollAndTheManifest() throws IOException {
+    Files.delete(election.resolve("manifest"));
+    assertWrites(
+        List.of("secret-1.ids"),
+        () -> PublishedIds.beside(first().secret()).write(first().list(), Progress.NONE));
+    assertWrites(
+        List.of(
+            "secret-1.other",
+            "election/registrars/commitment-1",
+            "election/registrars/half-1",
+            "election/roll"),
+        () -> first().publishRoll(1));
+    SetUp setUp = SetUp.open(election, Progress.NONE);
+    assertWrites(
+        List.of("keys.signed/" + HexFormat.of().formatHex(setUp.definition().hash())),
+        () -> SigningRecord.claim(folder.resolve("keys"), setUp.check()));
+    assertWrites(List.of("election/manifest", "election/policy"), setUp::assemble);
+  }
+
+  @Test
+  void theCodesTheRegisterAndARequestToTheSecondRegistrar() throws IOException {
+    URI site = URI.create("https://vote.example.org/");
+    assertWrites(List.of("codes.csv"), () -> first().issueCodes(site, folder.resolve("codes.csv")));
+    Manifest manifest = ElectionFolder.readManifest(election);
+    try (Register register = Register.open(first().secret(), manifest, _ -> true)) {
+      var replace = new Register.Change(register.find("007").orElseThrow(), 3);
+      var revoke = new Register.Change(register.find("3").orElseThrow(), Amendment.NONE);
+      register.begin(List.of(replace, revoke));
+      register.logged(List.of(replace));
+      register.refused(List.of(revoke));
+      register.handing(List.of(register.find("007").orElseThrow()));
+      register.erase(List.of(3));
+      MemberKey key = MemberKey.derive(manifest, List.of(register.key())).getFirst();
+      var request =
+          new AmendmentRequest("007", replace.amendment(), replace.amendment().sign(manifest, key));
+      assertWrites(
+          List.of("request"),
+          () -> AmendmentRequest.write(folder.resolve("request"), List.of(request)));
+    }
+    assertFrozen("register", first().secret());
+    assertEquals(3, indexOf("007", "register", manifest));
+    assertEquals(2, indexOf("007", "register-of-format-1", manifest));
+    var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
+    assertEquals(new Amendment(2, 3), requests.get("007").amendment());
+  }
+
+  private int indexOf(String id, String file, Manifest manifest) throws IOException {
+    try (Register register = Register.open(folder.resolve(file), manifest, _ -> true)) {
+      return register.find(id).orElseThrow().index();
+    }
+  }
+
+  /** Its salt and nonces are random, so it is read here as the specification says. */
+  @Test
+  void aLockedRegister() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(RegisterLines.begin(folder, out, "for tests only").encode("spare", List.of("3")));
+    List<String[]> lines = out.toString(UTF_8).lines().map(line -> line.split("\t")).toList();
+    assertEquals("quorate-locked-register/1", lines.get(0)[0]);
+    byte[] sealed = Base64.getDecoder().decode(lines.get(1)[0]);
+    byte[] plain =
+        new PassphraseKey("for tests only", Base64.getDecoder().decode(lines.get(0)[1]))
+            .open(sealed);
+    assertEquals("spare\t3\t", new String(plain, UTF_8));
+  }
+}
