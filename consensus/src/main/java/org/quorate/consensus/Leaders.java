@@ -64,7 +64,9 @@ final class Leaders {
   }
 
   void wastedTurn(int leader, long now) {
-    faults[leader] = Math.min(MAX_FAULTS, faults[leader] + WASTED_TURN);
+    // A relapse counts twice, since voters pay for every trial of a slow leader.
+    int added = faults[leader] >= BENCHED ? 2 * WASTED_TURN : WASTED_TURN;
+    faults[leader] = Math.min(MAX_FAULTS, faults[leader] + added);
     benchedUntil[leader] = now + (timing.timeoutMs() << (1 + faults[leader] / WASTED_TURN));
   }
 

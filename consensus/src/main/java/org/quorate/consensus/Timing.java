@@ -18,17 +18,14 @@ public record Timing(long paceMs, long timeoutMs, long beatMs, long idleBeatMs, 
   /** A time that never comes, and to which a wait can be added without overflow. */
   public static final long NEVER = Long.MAX_VALUE / 4;
 
-  /** After a large block the pace is up to this many times as long. */
-  private static final int LONGEST_PACE_FACTOR = 3;
-
-  /** A block of about a hundred ballots is followed by the longest pace. */
+  /** A block of about eighty ballots is followed by the longest pace. */
   private static final int BYTES_PER_MS_OF_PACE = 128;
 
   public Timing {
     Require.that(paceMs >= 0 && graceMs >= 0 && beatMs > 0, "a wait is negative");
     Require.that(idleBeatMs >= beatMs, "the idle beat must be no faster than the beat");
     Require.that(
-        timeoutMs >= 2 * Math.max(LONGEST_PACE_FACTOR * paceMs, beatMs),
+        timeoutMs >= 2 * Math.max(longestPace(paceMs), beatMs),
         "the time-out must be at least twice the longest pace and twice the beat");
   }
 
@@ -37,7 +34,11 @@ public record Timing(long paceMs, long timeoutMs, long beatMs, long idleBeatMs, 
    * otherwise run as many rounds as its sequencers can.
    */
   long paceAfter(Block block) {
-    return Math.clamp(
-        block.payload().length / BYTES_PER_MS_OF_PACE, paceMs, LONGEST_PACE_FACTOR * paceMs);
+    return Math.clamp(block.payload().length / BYTES_PER_MS_OF_PACE, paceMs, longestPace(paceMs));
+  }
+
+  /** It stays below the workers' beat, or each burst would wait for the round before it. */
+  private static long longestPace(long paceMs) {
+    return paceMs * 5 / 2;
   }
 }

@@ -23,6 +23,9 @@ import org.quorate.net.Endpoint;
 final class BoardLinks {
   private static final int MAX_WINDOW = 256;
 
+  /** This many posts in a row take the same link, so their receipts share a packet and a head. */
+  private static final int RUN = 8;
+
   /** The rest after a refusal. */
   private static final long REST_MS = 200;
 
@@ -94,6 +97,10 @@ final class BoardLinks {
     return (links.size() - 1) / 3;
   }
 
+  int untilDepartureMs() {
+    return rota.untilDepartureMs();
+  }
+
   boolean anyHasRoom(long now) {
     return links.stream().anyMatch(link -> hasRoom(link, now));
   }
@@ -109,7 +116,7 @@ final class BoardLinks {
         open.add(link);
       }
     }
-    return open.isEmpty() ? null : open.get(Math.floorMod(posts++, open.size()));
+    return open.isEmpty() ? null : open.get(Math.floorMod(posts++ / RUN, open.size()));
   }
 
   /** As {@link #next}, or else each allowed link in turn, with or without room. */

@@ -19,6 +19,15 @@ final class DutyRota {
   /** Below this rate few ballots would share a batch anyway. */
   private static final int LEAST_RATE = 200;
 
+  /**
+   * Under load, posts leave only at the multiples of this, so that they share packets and wake-ups.
+   * It divides the workers' beats.
+   */
+  private static final int DEPARTURE_MS = 8;
+
+  /** They leave this much sooner, to reach a worker nearby before its beat. */
+  private static final int LEAD_MS = 2;
+
   private static final long WINDOW_MS = 250;
 
   private final LongSupplier wallMillis;
@@ -48,6 +57,11 @@ final class DutyRota {
   /** How many workers are on duty at a time, or 0 if the board is too quiet for a rota. */
   int onDuty() {
     return rate < LEAST_RATE ? 0 : (int) Math.ceil(rate / RATE_PER_WORKER);
+  }
+
+  /** How long a new post waits for others. */
+  int untilDepartureMs() {
+    return onDuty() == 0 ? 0 : Math.floorMod(-LEAD_MS - wallMillis.getAsLong(), DEPARTURE_MS);
   }
 
   /** The place of the first on duty, in an endless list of all workers. */

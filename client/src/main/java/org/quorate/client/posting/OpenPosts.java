@@ -82,6 +82,9 @@ final class OpenPosts {
   private final BoardLinks links;
   private final LongSupplier millis;
 
+  /** New ones that wait to leave together. */
+  private final List<Post> gathered = new ArrayList<>();
+
   /** All that are not asleep, in the order in which they were last sent. */
   private final SequencedSet<Post> awake = new LinkedHashSet<>();
 
@@ -122,8 +125,23 @@ final class OpenPosts {
             step(_ -> withdraw(post));
           }
         });
-    step(now -> wake(post, now));
+    step(now -> gather(post, now));
     return post.result;
+  }
+
+  private void gather(Post post, long now) {
+    gathered.add(post);
+    Duration wait = Duration.ofMillis(links.untilDepartureMs());
+    if (wait.isZero()) {
+      depart(now);
+    } else if (gathered.size() == 1) {
+      effects.add(() -> network.after(wait, () -> step(this::depart)));
+    }
+  }
+
+  private void depart(long now) {
+    gathered.forEach(post -> wake(post, now));
+    gathered.clear();
   }
 
   synchronized Endpoint workerForLookUp() {

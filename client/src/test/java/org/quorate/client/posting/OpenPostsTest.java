@@ -38,6 +38,15 @@ class OpenPostsTest {
         "each has another place in its replica, so the batches spread over the peers' workers");
   }
 
+  @Test
+  void aBusySealersPostsShareTheirPackets() {
+    SimulatedBoard board = new SimulatedBoard(1, 21);
+    board.play(430, 3);
+    board.packets.clear();
+    int posts = board.play(430, 10).size();
+    assertTrue(board.packets.size() < posts * 0.4, board.packets.size() + " for " + posts);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "SILENT,430",

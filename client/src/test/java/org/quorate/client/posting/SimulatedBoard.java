@@ -48,6 +48,10 @@ final class SimulatedBoard implements Network {
 
   final OpenPosts posts;
   final Set<Endpoint> workersUsed = new HashSet<>();
+
+  /** Requests that leave for one worker at one time share a packet. */
+  final Set<Map.Entry<Endpoint, Long>> packets = new HashSet<>();
+
   final Set<Integer> early = new HashSet<>();
 
   /** By replica, from 1, and worker, from 0. */
@@ -148,6 +152,7 @@ final class SimulatedBoard implements Network {
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     requests++;
     workersUsed.add(to);
+    packets.add(Map.entry(to, now));
     CompletableFuture<Response> reply = new CompletableFuture<>();
     unanswered++;
     Futures.then(reply, (_, _) -> unanswered--);

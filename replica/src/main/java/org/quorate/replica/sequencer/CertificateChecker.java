@@ -1,7 +1,10 @@
 package org.quorate.replica.sequencer;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +19,8 @@ import org.quorate.consensus.Timing;
  * once, and spreads again any that stay uncommitted, so that every leader comes to hold them.
  *
  * <p>Under load certificates come in bursts, since workers send their batches on one beat. A burst
- * enters the pool whole, when it has ended. So it costs one batched check and one round.
+ * enters the pool whole, when it has ended. So it costs one batched check and one round. It has
+ * ended when it is as large as any of the last few, or else after a short silence.
  */
 final class CertificateChecker {
   /** The most bytes from one sender in one batch of checks; the sender resends the rest. */
@@ -40,6 +44,8 @@ final class CertificateChecker {
   /** A certificate that comes this long after the last check is alone: no beat is as long. */
   private static final long LONE_MS = 100;
 
+  private static final int BURSTS_REMEMBERED = 4;
+
   private final int self;
   private final int[] others;
   private final Membership members;
@@ -53,6 +59,12 @@ final class CertificateChecker {
   private final List<Certificate> unspread = new ArrayList<>();
   private final int[] uncheckedBytes;
   private final long[] distrustedUntil;
+
+  /** How many certificates each of the latest bursts had, the newest last. */
+  private final Deque<Integer> bursts = new ArrayDeque<>(Collections.nCopies(BURSTS_REMEMBERED, 0));
+
+  private int inBurst;
+  private boolean burstIsWhole;
   private long checkedAt = -Timing.NEVER;
   private long firstArrival = Timing.NEVER;
   private long lastArrival;
@@ -82,9 +94,19 @@ final class CertificateChecker {
             ? own.add(certificate)
             : unchecked.putIfAbsent(certificate, from) == null)) {
       uncheckedBytes[from] += certificate.encodedBytes();
-      firstArrival = Math.min(firstArrival, now);
-      lastArrival = now;
+      arrived(now);
     }
+  }
+
+  private void arrived(long now) {
+    if (now - lastArrival > MOST_QUIET_MS) {
+      bursts.removeFirst();
+      bursts.addLast(inBurst);
+      inBurst = 0;
+    }
+    burstIsWhole |= ++inBurst == Collections.max(bursts);
+    firstArrival = Math.min(firstArrival, now);
+    lastArrival = now;
   }
 
   /** Checks the certificates of this replica's workers, and the others if their burst has ended. */
@@ -103,7 +125,7 @@ final class CertificateChecker {
   }
 
   private long checkAt() {
-    if (firstArrival == Timing.NEVER || firstArrival - checkedAt >= LONE_MS) {
+    if (firstArrival == Timing.NEVER || burstIsWhole || firstArrival - checkedAt >= LONE_MS) {
       return firstArrival;
     }
     long quiet = Math.clamp((firstArrival - checkedAt) / QUIET_PART, LEAST_QUIET_MS, MOST_QUIET_MS);
@@ -129,6 +151,7 @@ final class CertificateChecker {
     extra.forEach(unchecked::remove);
     Arrays.fill(uncheckedBytes, 0);
     checkedAt = now;
+    burstIsWhole = false;
     firstArrival = Timing.NEVER;
     ownChecked.forEach(certificate -> keep(certificate, now));
     ownChecked.clear();

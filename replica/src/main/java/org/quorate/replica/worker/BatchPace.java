@@ -18,9 +18,16 @@ final class BatchPace {
   private static final double BUSY_RATE = 200;
 
   /** A beat costs the board about as much as thirty ballots, and a ballot waits half a beat. */
-  private static final int BUSY_MS = 24;
+  private static final int BUSY_MS = 32;
 
-  private static final int LONGEST_MS = 4 * BUSY_MS;
+  /** The period on a board that is short of CPU. */
+  private static final int CROWDED_MS = 3 * BUSY_MS;
+
+  /**
+   * The board is short of CPU while certificates take this much longer than at their best. It is
+   * more than the largest batch takes to verify, or a long period would keep itself going.
+   */
+  private static final int QUEUEING_MS = 2 * BUSY_MS;
 
   /** Each update moves the rate this far, so that it settles in about half a second. */
   private static final double SMOOTHING = 0.3;
@@ -47,11 +54,8 @@ final class BatchPace {
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
     bestMs = Math.min(bestMs * FORGETTING, certifyMs);
-    int period = rate < QUIET_RATE ? 0 : rate < BUSY_RATE ? BUSY_MS / 2 : BUSY_MS;
-    while (period > 0 && period < LONGEST_MS && certifyMs - bestMs > period) {
-      period *= 2;
-    }
-    periodMs = period;
+    int usual = rate < BUSY_RATE ? BUSY_MS / 2 : BUSY_MS;
+    periodMs = rate < QUIET_RATE ? 0 : certifyMs - bestMs > QUEUEING_MS ? CROWDED_MS : usual;
   }
 
   int periodMs() {

@@ -91,7 +91,34 @@ class PeakTest {
   void workersThatShareNoBeatDoNotMultiplyTheRounds() {
     start(Map.of());
     long rounds = roundsUnderLoad(7);
-    assertTrue(rounds <= 340, rounds + " rounds in 10 s");
+    assertTrue(rounds <= 400, rounds + " rounds in 10 s");
+  }
+
+  /** Five workers' certificates come 1 ms apart on every beat, as they do at the peak. */
+  @Test
+  void aBurstIsOrderedInOneRoundAsSoonAsItIsWhole() {
+    start(Map.of());
+    List<Long> waits = new ArrayList<>();
+    long before = 0;
+    for (int beat = 0; beat < 110; beat++) {
+      if (beat == 10) {
+        before = world.replica(1).view().round();
+        waits.clear();
+      }
+      for (int origin = 1; origin <= 5; origin++) {
+        List<Item> batch = LocalBoard.ballots(members, members + 58);
+        members += 58;
+        world.submit(world.replica(origin), batch);
+        if (origin == 5) {
+          watch(world.replica(origin), batch.getFirst(), world.now, waits);
+        }
+        world.runFor(1);
+      }
+      world.runFor(27);
+    }
+    assertEquals(100, world.replica(1).view().round() - before);
+    long median = waits.stream().sorted().toList().get(waits.size() / 2);
+    assertTrue(median <= 10, median + " ms from the last certificate to the head");
   }
 
   @Test

@@ -22,19 +22,19 @@ class BatchPaceTest {
   @Test
   void thePeriodFollowsTheLoadUpAndDown() {
     assertEquals(0, periodAfterTwoSeconds(20, 5));
-    assertEquals(12, periodAfterTwoSeconds(150, 5));
-    assertEquals(24, periodAfterTwoSeconds(9000, 5));
-    assertEquals(48, periodAfterTwoSeconds(9000, 35));
-    assertEquals(96, periodAfterTwoSeconds(9000, 60));
+    assertEquals(16, periodAfterTwoSeconds(150, 5));
+    assertEquals(32, periodAfterTwoSeconds(9000, 5));
+    assertEquals(32, periodAfterTwoSeconds(9000, 35));
+    assertEquals(96, periodAfterTwoSeconds(9000, 80));
     assertEquals(96, periodAfterTwoSeconds(9000, 900));
-    assertEquals(24, periodAfterTwoSeconds(9000, 6));
+    assertEquals(32, periodAfterTwoSeconds(9000, 50), "large batches take this long by themselves");
     assertEquals(0, periodAfterTwoSeconds(20, 5));
     assertEquals(0, beat.nanosToNext(Instant.ofEpochMilli(3)));
   }
 
   @Test
   void distanceIsNotTakenForQueueing() {
-    assertEquals(24, periodAfterTwoSeconds(9000, 65));
-    assertEquals(21_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
+    assertEquals(32, periodAfterTwoSeconds(9000, 65));
+    assertEquals(29_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
   }
 }
