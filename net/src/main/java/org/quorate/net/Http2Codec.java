@@ -95,6 +95,7 @@ final class Http2Codec extends Http2ConnectionHandler {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) throws Exception {
+    context.pipeline().addBefore(context.name(), "flush", new FlushIfWritten());
     super.handlerAdded(context);
     connection()
         .local()

@@ -17,6 +17,8 @@ public final class Unreachable extends IOException {
 
   private static final Pattern IGNORED = Pattern.compile("(onnection|handshake) timed out");
 
+  private static final Pattern SYSTEM_CALL = Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
+
   private final boolean timedOut;
 
   public Unreachable(String message, boolean timedOut) {
@@ -33,8 +35,7 @@ public final class Unreachable extends IOException {
         root instanceof ClosedChannelException
             ? "the connection was closed"
             : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
-    return new Unreachable(
-        to + ": " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""), false);
+    return new Unreachable(to + ": " + SYSTEM_CALL.matcher(why).replaceFirst(""), false);
   }
 
   /** True if this machine had no file or port for the connection, so the server is not to blame. */

@@ -2,18 +2,14 @@ package org.quorate.protocol.masking;
 
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.spec.InvalidKeySpecException;
 import java.security.spec.NamedParameterSpec;
-import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import javax.crypto.KEM;
-import org.quorate.base.ByteWriter;
 import org.quorate.group.Entropy;
 
 /** The JDK's ML-KEM-768 (FIPS 203), on raw bytes. An instance is one decapsulation key. */
@@ -23,24 +19,31 @@ final class MlKem {
 
   private static final String NAME = "ML-KEM-768";
 
-  /** What precedes the raw key in its SubjectPublicKeyInfo. */
-  private static final byte[] KEY_INFO =
-      HexFormat.of().parseHex("308204b2300b0609608648016503040402038204a100");
-
   private static final KEM SCHEME;
-  private static final KeyFactory KEYS;
   private static final SecureRandom SECURE = drawingFrom(Entropy.secure());
 
   static {
     try {
       SCHEME = KEM.getInstance(NAME);
-      KEYS = KeyFactory.getInstance(NAME, KeyFactory.getInstance(NAME).getProvider());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK lacks " + NAME, e);
     }
   }
 
   record Encapsulated(byte[] ciphertext, byte[] secret) {}
+
+  /** The JDK checks such a key like any other, and has no X.509 to parse and encode again. */
+  private record RawKey(byte[] getEncoded) implements PublicKey {
+    @Override
+    public String getAlgorithm() {
+      return NAME;
+    }
+
+    @Override
+    public String getFormat() {
+      return "RAW";
+    }
+  }
 
   private final byte[] publicKey;
   private final KEM.Decapsulator decapsulator;
@@ -52,7 +55,7 @@ final class MlKem {
       generator.initialize(NamedParameterSpec.ML_KEM_768, drawingFrom(random));
       KeyPair pair = generator.generateKeyPair();
       byte[] info = pair.getPublic().getEncoded();
-      publicKey = Arrays.copyOfRange(info, KEY_INFO.length, info.length);
+      publicKey = Arrays.copyOfRange(info, info.length - KEY_BYTES, info.length);
       decapsulator = SCHEME.newDecapsulator(pair.getPrivate());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot make an " + NAME + " key", e);
@@ -66,11 +69,9 @@ final class MlKem {
    */
   static Encapsulated encapsulate(byte[] publicKey) {
     try {
-      var spec = new X509EncodedKeySpec(new ByteWriter().raw(KEY_INFO).raw(publicKey).bytes());
-      KEM.Encapsulated made =
-          SCHEME.newEncapsulator(KEYS.generatePublic(spec), SECURE).encapsulate();
+      KEM.Encapsulated made = SCHEME.newEncapsulator(new RawKey(publicKey), SECURE).encapsulate();
       return new Encapsulated(made.encapsulation(), made.key().getEncoded());
-    } catch (InvalidKeyException | InvalidKeySpecException e) {
+    } catch (InvalidKeyException e) {
       throw new IllegalArgumentException("the ML-KEM key is malformed", e);
     }
   }
