@@ -36,7 +36,7 @@ final class VoterArithmetic implements AutoCloseable {
   private static final Duration GATHER = Duration.ofMillis(1);
 
   /** The same for voters who have not pressed Cast, whose work can wait for fuller batches. */
-  private static final Duration GATHER_AHEAD = Duration.ofMillis(10);
+  private static final Duration GATHER_AHEAD = Duration.ofMillis(40);
 
   private record Job<I, O>(Operation<I, O> operation, I input, CompletableFuture<O> output) {}
 
@@ -119,7 +119,7 @@ final class VoterArithmetic implements AutoCloseable {
     finish = new Operation<>(voter::finish);
     commit = new Operation<>(voter::commit);
     unwrap = new Operation<>(voter::unwrap);
-    forWaiters = batcher("voter", threads, GATHER);
+    forWaiters = batcher("voter", threads, GATHER).elastic();
     forReaders = batcher("voter-ahead", threads, GATHER_AHEAD);
   }
 
@@ -141,8 +141,7 @@ final class VoterArithmetic implements AutoCloseable {
   /** The voters bound the queue: each has at most two steps in it. */
   private Batcher<Job<?, ?>, Boolean> batcher(String name, int threads, Duration gather) {
     return new Batcher<Job<?, ?>, Boolean>(
-            name, threads, MAX_BATCH, Integer.MAX_VALUE, gather, this::work)
-        .elastic();
+        name, threads, MAX_BATCH, Integer.MAX_VALUE, gather, this::work);
   }
 
   private List<Boolean> work(List<Job<?, ?>> jobs) {

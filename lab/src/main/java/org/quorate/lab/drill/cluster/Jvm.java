@@ -15,37 +15,29 @@ public record Jvm(List<String> options) {
 
   private static final String ASK =
       """
-      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options "$1" &&
+      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options node &&
         printf '%s\\n' "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${jvm_options[@]}"
       """;
 
   /** For each of this many nodes. QUORATE_NODE_OPTS adds options, such as a profiler. */
   public static Jvm sharedBy(int processes, Cores cores) throws IOException {
-    return ask("node", processes, cores, System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
+    return ask(processes, cores, System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
   }
 
   /**
-   * For each of this many load generators, which may use twice an even part of their cores, and
-   * together half of the memory. JAVA_OPTS adds options.
+   * For each of this many load generators, which run as nodes do, but may together use half of the
+   * memory. JAVA_OPTS adds options.
    */
   public static Jvm forGenerators(int processes, Cores cores) throws IOException {
-    int all =
-        cores.numbers().isEmpty()
-            ? Runtime.getRuntime().availableProcessors()
-            : cores.numbers().size();
     String own =
-        "-XX:ActiveProcessorCount=%s -XX:MaxRAMPercentage=%s -XX:+UseCompressedOops %s"
-            .formatted(
-                Math.clamp(2L * all / processes, 1, all),
-                Math.max(1, 50 / processes),
-                System.getenv().getOrDefault("JAVA_OPTS", ""));
-    return ask("bulk", processes, cores, own);
+        "-XX:MaxRAMPercentage=%s -XX:+UseCompressedOops %s"
+            .formatted(Math.max(1, 50 / processes), System.getenv().getOrDefault("JAVA_OPTS", ""));
+    return ask(processes, cores, own);
   }
 
-  private static Jvm ask(String kind, int processes, Cores cores, String more) throws IOException {
+  private static Jvm ask(int processes, Cores cores, String more) throws IOException {
     String home = System.getProperty("quorate.home", ".");
-    ProcessBuilder shell =
-        new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, kind)));
+    ProcessBuilder shell = new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home)));
     shell.environment().put("QUORATE_NODES", Integer.toString(processes));
     shell.environment().put("JAVA_OPTS", more);
     Process asked = shell.redirectErrorStream(true).start();
