@@ -91,6 +91,7 @@ final class AmendmentRaces {
       }
     }
     e.await("`roll " + action + "` ends", () -> !command.isAlive());
+    boolean mayReplaceTwice = interrupt && newCodes().isEmpty();
     String said = interrupt ? e.run(words).output() : Files.readString(output);
     posts.subList(posts.size() - SURE, posts.size()).forEach(e.voters::visit);
 
@@ -101,7 +102,7 @@ final class AmendmentRaces {
       boolean amended = action.equals("revoke") ? !said.contains(her.person()) : now != null;
       int given = now == null ? -1 : now.code().member();
       e.seen.amendments.add(new Amended(her.code().member(), given, amended));
-      if (interrupt) {
+      if (mayReplaceTwice) {
         e.seen.interrupted.add(her.code().member());
       }
       done += amended ? 1 : 0;

@@ -5,14 +5,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.net.Request;
 
 /** Scenarios in which more members come than can be served, and voting ends while they wait. */
 final class Backlogs {
-  /** A member may stay away for 50 s at a time, and be turned away once more when she returns. */
-  private static final Duration LAST_ANSWER = Duration.ofMinutes(2);
+  /** A member with no answer after this long is lost, as in a drill. */
+  static final Duration LAST_ANSWER = Duration.ofMinutes(2);
 
   private static final int CROWD = 3000;
   private static final Duration RUSH = Duration.ofSeconds(3);
@@ -58,6 +59,10 @@ final class Backlogs {
           Thread.sleep(RUSH);
         });
     e.each(e.replicas(1, 2), Machine::resume);
+    closeInBacklog(e, order);
+  }
+
+  static void closeInBacklog(LiveElection e, byte[] order) throws Exception {
     e.seen.mayClose = System.currentTimeMillis();
     Machine replica = e.replicas().getLast();
     e.await(
@@ -70,12 +75,13 @@ final class Backlogs {
   private static void awaitAnswers(LiveElection e) throws Exception {
     e.awaitVoters(LAST_ANSWER);
     long before = e.seen.mayClose - RUSH.toMillis();
+    Set<Outcome> late = Set.of(Outcome.CLOSED, Outcome.ENDED);
     e.expect(
-        e.seen.votes.stream().anyMatch(v -> v.began() < before && v.outcome() == Outcome.CLOSED),
+        e.seen.votes.stream().anyMatch(v -> v.began() < before && late.contains(v.outcome())),
         "the backlog was gone before the close");
   }
 
-  private static void awaitLine(LiveElection e) throws Exception {
+  static void awaitLine(LiveElection e) throws Exception {
     e.await(
         A_LINE + " members wait in line",
         () ->
@@ -88,13 +94,18 @@ final class Backlogs {
   }
 
   /** The core is picked at random, since other scenarios run beside this one. */
-  private static void starve(List<Machine> some) throws IOException {
-    Cores.Split all = Cores.split(1);
-    List<Integer> cores = new ArrayList<>(all.voters().numbers());
-    cores.addAll(all.servers().numbers());
+  static void starve(List<Machine> some) throws IOException {
+    List<Integer> cores = allCores();
     Collections.shuffle(cores);
     for (Machine machine : some) {
       machine.confineTo(new Cores(cores.subList(0, 1)));
     }
+  }
+
+  static List<Integer> allCores() throws IOException {
+    Cores.Split all = Cores.split(1);
+    List<Integer> cores = new ArrayList<>(all.voters().numbers());
+    cores.addAll(all.servers().numbers());
+    return cores;
   }
 }

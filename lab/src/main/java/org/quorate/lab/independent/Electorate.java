@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,11 +73,16 @@ final class Electorate implements AutoCloseable {
 
   /** So many more members come from home within this time, on top of the steady rate. */
   void rush(int count, Duration within) {
+    rush(count, within, new CountDownLatch(0));
+  }
+
+  /** The same, but they read until {@code go} opens. */
+  void rush(int count, Duration within, CountDownLatch go) {
     for (Holder her : reserve(count)) {
       visit(
           () -> {
             Thread.sleep(random().nextLong(within.toMillis()));
-            return atHome(her);
+            return atHome(her, go);
           });
     }
   }
@@ -142,18 +149,23 @@ final class Electorate implements AutoCloseable {
     return verdict;
   }
 
-  /** She reads for up to 3 s. One in ten changes her mind after the review. */
   Verdict atHome(Holder her) throws Exception {
+    return atHome(her, new CountDownLatch(0));
+  }
+
+  /** She reads for up to 3 s more. One in ten changes her mind after the review. */
+  private Verdict atHome(Holder her, CountDownLatch go) throws Exception {
     try (Network own = new RecordedNetwork(network.withOwnConnections(), recording)) {
       VotingClient hers = client.atHome(own);
       long began = System.currentTimeMillis();
       Visit visit = hers.arrive(her.code, Observer.NONE);
       boolean[] reviewed = recording.paper.draw(random());
       boolean[] answers = random().nextInt(10) == 0 ? recording.paper.draw(random()) : reviewed;
+      go.await();
       Thread.sleep(random().nextInt(500, 2500));
       var _ = visit.review(reviewed);
       Thread.sleep(500);
-      Verdict verdict = note(her, answers, began, NONE, visit.cast(answers));
+      Verdict verdict = note(her, answers, began, NONE, visit.prepared(), visit.cast(answers));
       hers.quiet().get();
       return verdict;
     }
@@ -162,16 +174,20 @@ final class Electorate implements AutoCloseable {
   private Verdict inBooth(Holder her) throws Exception {
     boolean[] answers = recording.paper.draw(random());
     long began = System.currentTimeMillis();
-    return note(her, answers, began, NONE, booth().vote(her.code, answers));
+    VotingClient booth = booth();
+    CompletableFuture<Prepared> made = booth.prepare(her.code, answers);
+    var verdict = made.thenCompose(ballot -> booth.post(her.code.member(), ballot));
+    return note(her, answers, began, NONE, made, verdict);
   }
 
   /** Makes a ballot now, and returns the step that posts it. */
   Callable<Verdict> prepare(Holder her, boolean spoil) throws Exception {
     boolean[] answers = recording.paper.draw(random());
     long began = System.currentTimeMillis();
-    return switch (booth().prepare(her.code, answers).get()) {
+    Future<Prepared> made = booth().prepare(her.code, answers);
+    return switch (made.get()) {
       case Prepared.Refused(Verdict verdict) ->
-          () -> note(her, answers, began, NONE, CompletableFuture.completedFuture(verdict));
+          () -> note(her, answers, began, NONE, made, CompletableFuture.completedFuture(verdict));
       case Prepared.Ballot(byte[] ballot, var _) -> {
         if (spoil) {
           ballot[random().nextInt(6, ballot.length)] ^= 1;
@@ -179,39 +195,76 @@ final class Electorate implements AutoCloseable {
         int index = her.code.member();
         byte[] spoiled = spoil ? ballot : NONE;
         yield () ->
-            note(her, answers, began, spoiled, booth().post(index, ballot, client.anyReplica()));
+            note(
+                her,
+                answers,
+                began,
+                spoiled,
+                made,
+                booth().post(index, ballot, client.anyReplica()));
       }
     };
   }
 
+  /** Asks the board about each, as the terminal and the page's "Check whether I voted" do. */
+  void lookUpThoseWhoseVisitsEnded() {
+    for (Vote vote : recording.votes) {
+      if (vote.outcome() == Outcome.ENDED) {
+        visit(
+            () -> {
+              Optional<Verdict> known = booth().lookUp(vote.index(), client.anyReplica()).get();
+              End end = known.map(verdict -> End.of(verdict, NONE, true)).orElse(End.none(NONE));
+              return recording.lookUps.add(
+                  end.vote(vote.person(), vote.index(), vote.answers(), 0));
+            });
+      }
+    }
+  }
+
   private Verdict note(
-      Holder her, boolean[] answers, long began, byte[] spoiled, Future<Verdict> pending)
+      Holder her,
+      boolean[] answers,
+      long began,
+      byte[] spoiled,
+      Future<Prepared> made,
+      Future<Verdict> pending)
       throws InterruptedException, ExecutionException {
-    record End(Outcome outcome, long position, byte[] ballot, byte[] receipt) {}
-    End end = new End(Outcome.NONE, -1, spoiled, NONE);
+    End end = End.none(spoiled);
     try {
       Verdict verdict = pending.get();
-      end =
-          switch (verdict) {
-            case Verdict.Receipt r -> new End(Outcome.RECEIPT, r.position(), r.ballot(), r.proof());
-            case Verdict.AlreadyVoted v -> new End(ALREADY_VOTED, v.position(), spoiled, NONE);
-            case Verdict.Revoked r -> new End(Outcome.REVOKED, r.position(), spoiled, NONE);
-            case Verdict.Closed c -> new End(Outcome.CLOSED, c.position(), spoiled, NONE);
-            case Verdict.Invalid _ -> new End(Outcome.INVALID, -1, spoiled, NONE);
-          };
+      end = End.of(verdict, spoiled, made.get() instanceof Prepared.Ballot);
       return verdict;
     } finally {
-      recording.votes.add(
-          new Vote(
-              her.person,
-              her.code.member(),
-              answers,
-              spoiled.length > 0,
-              began,
-              end.outcome,
-              end.position,
-              end.ballot,
-              end.receipt));
+      recording.votes.add(end.vote(her.person, her.code.member(), answers, began));
+    }
+  }
+
+  /** How one try ended. Only a receipt or a spoiled try has a ballot. */
+  private record End(
+      Outcome outcome, long position, boolean spoiled, byte[] ballot, byte[] receipt) {
+    static End none(byte[] spoiled) {
+      return refused(Outcome.NONE, -1, spoiled);
+    }
+
+    /** Only a post or a look-up asks the board whether she has a ballot. */
+    static End of(Verdict verdict, byte[] spoiled, boolean askedBoard) {
+      return switch (verdict) {
+        case Verdict.Receipt r ->
+            new End(Outcome.RECEIPT, r.position(), spoiled.length > 0, r.ballot(), r.proof());
+        case Verdict.AlreadyVoted v -> refused(ALREADY_VOTED, v.position(), spoiled);
+        case Verdict.Revoked r -> refused(Outcome.REVOKED, r.position(), spoiled);
+        case Verdict.Closed c ->
+            refused(askedBoard ? Outcome.CLOSED : Outcome.ENDED, c.position(), spoiled);
+        case Verdict.Invalid _ -> refused(Outcome.INVALID, -1, spoiled);
+      };
+    }
+
+    private static End refused(Outcome outcome, long position, byte[] spoiled) {
+      return new End(outcome, position, spoiled.length > 0, spoiled, NONE);
+    }
+
+    Vote vote(String person, int index, boolean[] answers, long began) {
+      return new Vote(person, index, answers, spoiled, began, outcome, position, ballot, receipt);
     }
   }
 

@@ -25,10 +25,8 @@ public final class IndependentCheck {
    */
   public static boolean run(
       List<String> names, Path out, int firstPort, int atOnce, PrintStream say) throws IOException {
-    List<String> known = Scenario.ALL.stream().map(Scenario::name).toList();
-    if (!known.containsAll(names)) {
-      throw new IllegalArgumentException("the scenarios are " + String.join(", ", known) + ".");
-    }
+    List<Scenario> chosen =
+        names.isEmpty() ? Scenario.ALL : names.stream().distinct().map(Scenario::named).toList();
     if (atOnce < 1) {
       throw new IllegalArgumentException("--at-once must be 1 or more.");
     }
@@ -43,12 +41,10 @@ public final class IndependentCheck {
     List<CompletableFuture<Boolean>> passed = new ArrayList<>();
     try (ExecutorService lanes = Executors.newFixedThreadPool(atOnce)) {
       int ports = firstPort;
-      for (Scenario scenario : Scenario.ALL) {
-        if (names.isEmpty() || names.contains(scenario.name())) {
-          Path dir = out.toAbsolutePath().resolve(scenario.name());
-          ScenarioRun run = new ScenarioRun(scenario, dir, ports, launcher);
-          passed.add(CompletableFuture.supplyAsync(() -> report(scenario, run, say), lanes));
-        }
+      for (Scenario scenario : chosen) {
+        Path dir = out.toAbsolutePath().resolve(scenario.name());
+        ScenarioRun run = new ScenarioRun(scenario, dir, ports, launcher);
+        passed.add(CompletableFuture.supplyAsync(() -> report(scenario, run, say), lanes));
         ports += scenario.ports();
       }
     }

@@ -20,15 +20,17 @@ final class Launcher {
 
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
+  /** The checkout or release that this process runs from. */
+  static final Path HOME = Path.of(System.getProperty("quorate.home", ".")).toAbsolutePath();
+
   private final Path release;
 
   Launcher(Path release) throws IOException {
     this.release = release;
-    Path home = Path.of(System.getProperty("quorate.home", ".")).toAbsolutePath();
     String jar = System.getProperty("java.class.path").split(File.pathSeparator, -1)[0];
     Files.createDirectories(release);
-    Files.copy(home.resolve("quorate"), release.resolve("quorate"), COPY_ATTRIBUTES);
-    Files.createSymbolicLink(release.resolve("scripts"), home.resolve("scripts"));
+    Files.copy(HOME.resolve("quorate"), release.resolve("quorate"), COPY_ATTRIBUTES);
+    Files.createSymbolicLink(release.resolve("scripts"), HOME.resolve("scripts"));
     Files.createSymbolicLink(release.resolve("lib"), Path.of(jar).toAbsolutePath().getParent());
   }
 

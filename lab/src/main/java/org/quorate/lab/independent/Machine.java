@@ -43,6 +43,7 @@ final class Machine {
   private final Map<String, String> environment =
       new HashMap<>(Map.of("QUORATE_NODES", Integer.toString(NODES)));
   private @Nullable Process process;
+  private String options = "";
 
   Machine(String role, int number, int port, Path scenarioDir, Launcher launcher) {
     this.role = role;
@@ -66,8 +67,13 @@ final class Machine {
   }
 
   void start() throws IOException {
-    String words = role + " run --election election --keys secret.key --data data";
+    String words = role + " run --election election --keys secret.key --data data" + options;
     process = launcher.start(dir, words, environment, dir.resolveSibling(this + ".log"));
+  }
+
+  /** From its next start, it shows browsers the certificate in the scenario's folder. */
+  void serveBrowsers() {
+    options = " --certificate ../certificate.pem --certificate-key ../certificate.key";
   }
 
   /** Starts a drill's node in place of the operator's. It is honest until it is told to lie. */

@@ -160,6 +160,9 @@ final class PromiseCheck {
             require(!vote.spoiled(), "the ballot was spoiled");
           });
     }
+    for (Vote asked : seen.lookUps) {
+      expect(REFUSALS, isTrueRefusal(asked), "the look-up of " + asked.index() + " is untrue");
+    }
     unclaimed.forEach(at -> expect(RECEIPTS, false, "nobody has a receipt for ballot " + at));
   }
 
@@ -168,8 +171,9 @@ final class PromiseCheck {
     return switch (vote.outcome()) {
       case ALREADY_VOTED -> isAt(replay.ballots, vote.index(), at);
       case REVOKED -> isAt(replay.revocations, vote.index(), at);
-      // A ballot of hers may be counted only if another of her devices has the receipt for it.
       case CLOSED ->
+          (at == replay.close || at == Vote.NOT_SHOWN) && !replay.ballots.containsKey(vote.index());
+      case ENDED ->
           at == replay.close
               && (!replay.ballots.containsKey(vote.index()) || receipted.contains(vote.index()));
       case INVALID -> vote.spoiled();

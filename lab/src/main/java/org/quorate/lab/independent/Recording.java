@@ -30,7 +30,10 @@ final class Recording {
     RECEIPT,
     ALREADY_VOTED,
     REVOKED,
+    /** The log is closed, and holds no ballot of hers. */
     CLOSED,
+    /** The log closed before this device had made a ballot. That says nothing of her others. */
+    ENDED,
     INVALID,
     /** The client failed, or never finished. */
     NONE
@@ -52,7 +55,10 @@ final class Recording {
       Outcome outcome,
       long position,
       byte[] ballot,
-      byte[] receipt) {}
+      byte[] receipt) {
+    /** The page does not show the close's position. */
+    static final int NOT_SHOWN = -2;
+  }
 
   /** A time throughout which too few replicas could sign. */
   record NoQuorum(long from, long to) {}
@@ -69,6 +75,10 @@ final class Recording {
   final QuestionSet paper;
   final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   final Queue<Vote> votes = new ConcurrentLinkedQueue<>();
+
+  /** What the board said, after the close, of those whose visits had ended. */
+  final Queue<Vote> lookUps = new ConcurrentLinkedQueue<>();
+
   final List<NoQuorum> outages = new ArrayList<>();
   final List<Amended> amendments = new ArrayList<>();
 
@@ -90,7 +100,7 @@ final class Recording {
    */
   final Set<String> liars = new HashSet<>();
 
-  /** The old indices of a command that was killed, and so may have replaced a code twice. */
+  /** The old indices of a command killed before it wrote its file. It may replace them twice. */
   final Set<Integer> interrupted = new HashSet<>();
 
   /** Members who began after this met no failing node and no crowd. */
@@ -110,7 +120,7 @@ final class Recording {
   /** Writes everything as lines of JSON, for whoever looks into a fault. */
   void write(Path file) throws IOException {
     try (Writer out = Files.newBufferedWriter(file)) {
-      for (var part : List.of(outages, amendments, votes, calls, logs.entrySet())) {
+      for (var part : List.of(outages, amendments, votes, lookUps, calls, logs.entrySet())) {
         for (Object item : part) {
           out.write(JsonMapper.shared().writeValueAsString(item) + "\n");
         }

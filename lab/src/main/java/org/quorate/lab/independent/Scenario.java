@@ -1,7 +1,11 @@
 package org.quorate.lab.independent;
 
+import static java.util.stream.Collectors.joining;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * An election with 7 authorities, of which any 4 count, and what happens to it under load.
@@ -45,6 +49,22 @@ record Scenario(
           of("amendments", 4, QuestionSet.MIXED, AmendmentRaces::play),
           of("few-authorities", 4, QuestionSet.MIXED, Closings::fewAuthorities),
           of("early-close", 4, QuestionSet.MIXED, Closings::early));
+
+  /** Those with browsers have any seed in their name, and run only when they are named. */
+  static Scenario named(String name) {
+    Matcher seed = Pattern.compile("browsers-(\\d{1,18})").matcher(name);
+    if (seed.matches()) {
+      return of(name, 4, QuestionSet.PLAIN, new RandomLine(Long.parseLong(seed.group(1)))::play);
+    }
+    String known = ALL.stream().map(Scenario::name).collect(joining(", "));
+    return ALL.stream()
+        .filter(scenario -> scenario.name.equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the scenarios are " + known + ", and browsers-SEED."));
+  }
 
   private static Scenario of(String name, int replicas, QuestionSet paper, Script script) {
     return new Scenario(name, replicas, paper, Duration.ofHours(1), false, script, _ -> {});

@@ -121,6 +121,8 @@ final class ScenarioRun {
           replica + " serves the whole log",
           () -> e.headPoller.size(replica) >= size && copyLog(e, replica));
     }
+    e.voters.lookUpThoseWhoseVisitsEnded();
+    e.awaitVoters();
     e.require("mirror election --replicas --out record");
     String id = " --id " + HexFormat.of().formatHex(HashTree.sha256(e.seen.manifest));
     e.require("audit record" + id, "result record --out result" + id);

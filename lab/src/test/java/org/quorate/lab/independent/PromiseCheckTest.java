@@ -25,6 +25,7 @@ import org.quorate.lab.independent.PromiseCheck.Promise;
 import org.quorate.lab.independent.Recording.Amended;
 import org.quorate.lab.independent.Recording.NoQuorum;
 import org.quorate.lab.independent.Recording.Outcome;
+import org.quorate.lab.independent.Recording.Vote;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
@@ -39,9 +40,9 @@ class PromiseCheckTest {
   }
 
   @Test
-  void anotherDeviceOfAMemberWhoHasHerReceiptMayBeToldOfTheClose() {
+  void aDeviceThatMadeNoBallotMayBeToldOfTheCloseThoughAnotherHasHerReceipt() {
     SampleRecording sample = new SampleRecording();
-    sample.refuse(1, Outcome.CLOSED, SampleRecording.CLOSE);
+    sample.refuse(1, Outcome.ENDED, SampleRecording.CLOSE);
     assertEquals(List.of(), PromiseCheck.of(sample.seen));
   }
 
@@ -126,8 +127,17 @@ class PromiseCheckTest {
             "untrue",
             s -> {
               s.seen.votes.removeIf(vote -> vote.index() == 1);
-              s.refuse(1, Outcome.CLOSED, SampleRecording.CLOSE);
+              s.refuse(1, Outcome.ENDED, SampleRecording.CLOSE);
             }),
+        spoiled(REFUSALS, "untrue", s -> s.refuse(1, Outcome.CLOSED, SampleRecording.CLOSE)),
+        spoiled(REFUSALS, "untrue", s -> s.refuse(1, Outcome.CLOSED, Vote.NOT_SHOWN)),
+        spoiled(
+            REFUSALS,
+            "look-up of 1",
+            s ->
+                s.seen.lookUps.add(
+                    SampleRecording.refusal(1, Outcome.CLOSED, SampleRecording.CLOSE))),
+        spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.ENDED, 1)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.CLOSED, 1)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.ALREADY_VOTED, 1)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.REVOKED, 4)),

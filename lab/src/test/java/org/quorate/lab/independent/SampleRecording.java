@@ -93,7 +93,11 @@ final class SampleRecording {
   }
 
   void refuse(int index, Outcome outcome, int position) {
-    seen.votes.add(new Vote("", index, new boolean[2], false, 0, outcome, position, NONE, NONE));
+    seen.votes.add(refusal(index, outcome, position));
+  }
+
+  static Vote refusal(int index, Outcome outcome, int position) {
+    return new Vote("", index, new boolean[2], false, 0, outcome, position, NONE, NONE);
   }
 
   void call(long at, String path, byte[] request, int status, byte[] reply) {
