@@ -1,13 +1,13 @@
 // Members in Chromium, for `quorate drill independent browsers-SEED`. The argument is the site's
-// folder. Each line of input is a member's arrival. Each line of output is how a visit ended, or
-// "in line" when a page first says so.
+// folder. A line of input is a member's arrival, or "go on" for all who are reading. For each visit
+// the output has "reading", "in line" if her page says so, and how it ended.
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { errors, type Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
 import texts from "../static/texts.json" with { type: "json" };
 import { watchBallots } from "../test/support/ballots.ts";
-import { launch, newDevice, PHONE, press } from "../test/support/browser.ts";
+import { heading, launch, newDevice, PHONE, press } from "../test/support/browser.ts";
 import { serve } from "../test/support/static-site.ts";
 
 interface Arrival {
@@ -31,6 +31,7 @@ const REACH = 3000;
 
 const site = await serve(at(process.argv, 2));
 const browser = await launch(undefined, ["--ignore-certificate-errors"]);
+const readers: (() => void)[] = [];
 
 /** In one go, since the line might be gone before so many clicks were made. */
 const mark = (page: Page, answers: boolean[]) =>
@@ -55,6 +56,11 @@ async function vote({ visit, code, answers, reloads }: Arrival): Promise<void> {
   const page = await newDevice(browser, PHONE);
   const posted = watchBallots(page);
   await page.goto(`${site.address}#${code}`);
+  await heading(page, texts["questions.title"]);
+  await new Promise<void>((goOn) => {
+    readers.push(goOn);
+    console.log("reading");
+  });
   page.setDefaultTimeout(REACH);
   page.setDefaultNavigationTimeout(0);
   let [inLine, reloaded, last] = [false, false, ""];
@@ -92,6 +98,9 @@ async function vote({ visit, code, answers, reloads }: Arrival): Promise<void> {
   }
 }
 
-for await (const line of createInterface({ input: process.stdin })) void vote(JSON.parse(line));
+for await (const line of createInterface({ input: process.stdin })) {
+  if (line === "go on") for (const goOn of readers.splice(0)) goOn();
+  else void vote(JSON.parse(line));
+}
 await browser.close();
 process.exit();

@@ -53,6 +53,7 @@ final class Browsers implements AutoCloseable {
 
   private final LiveElection e;
   private final Process process;
+  private final AtomicInteger reading = new AtomicInteger();
   private final Map<Integer, CompletableFuture<Shown>> visits = new ConcurrentHashMap<>();
 
   /** Nodes serve them from their next start. */
@@ -70,17 +71,33 @@ final class Browsers implements AutoCloseable {
     Thread.ofPlatform().daemon().start(this::listen);
   }
 
-  /** She opens her link on a device of her own. If she reloads, she does so once, in the line. */
+  /**
+   * She opens her link on a device of her own, and reads. If she reloads, she does so once, in the
+   * line.
+   */
   void arrive(Holder her, boolean reloads) throws IOException {
     boolean[] answers = e.seen.paper.draw(ThreadLocalRandom.current());
     Arrival arrival = new Arrival(visits.size(), her.code().code(e.manifest), answers, reloads);
     CompletableFuture<Shown> end = new CompletableFuture<>();
     visits.put(arrival.visit, end);
     long began = System.currentTimeMillis();
-    Writer input = process.outputWriter(UTF_8);
-    input.write(JsonMapper.shared().writeValueAsString(arrival) + "\n");
-    input.flush();
+    tell(JsonMapper.shared().writeValueAsString(arrival));
     e.voters.visit(() -> note(her, answers, began, end.get()));
+  }
+
+  boolean allHaveBallots() {
+    return reading.get() == visits.size();
+  }
+
+  /** Those who are reading the questions answer them, and cast. */
+  void goOn() throws IOException {
+    tell("go on");
+  }
+
+  private void tell(String line) throws IOException {
+    Writer input = process.outputWriter(UTF_8);
+    input.write(line + "\n");
+    input.flush();
   }
 
   private boolean note(Holder her, boolean[] answers, long began, Shown end) {
@@ -108,11 +125,13 @@ final class Browsers implements AutoCloseable {
   }
 
   private void hear(String line) {
-    if (line.equals("in line")) {
-      toldOfLine.incrementAndGet();
-    } else {
-      Shown end = JsonMapper.shared().readValue(line, Shown.class);
-      Objects.requireNonNull(visits.get(end.visit)).complete(end);
+    switch (line) {
+      case "reading" -> reading.incrementAndGet();
+      case "in line" -> toldOfLine.incrementAndGet();
+      default -> {
+        Shown end = JsonMapper.shared().readValue(line, Shown.class);
+        Objects.requireNonNull(visits.get(end.visit)).complete(end);
+      }
     }
   }
 

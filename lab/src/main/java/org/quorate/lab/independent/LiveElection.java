@@ -152,7 +152,7 @@ final class LiveElection {
   }
 
   void requireAlive() {
-    List<Machine> dead = machines.stream().filter(Machine::hasDied).toList();
+    List<String> dead = machines.stream().flatMap(machine -> machine.death().stream()).toList();
     if (!dead.isEmpty()) {
       throw new IllegalStateException("these nodes stopped by themselves: " + dead);
     }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
@@ -125,8 +126,11 @@ final class Machine {
     return process != null;
   }
 
-  boolean hasDied() {
-    return process != null && !process.isAlive();
+  /** Its name and exit status, if it has stopped by itself. */
+  Optional<String> death() {
+    return process == null || process.isAlive()
+        ? Optional.empty()
+        : Optional.of(this + " with status " + process.exitValue());
   }
 
   void pause() throws IOException {

@@ -85,18 +85,18 @@ final class RandomLine {
     CountDownLatch go = new CountDownLatch(1);
     e.voters.rush(WAVE, ARRIVING, go);
     Thread.sleep(ARRIVING);
-    Backlogs.starve(e.authorities());
-    go.countDown();
-    Backlogs.awaitLine(e);
-    int before = browsers.toldOfLine.get();
     List<Holder> members = e.voters.reserve(BROWSERS);
     browsers.arrive(members.getFirst(), false);
     for (int i = 0; i < BROWSERS; i++) {
       browsers.arrive(members.get(i), i % 2 == 1);
     }
-    e.await(
-        "a page shows the line, or the wave is over",
-        () -> browsers.toldOfLine.get() > before || e.voters.inside() == 0);
+    e.await("the pages show the questions", browsers::allHaveBallots);
+    Backlogs.starve(e.authorities());
+    go.countDown();
+    Backlogs.awaitLine(e);
+    int before = browsers.toldOfLine.get();
+    browsers.goOn();
+    e.await("a page shows the line", () -> browsers.toldOfLine.get() > before);
   }
 
   /** With the liar, up to three authorities fail. */
