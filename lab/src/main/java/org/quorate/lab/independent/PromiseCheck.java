@@ -214,7 +214,7 @@ final class PromiseCheck {
     }
     switch (kind) {
       case "ballots 200" -> attempt(RECEIPTS, where, () -> receipt(call));
-      case "ballots 403", "ballots 409", "ballots 410", "ballots 422" ->
+      case "ballots 403", "ballots 409", "ballots 410", "ballots 412", "ballots 422" ->
           attempt(REFUSALS, where, () -> refusal(call, LogReplay.index(call.request())));
       case "members 200", "members 403", "members 410" ->
           attempt(REFUSALS, where, () -> refusal(call, Integer.parseInt(path[2])));
@@ -249,6 +249,8 @@ final class PromiseCheck {
   private void refusal(Call call, int index) {
     switch (call.status()) {
       case 422 -> require(spoiled.contains(ByteBuffer.wrap(call.request())), "it is valid");
+      case 412 ->
+          require(replay.close >= 0 && !replay.ballots.containsKey(index), "she was not too late");
       case 403 ->
           require(isAt(replay.revocations, index, proofs.proven(call.reply())), "not revoked");
       case 410 ->

@@ -143,6 +143,7 @@ class PromiseCheckTest {
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.REVOKED, 4)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.INVALID, -1)),
         spoiled(REFUSALS, "untrue", s -> s.refuse(5, Outcome.NONE, -1)),
+        spoiled(REFUSALS, "not too late", s -> post(s, ballot(0, 0), 412, NONE)),
         spoiled(REFUSALS, "it is valid", s -> post(s, ballot(0, 0), 422, NONE)),
         spoiled(REFUSALS, "not her ballot", s -> post(s, ballot(0, 1), 409, s.proven(2))),
         spoiled(REFUSALS, "has a ballot", s -> post(s, ballot(0, 0), 410, s.proven(6))),
