@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.net.Request;
@@ -33,11 +34,18 @@ final class Backlogs {
     e.close();
   }
 
-  /** The deadline passes while a crowd waits for authorities that share one core. */
+  /**
+   * The deadline passes while a crowd waits for authorities that share one core. Newcomers wait for
+   * handshakes, so it takes others, who were greeted before, to make a line at the gate.
+   */
   static void deadline(LiveElection e) throws Exception {
     long deadline = e.manifest.definition().closes().toEpochMilli();
+    CountDownLatch go = new CountDownLatch(1);
+    Closings.sleepUntil(deadline - 15_000);
+    e.voters.rush(CROWD / 2, Duration.ofSeconds(8), go);
     Closings.sleepUntil(deadline - 5000);
     starve(e.authorities());
+    go.countDown();
     e.voters.rush(CROWD, RUSH);
     awaitLine(e);
     Closings.sleepUntil(e.seen.mayClose);
