@@ -43,8 +43,8 @@ final class RandomLine {
 
   /** With 4 replicas. */
   void play(LiveElection e) throws Exception {
+    e.awaitVoters();
     try (Browsers browsers = new Browsers(e)) {
-      e.awaitVoters();
       Machine liar = draw(e.authorities(), 1).getFirst();
       List<Machine> honest = e.authorities().stream().filter(m -> !m.equals(liar)).toList();
       e.kill(e.machines);
