@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class Point {
       decode(
           HexFormat.of()
               .parseHex("e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76"));
+
+  /** From this many points on, a sum is quicker in lanes. */
+  private static final int MANY = 16;
 
   /** Laid out as {@link Extended} says. Never changed. */
   final long[] coordinates;
@@ -156,12 +160,27 @@ public final class Point {
   }
 
   /** Returns the sum of the points, which is the identity if there are none. */
-  public static Point sum(Iterable<Point> points) {
+  public static Point sum(List<Point> points) {
     Point total = null;
-    for (Point point : points) {
+    for (Point point : points.size() < MANY ? points : laneSums(Group.active(), points)) {
       total = total == null ? point : total.add(point);
     }
     return total == null ? IDENTITY : total;
+  }
+
+  /** Deals the points to the lanes, and returns each lane's sum. */
+  static <E> List<Point> laneSums(Backend<E> backend, List<Point> points) {
+    Scratch<E> scratch = backend.scratch();
+    int lanes = backend.field.lanes;
+    scratch.p.setIdentity();
+    for (int first = 0; first < points.size(); first += lanes) {
+      for (int lane = 0; lane < lanes; lane++) {
+        Point next = first + lane < points.size() ? points.get(first + lane) : IDENTITY;
+        scratch.q.put(lane, next.coordinates);
+      }
+      scratch.edwards.add(scratch.p, scratch.q);
+    }
+    return IntStream.range(0, lanes).mapToObj(lane -> new Point(scratch.p.get(lane))).toList();
   }
 
   /** Returns the sum of 2^(i * width) times point i. One lane does that sooner than a vector. */

@@ -126,6 +126,19 @@ class PointTest {
     assertTrue(Point.sum(List.of()).isIdentity());
   }
 
+  @ParameterizedTest
+  @MethodSource("org.quorate.group.Oracle#backends")
+  void aSumInLanesMatchesTheOracle(Backend<?> backend) {
+    List<Point> points = new ArrayList<>();
+    RistrettoElement expected = RistrettoElement.IDENTITY;
+    while (points.size() < 35) {
+      points.add(Oracle.point(random));
+      expected = expected.add(theirs(points.getLast()));
+      assertSamePoint(expected, Point.sum(Point.laneSums(backend, points)));
+      assertSamePoint(expected, Point.sum(points));
+    }
+  }
+
   @Test
   void wrongLengthsAreRefused() {
     assertThrows(IllegalArgumentException.class, () -> Point.decode(new byte[31]));

@@ -1,5 +1,6 @@
 package org.quorate.protocol.ballot;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
@@ -24,16 +25,17 @@ public record Commitments(List<List<Point>> points, Scalar x) {
 
   /** Returns the sum of one authority's C_j over some ballots. */
   public static Point sum(List<Commitments> ballots, int authority) {
-    Point total = Point.IDENTITY;
+    List<Point> terms = new ArrayList<>(ballots.size() + 1);
     MultiScalar padded = new MultiScalar();
     for (Commitments ballot : ballots) {
       List<Point> own = ballot.points.get(authority - 1);
       if (own.size() == 1) {
-        total = total.add(own.getFirst());
+        terms.add(own.getFirst());
       } else {
         ballot.addTo(padded, authority, Scalar.ONE);
       }
     }
-    return total.add(padded.evaluate());
+    terms.add(padded.evaluate());
+    return Point.sum(terms);
   }
 }
