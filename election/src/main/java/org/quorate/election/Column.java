@@ -1,6 +1,7 @@
 package org.quorate.election;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,16 @@ public final class Column {
         .toList();
   }
 
-  /** Checks every block now, so that no later lookup waits for the disk or for that check. */
+  /** Brings the file into the page cache, so that no later lookup waits for the disk. */
+  public void readAhead() {
+    try {
+      file.load();
+    } catch (InternalError | UncheckedIOException unreadable) {
+      // The lookup or the scrub that meets the bad sector reports it.
+    }
+  }
+
+  /** Checks every block now. */
   public void checkAll() {
     check(0, size());
   }

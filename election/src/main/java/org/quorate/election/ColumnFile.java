@@ -106,6 +106,10 @@ final class ColumnFile {
     }
   }
 
+  void load() {
+    entries.load();
+  }
+
   Path path() {
     return path;
   }

@@ -193,7 +193,7 @@ public final class ReplicaNode implements AutoCloseable {
   private static void prepare(ElectionFolder election) {
     Group.warmUp();
     for (int j = 1; j <= election.definition().authorities().size(); j++) {
-      election.table(j).checkAll();
+      election.table(j).readAhead();
     }
   }
 

@@ -78,7 +78,11 @@ final class Follower {
 
   private void apply(Feed feed) throws IOException {
     feed.batches().forEach(log::append);
-    feed.batches().forEach(onCommit);
+    level = log.tree().size() >= feed.size();
+    // History that is read at a start concerns no post or batch of this run.
+    if (ready || level) {
+      feed.batches().forEach(onCommit);
+    }
     if (feed.head().length > 0) {
       newest = policy.verify(feed.head());
     }
@@ -87,7 +91,6 @@ final class Follower {
     if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
       store.certify(newest);
     }
-    level = log.tree().size() >= feed.size();
     ready = feed.ready() && (ready || caughtUp);
   }
 }

@@ -62,7 +62,7 @@ final class StoredBoard implements AutoCloseable {
   /** The size of a ballot of 18 questions and 7 authorities. */
   static final int BALLOT_BYTES = 2200;
 
-  private static final int SPARE_MEMBERS = 16 * Tile.WIDTH;
+  static final int SPARE_MEMBERS = 16 * Tile.WIDTH;
 
   private record Running(ReplicaNode node, Network network) {}
 
@@ -84,25 +84,33 @@ final class StoredBoard implements AutoCloseable {
    */
   StoredBoard(Path folder, int replicas, int filled, int bundles, int entryBytes)
       throws IOException {
+    this(folder, replicas, filled, bundles, entryBytes, entryBytes == 0);
+  }
+
+  /** With a real roll, {@link #SPARE_MEMBERS} are left to vote, whatever the log holds. */
+  StoredBoard(Path folder, int replicas, int filled, int bundles, int entryBytes, boolean realRoll)
+      throws IOException {
     this.folder = folder;
     size = (long) bundles * Tile.WIDTH;
-    boolean real = entryBytes == 0;
     List<AuthorityAddresses> authorities =
-        Stream.generate(() -> AuthorityAddresses.single(ports.nextAddress())).limit(7).toList();
+        Stream.generate(
+                () -> new AuthorityAddresses(List.of(ports.nextAddress()), ports.nextAddress()))
+            .limit(7)
+            .toList();
     List<ReplicaAddresses> addresses =
         Stream.generate(() -> ReplicaAddresses.single(ports.nextAddress(), ports.nextAddress()))
             .limit(replicas)
             .toList();
     Path setUp = folder.resolve("set-up");
     LocalElection.builder(authorities, addresses)
-        .members(real ? (int) size + SPARE_MEMBERS : 100)
+        .members(realRoll ? (int) size + SPARE_MEMBERS : 100)
         .create(setUp);
-    if (!real) {
+    if (!realRoll) {
       enlarge(LocalElection.open(setUp), (int) size);
     }
     election = LocalElection.open(setUp);
     manifest = election.folder().manifest();
-    fill(filled, real ? realBallots() : (from, to) -> fakeBallots(from, to, entryBytes));
+    fill(filled, entryBytes == 0 ? realBallots() : (from, to) -> fakeBallots(from, to, entryBytes));
   }
 
   private static void enlarge(LocalElection small, int members) throws IOException {
