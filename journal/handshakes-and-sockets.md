@@ -73,5 +73,5 @@ frames, timers and flushes hid much waste. A trace of the system calls showed li
 
 The rows of calls compare builds that both had the accepting thread. The others compare with 0.3.0's way of accepting. One packet went by writing the settings with the first answer, and one
 by letting acknowledgements wait for answers. **No gain in CPU was shown.** In a profile of the warm server the kernel is 40%, much of it going to sleep and waking, BoringSSL 26%, and all Java 25%, with no method
-over 1%. The pinned key is already P-256. What is left to gain is in fewer requests and beats, which the protocol decides. Netty also makes one exception with a stack trace when a client closes without
+over 1%. The pinned key is already P-256. [Resting between turns](resting-loops.md) later saved much of that waking. Netty also makes one exception with a stack trace when a client closes without
 TLS's goodbye. We left that, since avoiding it means taking its handler out of a closing connection.

@@ -72,6 +72,24 @@ load and the same neighbours. These are CPU seconds of one authority, from home 
 So a third less compiling costs about 1% of warm speed. The last two rows look as good, but rest on one drill, and such settings were slower
 in [an earlier loop](restart-recovery.md#compiler-options).
 
+## Inlining, again
+
+We looked for a cheaper compiler once more, with [one variant to an authority](resting-loops.md) in drills of about 100 s. The optimising compiler took 12 to 15 s of each
+process, spread over 2,900 compilations. A fifth of that was for methods that it had compiled before.
+
+| added to the launcher's options | the optimising compiler | warm CPU |
+|---|---|---|
+| `InlineSmallCode=700 FreqInlineSize=200`, two drills | 13 to 20% less | 0 to 3% more |
+| `InlineSmallCode=500 FreqInlineSize=120` | 34% less | 3% more |
+| `InlineSmallCode=500 FreqInlineSize=50 MaxInlineLevel=6` | 47% less | 6% more |
+| Only the quick compiler for Netty's methods | 12% less | 17% more |
+| No unrolling of loops, or fewer passes over them | 0 to 6% less | the same |
+| The optimising compiler after a third of the calls | 9% more | the same |
+| No quick compiler | 29% more | the same |
+| No pruning of branches that were never taken, so no compiling again | the same | 9% more |
+
+We kept none. Each second of compiling is saved once, and an election pays the warm cost for two days.
+
 ## The warning about the Vector API
 
 The JVM prints it before any of our code runs, and no option stops it.
