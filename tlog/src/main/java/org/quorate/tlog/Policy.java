@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which heads count: those of one origin with a log signature from any replica and
@@ -34,6 +35,9 @@ public final class Policy {
   private final List<NoteKey> cosigners;
   private final Map<KeyName, NoteKey> byName;
   private final SignatureCache cache;
+
+  /** Receipts come in runs under one note, which is then read once. */
+  private volatile @Nullable SignedHead lastVerified;
 
   private Policy(String origin, List<ReplicaKeys> replicas) {
     if (replicas.isEmpty() || replicas.size() > MAX_REPLICAS) {
@@ -101,12 +105,17 @@ public final class Policy {
 
   /** Parses a note and checks that it is certified. */
   public SignedHead verify(byte[] note) {
+    SignedHead known = lastVerified;
+    if (known != null && Arrays.equals(known.note(), note)) {
+      return known;
+    }
     SignedHead head = open(note);
     if (!head.certified()) {
       throw new IllegalArgumentException(
           "the head is not certified: it needs a log signature and %d cosignatures, and is signed by replicas %s"
               .formatted(quorum(), head.signers()));
     }
+    lastVerified = head;
     return head;
   }
 
