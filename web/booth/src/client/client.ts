@@ -1,6 +1,6 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
 import { at, type Bytes, equal, Reader } from "../protocol/bytes.ts";
-import { GIVE_UP } from "../protocol/casting-limits.ts";
+import { GIVE_UP, PURSE } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
 import { checkSignature } from "../protocol/group.ts";
@@ -15,7 +15,7 @@ import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random } from "./member/turns.ts";
 import type { World } from "./member/world.ts";
-import type { Network } from "./network.ts";
+import { MIRROR, type Network, NO_REPLY } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { ReplyJudge } from "./reply-judge.ts";
@@ -27,6 +27,12 @@ import { type Observer, Visit } from "./visit.ts";
 
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
 const LOOK_UP_LIFE = 2000;
+
+/**
+ * While she is casting, the page's own reads come out of her purse. It begins to check the hours
+ * only if the purse holds so many, and no read takes it under half.
+ */
+const SPARE = { check: PURSE - 3, read: PURSE / 2 + 1 };
 
 /** A fresh slot's serial, commitment and signature. */
 const FRESH_SLOT_BYTES = 16 + 32 + 64;
@@ -48,6 +54,8 @@ export class Client {
   private readonly board: Board;
   private visit: Visit | undefined;
   private maker: BallotMaker | undefined;
+  /** The errand that is making or posting her ballot. */
+  private casting: World | undefined;
   private made: Made | undefined;
   /** The server that was last asked for the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
@@ -67,7 +75,31 @@ export class Client {
     for (const [i, { signingKey }] of manifest.authorities.entries()) {
       checkSignature(signingKey, "manifest", draft, at(signatures, i));
     }
-    this.board = new Board(manifest, network);
+    this.board = new Board(manifest, async (call) => {
+      // Only errands listen for beats, and they pay for themselves.
+      if (this.casting && !call.onBeat && call.address !== MIRROR) {
+        if (!this.canSpare(SPARE.read)) return NO_REPLY;
+        this.visit?.standing.pay(this.casting);
+      }
+      return network(call);
+    });
+  }
+
+  private canSpare(count: number): boolean {
+    const now = this.casting?.now();
+    return now === undefined || (this.visit?.standing.affordableAt(now, count) ?? now) <= now;
+  }
+
+  private async whileCasting(runner: World & { result: Promise<End> }): Promise<End> {
+    this.casting = runner;
+    return runner.result.finally(() => {
+      this.casting = undefined;
+    });
+  }
+
+  /** Hers, if she is the member at the screen. */
+  private visitOf(member: number): Visit | undefined {
+    return this.visit?.member === member ? this.visit : undefined;
   }
 
   /** This member is at the screen. `kept` is her standing from before a reload. */
@@ -82,8 +114,8 @@ export class Client {
   async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
     const { board, visit } = this;
     const { manifest } = board;
-    // The server that holds her would tell her of the close.
-    if (visit?.isInLine) return false;
+    // The server that holds her, or the next that she tries, would tell her of the close.
+    if (visit?.isInLine || !this.canSpare(SPARE.check)) return false;
     const hers = this.maker?.sealer;
     const any = 1 + random(manifest.authorities.length);
     const other = server(any, random(authorityOf(manifest, any).servers.length));
@@ -127,7 +159,7 @@ export class Client {
     );
     this.maker = runner.errand;
     visit.arrive();
-    const end = await runner.result.finally(() => visit.leave());
+    const end = await this.whileCasting(runner).finally(() => visit.leave());
     this.maker = undefined;
     if (end.kind === "made") {
       this.made = end;
@@ -152,13 +184,14 @@ export class Client {
   async post(member: number, ballot: Bytes): Promise<Verdict> {
     const { made, board } = this;
     const judge = new ReplyJudge(board, member, ballot);
-    const visit = this.visit?.member === member ? this.visit : undefined;
+    const visit = this.visitOf(member);
     const hooks: Hooks = {
       delayed: (cause, quote) => visit?.delayed(cause, quote),
       beforePost: repeatsMasks(board.manifest, ballot) ? this.freshLookUp(judge) : undefined,
     };
     const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
-    const end = await this.askBoard(judge, "post", visit?.standing, hooks, sealer).result;
+    const runner = this.askBoard(judge, "post", visit?.standing, hooks, sealer);
+    const end = await (visit ? this.whileCasting(runner) : runner.result);
     const verdict = verdictOf(end);
     if (verdict === undefined) throw new Error("a post ended without a verdict");
     return verdict;
@@ -166,7 +199,8 @@ export class Client {
 
   /** Undefined if she has not voted, or if the board does not say soon. */
   async lookUp(member: number): Promise<Verdict | undefined> {
-    const runner = this.askBoard(new ReplyJudge(this.board, member), "look-up");
+    const judge = new ReplyJudge(this.board, member);
+    const runner = this.askBoard(judge, "look-up", this.visitOf(member)?.standing);
     const turns = this.board.manifest.replicas.length * patienceOn(this.roundTrip);
     const end = await Promise.race([runner.result, sleep(GIVE_UP + turns)]);
     runner.stop();

@@ -1,4 +1,4 @@
-import { beatGap, GIVE_UP, QUOTE_SLACK } from "../../protocol/casting-limits.ts";
+import { beatGap, GIVE_UP, QUOTE_SLACK, STEP_SLACK } from "../../protocol/casting-limits.ts";
 import { type Beat, NOT_MOVING, type Ticket } from "../../protocol/line.ts";
 
 export const NEVER = Number.POSITIVE_INFINITY;
@@ -75,11 +75,10 @@ export class Ask {
     this.heardAt = NEVER;
   }
 
-  /** She goes on with the wait that began with an earlier request, which was told to come back. */
-  follow(earlier: Ask): void {
-    this.brokenAt = earlier.brokenAt;
-    this.servedAt = earlier.servedAt;
-    this.isMoving = earlier.isMoving;
+  /** The same request, after she was told to come back. Her wait goes on from this one's. */
+  again(): Ask {
+    const { brokenAt, servedAt, isMoving } = this;
+    return Object.assign(new Ask(this.to, this.question), { brokenAt, servedAt, isMoving });
   }
 
   /** Her device was asleep until now, which is not the server's silence. */
@@ -90,7 +89,12 @@ export class Ask {
   /** When its silence or its broken quote sends her to another node as well. */
   doubtAt(patience: number): number {
     const allowed = patience + (this.beats === 0 ? 0 : 2 * beatGap(this.beats));
-    return this.heardAt === NEVER ? NEVER : Math.min(this.brokenAt, this.heardAt + allowed);
+    if (this.heardAt === NEVER) return NEVER;
+    const step = this.question.kind === "commit" || this.question.kind === "respond";
+    return Math.min(
+      step ? this.sentAt + patience + STEP_SLACK : this.brokenAt,
+      this.heardAt + allowed,
+    );
   }
 
   failsAt(): number {

@@ -26,8 +26,6 @@ export class BallotMaker extends Errand<Sitting> {
   private answers: boolean[] | undefined;
   private isCast = false;
   private sessions = 0;
-  /** The sealers that she has tried since one last greeted her. */
-  private unanswered = 0;
 
   /** She begins with the authority `connected`, if the page has asked one for the hours. */
   constructor(world: World, standing: Standing, member: number, connected?: number) {
@@ -35,6 +33,7 @@ export class BallotMaker extends Errand<Sitting> {
     this.sealers = new Turns(this.sizes.authorities, world);
     this.helpers = new Turns(this.sizes.authorities, world);
     this.replicas = new Turns(this.sizes.replicas, world);
+    this.sealers.putLast(standing.unanswered);
     if (connected !== undefined) this.sealers.putFirst(connected);
   }
 
@@ -85,16 +84,16 @@ export class BallotMaker extends Errand<Sitting> {
     const enough = world.now() < world.votingEnds() ? this.sizes.authorities : this.enoughNodes();
     if (place && this.needsConnection()) {
       this.fetch(place);
-    } else if (this.unanswered >= enough) {
+    } else if (this.standing.unanswered.length >= enough) {
       // The authorities may have been switched off. Any one replica can prove the close.
-      this.unanswered = 0;
+      this.standing.forgetTries();
       world.delayed("TOO_FEW_AUTHORITIES", NOT_MOVING);
       const replica = replicas.next(() => true);
       const peer = worker(replica, replicas.index(member, world.workers(replica)));
       this.enter(new Sitting(peer, 0, this.noAbsences()), { kind: "look-up" });
     } else {
-      this.unanswered++;
       const sealer = sealers.next((j) => !this.isLiar(j) && !this.isAt(true, j));
+      this.standing.tries(sealer);
       const among = world.servers(sealer);
       const peer = server(sealer, sealers.index(member, among));
       const hello = { kind: "hello", lookUp: !this.isCast } as const;
@@ -133,8 +132,11 @@ export class BallotMaker extends Errand<Sitting> {
       for (const j of answer.liars) this.maskLiars.add(j);
       this.open(place, place.standby);
     } else if (answer.kind === "sealer-lied") {
-      if (!this.lyingSealers.has(place.peer.number)) this.standing.refund(this.world.now());
+      if (!this.lyingSealers.has(place.peer.number)) this.standing.waiveGap(this.world.now());
       this.lyingSealers.add(place.peer.number);
+      this.leave(place);
+    } else if (answer.kind === "no-ballot") {
+      this.standing.waiveGap(this.world.now());
       this.leave(place);
     } else {
       this.failed(place, ask, answer);
@@ -157,7 +159,7 @@ export class BallotMaker extends Errand<Sitting> {
   }
 
   private greeted(place: Sitting, ticket: Ticket, silent: number[]): void {
-    this.unanswered = 0;
+    this.standing.forgetTries();
     const doubtful = this.world.looksPostDated(this.standing.offer(ticket));
     // A hint that names more than could be silent is a lie, or of no use.
     if (silent.length <= this.sizes.maxStandby) this.sealers.putLast(silent);
@@ -228,7 +230,7 @@ export class BallotMaker extends Errand<Sitting> {
       place.askedToHelp = [];
       place.lacking = this.authorities();
     } else {
-      this.standing.refund(this.world.now());
+      this.standing.waiveGap(this.world.now());
     }
     for (const [author, silent] of masks.reports) {
       place.lacking = place.lacking.filter((j) => j !== author);

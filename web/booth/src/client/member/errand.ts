@@ -79,12 +79,7 @@ export abstract class Errand<P extends Place = Place> {
       const { ask } = place;
       if (ask === undefined) continue;
       if (overslept) ask.excuse(now);
-      if (now >= place.returnAt) {
-        place.returnAt = NEVER;
-        place.ask = new Ask(ask.to, ask.question);
-        place.ask.follow(ask);
-        this.world.send(place.ask);
-      } else if (now >= ask.failsAt()) {
+      if (now >= ask.failsAt()) {
         this.world.cancel(ask);
         this.finish(place, ask, FAILED);
       }
@@ -186,7 +181,19 @@ export abstract class Errand<P extends Place = Place> {
       this.standing.spend(this.world, this.enoughNodes(), this.patience);
       this.connect();
     }
-    const due = this.places.flatMap(({ returnAt, ask }) => [returnAt, ask?.failsAt() ?? NEVER]);
+    // Returns come second, or a sealer that keeps calling her back could take all that she has.
+    for (const place of this.places) {
+      if (place.ask && now >= this.returnAt(place, now)) {
+        this.standing.pay(this.world);
+        place.returnAt = NEVER;
+        place.ask = place.ask.again();
+        this.world.send(place.ask);
+      }
+    }
+    const due = this.places.flatMap((place) => [
+      this.returnAt(place, now),
+      place.ask?.failsAt() ?? NEVER,
+    ]);
     const next = Math.max(now, Math.min(this.ended ? NEVER : this.connectAt(now), ...due));
     if (next < this.wakeAt) {
       this.wakeAt = next;
@@ -197,6 +204,10 @@ export abstract class Errand<P extends Place = Place> {
   protected settle(verdict: Verdict): void {
     this.end();
     this.world.settled(verdict);
+  }
+
+  private returnAt(place: P, now: number): number {
+    return Math.max(place.returnAt, this.standing.affordableAt(now));
   }
 
   private connectAt(now: number): number {

@@ -25,6 +25,7 @@ export class Posting extends Errand {
   ) {
     super(world, standing, member);
     this.replicas = new Turns(this.sizes.replicas, world);
+    for (const replica of standing.sayClosed) this.said.set(replica, "closed");
     if (typeof first === "number") this.replicas.putFirst(first);
     else this.sealer = first;
   }
@@ -40,7 +41,7 @@ export class Posting extends Errand {
   protected connect(): void {
     const { kind, sealer, replicas, world } = this;
     if (sealer) {
-      this.standing.refund(world.now());
+      this.standing.waiveGap(world.now());
       this.enter(new Place(sealer), { kind });
       this.sealer = undefined;
       return;
@@ -60,6 +61,7 @@ export class Posting extends Errand {
     const { isAuthority, number } = place.peer;
     if (isAuthority) return;
     if (answer.kind === "refused") {
+      if (answer.verdict.kind === "closed") this.standing.saysClosed(number);
       if (this.isAgreed(number, answer.verdict.kind)) this.settle(answer.verdict);
     } else if (answer.kind === "no-ballot" && this.isAgreed(number, answer.kind)) {
       this.end();
@@ -68,7 +70,7 @@ export class Posting extends Errand {
   }
 
   private isAgreed(replica: number, word: string): boolean {
-    if (!this.said.has(replica)) this.standing.refund(this.world.now());
+    if (!this.said.has(replica)) this.standing.waiveGap(this.world.now());
     this.said.set(replica, word);
     return [...this.said.values()].filter((said) => said === word).length > this.sizes.faults;
   }

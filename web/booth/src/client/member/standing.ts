@@ -1,10 +1,12 @@
 import {
   FIRST_CONNECTION_GAP,
-  LONGEST_ABSENCE,
+  LONGEST_CONNECTION_GAP,
   LONGEST_PROBE_GAP,
   MOST_PATIENCE,
   PROBE_MOVING,
   PROBE_STALLED,
+  PURSE,
+  PURSE_REFILL,
 } from "../../protocol/casting-limits.ts";
 import type { Ticket } from "../../protocol/line.ts";
 import type { World } from "./world.ts";
@@ -14,19 +16,36 @@ export interface Kept {
   readonly ticket?: Ticket;
   readonly connections: number;
   readonly notBefore: number;
+  /** When her purse will be full again. */
+  readonly fullAt: number;
+  /** The sealers that she has tried since one last greeted her, in order. */
+  readonly unanswered: number[];
+  /** The replicas that have said that they are closed and have no ballot of hers. */
+  readonly sayClosed: number[];
   readonly probeGap: number;
   readonly waitingSince?: number;
 }
 
-const FRESH: Kept = { connections: 0, notBefore: 0, probeGap: PROBE_STALLED };
+const FRESH: Kept = {
+  connections: 0,
+  notBefore: 0,
+  fullAt: 0,
+  unanswered: [],
+  sayClosed: [],
+  probeGap: PROBE_STALLED,
+};
 
-/** What a member keeps through a reload: her ticket, her budget, and how long she has waited. */
+/** What a member keeps through a reload: her ticket, her budget, and how far she has got. */
 export class Standing {
-  /** `keep` hears of every change. */
+  private kept: Kept;
+
+  /** `keep` hears of every change. An earlier release kept fewer fields. */
   constructor(
-    private kept = FRESH,
+    kept: Partial<Kept> = {},
     private readonly keep: (kept: Kept) => void = () => {},
-  ) {}
+  ) {
+    this.kept = { ...FRESH, ...kept };
+  }
 
   get ticket(): Ticket | undefined {
     return this.kept.ticket;
@@ -38,6 +57,26 @@ export class Standing {
     if (ticket && ticket.time <= offered.time) return ticket;
     this.change({ ticket: offered });
     return offered;
+  }
+
+  get unanswered(): number[] {
+    return this.kept.unanswered;
+  }
+
+  tries(sealer: number): void {
+    this.change({ unanswered: [...this.unanswered, sealer] });
+  }
+
+  forgetTries(): void {
+    this.change({ unanswered: [] });
+  }
+
+  get sayClosed(): number[] {
+    return this.kept.sayClosed;
+  }
+
+  saysClosed(replica: number): void {
+    this.change({ sayClosed: [...new Set([...this.sayClosed, replica])] });
   }
 
   /** She is waiting for her session or her receipt, if she was not already. */
@@ -56,26 +95,39 @@ export class Standing {
     return Math.max(least, Math.min(Math.floor(waited / 4), MOST_PATIENCE));
   }
 
-  /** The earliest time for her next connection. */
-  notBefore(now: number): number {
+  /** When her purse next holds so many connections. */
+  affordableAt(now: number, count = 1): number {
     // Her clock may have been set back since.
-    const latest = now + LONGEST_ABSENCE;
+    const latest = now + (PURSE + 1) * PURSE_REFILL;
+    if (this.kept.fullAt > latest) this.change({ fullAt: latest });
+    return this.kept.fullAt - (PURSE - count) * PURSE_REFILL;
+  }
+
+  /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */
+  pay(world: World): void {
+    const price = PURSE_REFILL + world.random(PURSE_REFILL / 8);
+    this.change({ fullAt: Math.max(this.kept.fullAt, world.now()) + price });
+  }
+
+  /** The earliest time for her next try of a node. */
+  notBefore(now: number): number {
+    const latest = now + LONGEST_CONNECTION_GAP;
     if (this.kept.notBefore > latest) this.change({ notBefore: latest });
-    return this.kept.notBefore;
+    return Math.max(this.kept.notBefore, this.affordableAt(now));
   }
 
   /**
-   * She makes a connection. The first `quick` need only be her patience apart, since one of them is
-   * with an honest node.
+   * She tries a node. After a calm, the first `quick` tries need only be her patience apart, since
+   * one of them is with an honest node.
    */
   spend(world: World, quick: number, patience: number): void {
     const now = world.now();
-    // Each long calm pays one back.
-    const calms = Math.trunc((now - this.kept.notBefore) / LONGEST_ABSENCE);
-    const connections = Math.max(0, this.kept.connections - calms) + 1;
+    this.pay(world);
+    const calm = now - this.kept.notBefore >= LONGEST_CONNECTION_GAP;
+    const connections = calm ? 1 : this.kept.connections + 1;
     let gap = patience;
     if (connections >= quick) {
-      gap = Math.min(FIRST_CONNECTION_GAP * 2 ** (connections - quick), LONGEST_ABSENCE);
+      gap = Math.min(FIRST_CONNECTION_GAP * 2 ** (connections - quick), LONGEST_CONNECTION_GAP);
       const left = world.votingEnds() - now;
       if (left > 0) gap = Math.min(gap, Math.max(FIRST_CONNECTION_GAP, left));
       gap -= world.random(Math.floor(gap / 4));
@@ -83,14 +135,15 @@ export class Standing {
     this.change({ connections, notBefore: now + gap });
   }
 
-  /** Her last connection brought one of the few answers that she must collect, so it was free. */
-  refund(now: number): void {
+  /** Her last try brought one of the few answers that she must collect, so no gap follows it. */
+  waiveGap(now: number): void {
     this.change({ connections: Math.max(0, this.kept.connections - 1), notBefore: now });
   }
 
-  /** She has her ballot, and posting it has a budget of its own. */
+  /** She has her ballot, and needs no new connection to post it. Her gaps start afresh. */
   renew(now: number): void {
-    this.change({ ...FRESH, notBefore: now });
+    const fullAt = this.kept.fullAt - PURSE_REFILL;
+    this.change({ fullAt, connections: 0, notBefore: now, probeGap: PROBE_STALLED });
   }
 
   /** How long she stays in a line before she tries another too. */

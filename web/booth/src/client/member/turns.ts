@@ -31,8 +31,10 @@ export class Turns {
 
   /** Moves these to the end of this round. */
   putLast(numbers: number[]): void {
-    const last = numbers.filter((number) => this.left.includes(number));
-    this.left = [...this.left.filter((number) => !last.includes(number)), ...last];
+    for (const number of numbers) {
+      if (this.left.includes(number))
+        this.left = [...this.left.filter((j) => j !== number), number];
+    }
   }
 
   /** Moves this one to the front of this round. */

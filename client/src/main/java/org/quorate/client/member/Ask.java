@@ -2,6 +2,7 @@ package org.quorate.client.member;
 
 import static org.quorate.protocol.line.CastingLimits.GIVE_UP;
 import static org.quorate.protocol.line.CastingLimits.QUOTE_SLACK;
+import static org.quorate.protocol.line.CastingLimits.STEP_SLACK;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +78,13 @@ public final class Ask {
     heardAt = NEVER;
   }
 
-  /** She goes on with the wait that began with an earlier request, which was told to come back. */
-  void follow(Ask earlier) {
-    brokenAt = earlier.brokenAt;
-    servedAt = earlier.servedAt;
-    moving = earlier.moving;
+  /** The same request, after she was told to come back. Her wait goes on from this one's. */
+  Ask again() {
+    Ask again = new Ask(to, question);
+    again.brokenAt = brokenAt;
+    again.servedAt = servedAt;
+    again.moving = moving;
+    return again;
   }
 
   /** Her device was asleep until now, which is not the server's silence. */
@@ -103,7 +106,11 @@ public final class Ask {
   /** When its silence or its broken quote sends her to another node as well. */
   long doubtAt(int patience) {
     int allowed = patience + (beats == 0 ? 0 : 2 * CastingLimits.beatGap(beats));
-    return heardAt == NEVER ? NEVER : Math.min(brokenAt, heardAt + allowed);
+    if (heardAt == NEVER) {
+      return NEVER;
+    }
+    boolean step = question instanceof Commit || question instanceof Respond;
+    return Math.min(step ? sentAt + patience + STEP_SLACK : brokenAt, heardAt + allowed);
   }
 
   long brokenAt() {

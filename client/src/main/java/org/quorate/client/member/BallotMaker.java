@@ -29,9 +29,6 @@ public final class BallotMaker extends Errand<Sitting> {
   private boolean cast;
   private int sessions;
 
-  /** The sealers that she has tried since one last greeted her. */
-  private int unanswered;
-
   /** She tries the authorities in {@code silent} last. */
   public BallotMaker(World world, Standing standing, int member, Collection<Integer> silent) {
     super(world, standing, member);
@@ -39,6 +36,7 @@ public final class BallotMaker extends Errand<Sitting> {
     helpers = new Turns(sizes.authorities(), world.random());
     replicas = new Turns(sizes.replicas(), world.random());
     avoid(silent);
+    sealers.putLast(standing.unanswered());
   }
 
   /** She is shown these answers. She may still change them. */
@@ -86,16 +84,15 @@ public final class BallotMaker extends Errand<Sitting> {
     Sitting place = fetching();
     if (place != null && needsConnection()) {
       fetch(place);
-    } else if (unanswered
+    } else if (standing.unanswered().size()
         >= (world.now() < world.votingEnds() ? sizes.authorities() : enoughNodes())) {
       // The authorities may have been switched off. Any one replica can prove the close.
-      unanswered = 0;
+      standing.forgetTries();
       world.delayed(Delay.TOO_FEW_AUTHORITIES, Beat.NOT_MOVING);
       int replica = replicas.next(_ -> true);
       Peer worker = Peer.worker(replica, replicas.index(member, world.workers(replica)));
       enter(sitting(worker, 0), new Ask.LookUp());
     } else {
-      unanswered++;
       sayHello(sealers.next(j -> !isLiar(j) && !isAt(j)));
     }
   }
@@ -141,8 +138,12 @@ public final class BallotMaker extends Errand<Sitting> {
       }
       case Answer.SealerLied _ -> {
         if (lyingSealers.add(place.peer.number())) {
-          standing.refund(world.now());
+          standing.waiveGap(world.now());
         }
+        leave(place);
+      }
+      case Answer.NoBallot _ -> {
+        standing.waiveGap(world.now());
         leave(place);
       }
       default -> failed(place, ask, answer);
@@ -169,13 +170,14 @@ public final class BallotMaker extends Errand<Sitting> {
   }
 
   private void sayHello(int sealer) {
+    standing.tries(sealer);
     int among = world.servers(sealer);
     Peer server = Peer.server(sealer, sealers.index(member, among));
     enter(sitting(server, among), new Ask.Hello(!cast));
   }
 
   private void greeted(Sitting place, Answer.Greeted greeting) {
-    unanswered = 0;
+    standing.forgetTries();
     boolean doubtful = world.looksPostDated(standing.offer(greeting.ticket()));
     avoid(greeting.silent());
     int sealer = place.peer.number();
@@ -258,7 +260,7 @@ public final class BallotMaker extends Errand<Sitting> {
         place.lacking.add(j);
       }
     } else {
-      standing.refund(world.now());
+      standing.waiveGap(world.now());
     }
     place.lacking.removeAll(masks.reports().keySet());
     masks.reports().forEach((author, all) -> all.forEach(j -> place.absences.says(author, j)));

@@ -71,12 +71,7 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
       if (overslept) {
         ask.excuse(now);
       }
-      if (now >= place.returnAt) {
-        place.returnAt = NEVER;
-        place.ask = new Ask(ask.to, ask.question);
-        place.ask.follow(ask);
-        world.send(place.ask);
-      } else if (now >= ask.failsAt()) {
+      if (now >= ask.failsAt()) {
         world.cancel(ask);
         finish(place, ask, new Answer.Failed());
       }
@@ -178,9 +173,18 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
       standing.spend(world, enoughNodes(), patience);
       connect();
     }
+    // Returns come second, or a sealer that keeps calling her back could take all that she has.
+    for (P place : places) {
+      if (place.ask != null && now >= returnAt(place, now)) {
+        standing.pay(world);
+        place.returnAt = NEVER;
+        place.ask = place.ask.again();
+        world.send(place.ask);
+      }
+    }
     long next = ended ? NEVER : connectAt(now);
     for (P place : places) {
-      next = Math.min(next, place.returnAt);
+      next = Math.min(next, returnAt(place, now));
       next = Math.min(next, place.ask == null ? NEVER : place.ask.failsAt());
     }
     next = Math.max(next, now);
@@ -188,6 +192,10 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
       wakeAt = next;
       world.wakeAt(next);
     }
+  }
+
+  private long returnAt(P place, long now) {
+    return Math.max(place.returnAt, standing.affordableAt(now));
   }
 
   private long connectAt(long now) {

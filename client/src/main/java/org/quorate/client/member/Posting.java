@@ -22,6 +22,7 @@ public final class Posting extends Errand<Place> {
     super(world, standing, member);
     this.question = question;
     replicas = new Turns(sizes.replicas(), world.random());
+    standing.sayClosed().forEach(replica -> said.put(replica, Verdict.Closed.class));
   }
 
   /** Posts through the sealer that she is still connected to, and else to replicas. */
@@ -58,7 +59,7 @@ public final class Posting extends Errand<Place> {
   @Override
   void connect() {
     if (sealer != null) {
-      standing.refund(world.now());
+      standing.waiveGap(world.now());
       enter(new Place(sealer), question);
       sealer = null;
       return;
@@ -82,6 +83,9 @@ public final class Posting extends Errand<Place> {
       return;
     }
     if (answer instanceof Answer.Refused(Verdict verdict)) {
+      if (verdict instanceof Verdict.Closed) {
+        standing.saysClosed(place.peer.number());
+      }
       if (isAgreed(place.peer.number(), verdict.getClass())) {
         settle(verdict);
       }
@@ -94,7 +98,7 @@ public final class Posting extends Errand<Place> {
 
   private boolean isAgreed(int replica, Class<?> word) {
     if (said.put(replica, word) == null) {
-      standing.refund(world.now());
+      standing.waiveGap(world.now());
     }
     return said.values().stream().filter(word::equals).count() > sizes.faults();
   }

@@ -1,20 +1,36 @@
 package org.quorate.client.member;
 
 import static org.quorate.protocol.line.CastingLimits.FIRST_CONNECTION_GAP;
-import static org.quorate.protocol.line.CastingLimits.LONGEST_ABSENCE;
+import static org.quorate.protocol.line.CastingLimits.LONGEST_CONNECTION_GAP;
 import static org.quorate.protocol.line.CastingLimits.LONGEST_PROBE_GAP;
 import static org.quorate.protocol.line.CastingLimits.MOST_PATIENCE;
 import static org.quorate.protocol.line.CastingLimits.PROBE_MOVING;
 import static org.quorate.protocol.line.CastingLimits.PROBE_STALLED;
+import static org.quorate.protocol.line.CastingLimits.PURSE;
+import static org.quorate.protocol.line.CastingLimits.PURSE_REFILL;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.line.Ticket;
 
-/** What a member keeps through a reload: her ticket, her budget, and how long she has waited. */
+/** What a member keeps through a reload: her ticket, her budget, and how far she has got. */
 public final class Standing {
+  /** The sealers that she has tried since one last greeted her, in order. */
+  private final List<Integer> unanswered = new ArrayList<>();
+
+  /** The replicas that have said that they are closed and have no ballot of hers. */
+  private final Set<Integer> sayClosed = new HashSet<>();
+
   private @Nullable Ticket ticket;
   private int connections;
   private long notBefore;
+
+  /** When her purse will be full again. */
+  private long fullAt;
+
   private int probeGap = PROBE_STALLED;
   private long waitingSince = Ask.NEVER;
 
@@ -28,6 +44,26 @@ public final class Standing {
       ticket = offered;
     }
     return ticket;
+  }
+
+  synchronized List<Integer> unanswered() {
+    return List.copyOf(unanswered);
+  }
+
+  synchronized void tries(int sealer) {
+    unanswered.add(sealer);
+  }
+
+  synchronized void forgetTries() {
+    unanswered.clear();
+  }
+
+  synchronized Set<Integer> sayClosed() {
+    return Set.copyOf(sayClosed);
+  }
+
+  synchronized void saysClosed(int replica) {
+    sayClosed.add(replica);
   }
 
   /** She is waiting for her session or her receipt, if she was not already. */
@@ -46,25 +82,37 @@ public final class Standing {
     return (int) Math.max(least, Math.min(waited / 4, MOST_PATIENCE));
   }
 
-  /** The earliest time for her next connection. */
-  synchronized long notBefore(long now) {
+  /** When her purse next holds a connection. */
+  synchronized long affordableAt(long now) {
     // Her clock may have been set back since.
-    notBefore = Math.min(notBefore, now + LONGEST_ABSENCE);
-    return notBefore;
+    fullAt = Math.min(fullAt, now + (PURSE + 1L) * PURSE_REFILL);
+    return fullAt - (PURSE - 1L) * PURSE_REFILL;
+  }
+
+  /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */
+  synchronized void pay(World world) {
+    fullAt =
+        Math.max(fullAt, world.now()) + PURSE_REFILL + world.random().nextInt(PURSE_REFILL / 8);
+  }
+
+  /** The earliest time for her next try of a node. */
+  synchronized long notBefore(long now) {
+    notBefore = Math.min(notBefore, now + LONGEST_CONNECTION_GAP);
+    return Math.max(notBefore, affordableAt(now));
   }
 
   /**
-   * She makes a connection. The first {@code quick} need only be her patience apart, since one of
-   * them is with an honest node.
+   * She tries a node. After a calm, the first {@code quick} tries need only be her patience apart,
+   * since one of them is with an honest node.
    */
   synchronized void spend(World world, int quick, int patience) {
     long now = world.now();
-    // Each long calm pays one back.
-    connections = (int) Math.max(0, connections - (now - notBefore) / LONGEST_ABSENCE) + 1;
+    pay(world);
+    connections = now - notBefore < LONGEST_CONNECTION_GAP ? connections + 1 : 1;
     long gap = patience;
     if (connections >= quick) {
       long doubled = (long) FIRST_CONNECTION_GAP << Math.min(connections - quick, 5);
-      gap = Math.min(doubled, LONGEST_ABSENCE);
+      gap = Math.min(doubled, LONGEST_CONNECTION_GAP);
       long left = world.votingEnds() - now;
       if (left > 0) {
         gap = Math.min(gap, Math.max(FIRST_CONNECTION_GAP, left));
@@ -74,14 +122,15 @@ public final class Standing {
     notBefore = now + gap;
   }
 
-  /** Her last connection brought one of the few answers that she must collect, so it was free. */
-  synchronized void refund(long now) {
+  /** Her last try brought one of the few answers that she must collect, so no gap follows it. */
+  synchronized void waiveGap(long now) {
     connections = Math.max(0, connections - 1);
     notBefore = now;
   }
 
-  /** She has her ballot, and posting it has a budget of its own. */
+  /** She has her ballot, and needs no new connection to post it. Her gaps start afresh. */
   synchronized void renew(long now) {
+    fullAt -= PURSE_REFILL;
     connections = 0;
     notBefore = now;
     probeGap = PROBE_STALLED;

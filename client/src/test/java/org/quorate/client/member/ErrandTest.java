@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.quorate.protocol.line.Ticket;
 final class ErrandTest {
   private static final boolean[] YES = {true};
   private static final Answer COME_BACK = new Answer.ComeBack(new Beat(Beat.Cause.CROWD, 9_000, 1));
+  private static final Answer GREETED =
+      new Answer.Greeted(new Ticket(1, 0, new byte[0]), List.of());
 
   private final ScriptedWorld world = new ScriptedWorld();
   private final Standing standing = new Standing();
@@ -32,6 +35,52 @@ final class ErrandTest {
       reloaded.end();
     }
     assertTrue(world.asks.size() > 12 && world.asks.size() <= 30, "asks: " + world.asks.size());
+  }
+
+  @Test
+  void beingCalledBackBuysNoConnections() {
+    var _ = open();
+    for (int answered = 1; world.now() < 600_000; world.pass(100, maker)) {
+      for (; answered < world.asks.size(); answered++) {
+        Ask ask = world.asks.get(answered);
+        maker.answered(ask, ask.question instanceof Ask.Hello ? GREETED : COME_BACK);
+      }
+    }
+    long sealers = world.asks.stream().map(ask -> ask.to).distinct().count();
+    assertEquals(7, sealers, "she goes on probing");
+    // An open that follows a hello is on the same connection.
+    long connections = world.asks.stream().filter(ask -> ask.question instanceof Ask.Open).count();
+    assertTrue(connections <= 30, "connections: " + connections);
+  }
+
+  @Test
+  void inHerFirstTwoMinutesSheTriesFourAuthoritiesInAnyMinuteThoughSheReloads() {
+    List<Integer> countAt = new ArrayList<>();
+    for (int second = 0; second < 120; second++) {
+      countAt.add(world.asks.size());
+      BallotMaker reloaded = new BallotMaker(world, standing, 0, List.of());
+      reloaded.cast(YES);
+      world.pass(1_000, reloaded);
+      reloaded.end();
+    }
+    for (int second = 60; second < 120; second++) {
+      var minute = world.asks.subList(countAt.get(second - 60), countAt.get(second));
+      assertTrue(minute.size() >= 4, "tries in the minute to " + second + ": " + minute.size());
+    }
+    assertEquals(7, world.asks.stream().limit(7).map(ask -> ask.to).distinct().count());
+  }
+
+  @Test
+  void replicasWordsOfTheCloseOutlastAReload() {
+    for (int replica = 1; replica <= 4; replica++) {
+      assertEquals(List.of(), world.ends);
+      Posting reloaded = Posting.direct(world, standing, 0, replica);
+      reloaded.wake();
+      world.answer(reloaded, new Answer.Refused(new Verdict.Closed(1)));
+      reloaded.end();
+      world.pass(2L * CastingLimits.LONGEST_CONNECTION_GAP, reloaded);
+    }
+    assertEquals(List.of(new Verdict.Closed(1)), world.ends);
   }
 
   @Test

@@ -13,6 +13,7 @@ final class Board {
   static final Answer RECEIPT = new Answer.Settled(new Verdict.Receipt(0, NO_BYTES, NO_BYTES));
   static final Answer VOTED = new Answer.Settled(new Verdict.AlreadyVoted(0, NO_BYTES, NO_BYTES));
   static final Answer CLOSED = new Answer.Refused(new Verdict.Closed(0));
+  static final Answer NOT_CAST = new Answer.Settled(new Verdict.Closed(0));
 
   private record Post(HeldCall call, Consumer<Answer> then) {}
 

@@ -61,6 +61,10 @@ final class CrowdFigures {
     return byCast.stream().mapToInt(story -> story.connections).max().orElse(0);
   }
 
+  int mostConnectionsInTenMinutes() {
+    return byCast.stream().mapToInt(story -> story.inTenMinutes).max().orElse(0);
+  }
+
   /** When the last member had her answer. */
   int lastAnswer() {
     return byCast.stream().mapToInt(this::doneAt).max().orElse(0);
@@ -142,10 +146,12 @@ final class CrowdFigures {
     lines.add(
         String.format(
             Locale.ROOT,
-            "Standby slots: %,d, of healthy authorities %,d. Most connections of a member: %d.",
+            "Standby slots: %,d, of healthy authorities %,d. Most connections of a member: %d, and"
+                + " in ten minutes %d.",
             count(Count.STANDBY_SLOTS),
             count(Count.HEALTHY_STANDBY_SLOTS),
-            mostConnections()));
+            mostConnections(),
+            mostConnectionsInTenMinutes()));
     var shares = Arrays.stream(sharesInBacklog()).summaryStatistics();
     if (shares.getCount() > 0) {
       lines.add(

@@ -24,6 +24,7 @@ final class CrowdMember implements World {
   private static final boolean[] ANSWERS = {true};
   private static final boolean[] OTHER_ANSWERS = {false};
   private static final int RELOAD_EVERY = 20_000;
+  private static final int TEN_MINUTES = 600_000;
   private static final int IMPATIENT_AFTER = 2_000;
 
   /** Milliseconds that her device takes to make a request, and to check an answer. */
@@ -33,6 +34,7 @@ final class CrowdMember implements World {
 
   private final Crowd crowd;
   private final List<Connection> connections = new ArrayList<>(2);
+  private final List<Integer> dialled = new ArrayList<>(2);
   private final List<Ask> asks = new ArrayList<>(2);
   private final Map<Integer, Server> sessions = new HashMap<>(2);
   private final Map<Integer, Set<Integer>> standbyOf = new HashMap<>(2);
@@ -50,6 +52,10 @@ final class CrowdMember implements World {
     int castAt;
     int doneAt = -1;
     int connections;
+
+    /** The most that she made in any ten minutes. */
+    int inTenMinutes;
+
     boolean receipt;
     boolean spare;
   }
@@ -318,6 +324,9 @@ final class CrowdMember implements World {
     Connection connection = new Connection(this, peer, crowd.port(peer));
     connections.add(connection);
     story.connections++;
+    dialled.removeIf(time -> time <= now() - TEN_MINUTES);
+    dialled.add(crowd.now());
+    story.inTenMinutes = Math.max(story.inTenMinutes, dialled.size());
     crowd.counts.add(Count.CONNECTIONS, 1);
     crowd.time.after(
         3L * crowd.setting.voterDelay + connection.port.machine.lag,

@@ -50,6 +50,8 @@ public final class Scenarios {
     ALL.put("four-down-600", s -> outage(s, 600, PEAK / 5, Scenarios::toggleFour));
     ALL.put("cold-start", Scenarios::coldStart);
     ALL.put("close-in-backlog", s -> burst(s, 3, 30).at(35, Crowd::close));
+    ALL.put("close-three-silent", s -> closeWithThreeSilent(burst(s, 3, 30), 35));
+    ALL.put("late-close-three-silent", s -> closeWithThreeSilent(burst(s, 1.5, 200), 205));
     ALL.put("deadline-in-backlog", Scenarios::deadline);
     ALL.put("spares", s -> steady(s, PEAK).spareShare = 0.05);
     for (int servers : new int[] {8, 64}) {
@@ -148,13 +150,20 @@ public final class Scenarios {
         .window("after it", 40 + seconds, 60 + seconds);
   }
 
-  private static void toggleFour(Crowd crowd) {
+  static void toggleFour(Crowd crowd) {
     IntStream.of(4, 5, 6, 7).forEach(j -> crowd.harm(j, machine -> machine.pauses ^= 1));
   }
 
   private static void coldStart(Setting s) {
     steady(s, PEAK).at(40, crowd -> IntStream.rangeClosed(1, 7).forEach(crowd::restart));
     s.window("a second later", 41, 70);
+  }
+
+  /** They pause too late for anybody to warn her. */
+  static Setting closeWithThreeSilent(Setting s, int second) {
+    ObjIntConsumer<Crowd> pause = harm(machine -> machine.pauses++);
+    return s.at(second - 1, crowd -> IntStream.of(5, 6, 7).forEach(j -> pause.accept(crowd, j)))
+        .at(second, Crowd::close);
   }
 
   private static void deadline(Setting s) {

@@ -224,7 +224,8 @@ final class Server {
                 () -> {
                   if (!call.left) {
                     posted(since, true);
-                    call.answerAndClose(answer);
+                    // It gathers f + 1 replicas' signed word, which settles it.
+                    call.answerAndClose(answer.equals(Board.CLOSED) ? Board.NOT_CAST : answer);
                   }
                 }));
   }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** What must hold of the line under load, faults and lies. All times are virtual. */
@@ -41,7 +42,7 @@ final class OrElseTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BAD_MASKS", "EMPTY_NOTES", "BAD_SEALS"})
+  @EnumSource(names = {"BAD_MASKS", "EMPTY_NOTES", "BAD_SEALS", "HOLDS_COMMITS", "HOLDS_RESPONDS"})
   void aCrudeLieCostsLittleWait(AuthorityLie lie) {
     assertAtMost(400, Crowd.run(Runs.withThreeLiars(lie)).waited("all", 0.99));
   }
@@ -107,6 +108,31 @@ final class OrElseTest {
     assertAtMost(
         4 * (run.count(Count.BALLOTS_MADE) - run.receipts()), run.count(Count.DIRECT_ASKS));
     assertAtMost(5_000, run.waited("all", 0.99));
+  }
+
+  @Test
+  void aCloseAfterAnOutageReachesEveryoneInAMinuteWithThreeSilent() {
+    Setting setting = Runs.small().arrive(20, 100).at(0, Scenarios::toggleFour);
+    setting.reading = 0;
+    setting.reloadShare = 0.2;
+    setting.at(44, Scenarios::toggleFour);
+    CrowdFigures run = Crowd.run(Scenarios.closeWithThreeSilent(setting, 45));
+    assertEquals(0, run.lost());
+    assertAtMost(45_000 + 60_000, run.lastAnswer());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tenMinutesWithNoQuorumOrFourDownCostThirtyConnectionsAtMost(boolean fourDown) {
+    Setting setting = Runs.outage(2_500, 600);
+    setting.sockets = 150;
+    if (fourDown) {
+      setting.at(0, Scenarios::toggleFour).at(600, Scenarios::toggleFour);
+    }
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(0, run.lost());
+    assertTrue(run.count(Count.COME_BACKS) > 0);
+    assertAtMost(30, run.mostConnectionsInTenMinutes());
   }
 
   @Test
