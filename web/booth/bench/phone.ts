@@ -84,7 +84,7 @@ async function run(member: number, { workerToo, reviewing }: (typeof CASES)[numb
   await heading(page, "Your ballot");
   await sleep(5000);
   const longestTask = await page.evaluate<number>("longest");
-  const committed = page.waitForResponse("**/commit").then(() => performance.now());
+  const sealed = page.waitForResponse("**/respond").then(() => performance.now());
   await answer(page, (q) => q % 3 === 0);
   const reviewed = performance.now();
   await sleep(1000 * reviewing);
@@ -92,14 +92,14 @@ async function run(member: number, { workerToo, reviewing }: (typeof CASES)[numb
   const post = await page.evaluate<number>(
     `performance.getEntriesByType("resource").find(({ name }) => name.endsWith("/ballots")).duration`,
   );
-  const commit = (await committed) - reviewed;
+  const seal = (await sealed) - reviewed;
   const connections = link.connections.filter((to) => to !== host).length;
   const questions = await page.evaluate<number>("shown");
   const slowed = await workerPace(page);
   await restore();
   const workerSlowdown = slowed / (await workerPace(page));
   await browser.close();
-  return { questions, commit, receipt, post, longestTask, connections, workerSlowdown };
+  return { questions, seal, receipt, post, longestTask, connections, workerSlowdown };
 }
 
 try {
@@ -125,7 +125,7 @@ try {
     };
     console.log(`${one.name}: median and range of ${RUNS}, at a load of ${at(loadavg(), 0).toFixed(0)}
   link to questions, ms       ${range("questions")}
-  review to commit, ms        ${range("commit")}
+  review to seal, ms          ${range("seal")}
   Cast to receipt, ms         ${range("receipt")}
   of that, the post           ${range("post")}
   longest task as she reads   ${range("longestTask")}
