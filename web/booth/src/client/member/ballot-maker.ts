@@ -23,6 +23,7 @@ export class BallotMaker extends Errand<Sitting> {
   private readonly sayUnrecognised = new Set<number>();
   private readonly movedWithin = new Set<number>();
   private readonly sayLate = new Set<number>();
+  private readonly passedOver = new Set<number>();
   private answers: boolean[] | undefined;
   private isCast = false;
   private sessions = 0;
@@ -169,6 +170,8 @@ export class BallotMaker extends Errand<Sitting> {
     if (doubtful && this.sayLate.add(place.peer.number).size < this.enoughNodes()) {
       // It lies, or her clock is slow. Once enough have said so, one of them is honest.
       this.leave(place);
+    } else if (silent.includes(place.peer.number) && this.passesOver(place.peer.number)) {
+      this.leave(place);
     } else if (moves && !this.movedWithin.has(place.peer.number)) {
       // She has just learnt of more servers, and hers is among the others. A liar could say so for ever.
       this.movedWithin.add(place.peer.number);
@@ -250,6 +253,8 @@ export class BallotMaker extends Errand<Sitting> {
     ) {
       // The sealer has left out a mask that she could have had, or its own.
       this.leave(place);
+    } else if (place.absences.excuses(place.peer.number) && this.passesOver(place.peer.number)) {
+      this.leave(place);
     } else if (place.unexcused().length > 0) {
       this.reach(place, Stage.someMasks);
     } else if (within(lacking, standby)) {
@@ -290,6 +295,14 @@ export class BallotMaker extends Errand<Sitting> {
 
   private authorities(): number[] {
     return times(this.sizes.authorities, (i) => i + 1);
+  }
+
+  /** Whether she leaves a sealer that is named as slow: only before Cast, and only a few, once. */
+  private passesOver(sealer: number): boolean {
+    const { passedOver, sizes } = this;
+    if (this.isCast || passedOver.size >= sizes.maxStandby || passedOver.has(sealer)) return false;
+    passedOver.add(sealer);
+    return true;
   }
 
   private isLiar(authority: number): boolean {

@@ -90,6 +90,11 @@ final class AuthorityLinks {
     return detector.reported();
   }
 
+  /** The same, and this sealer too if it is slow. */
+  List<Integer> namedTo(int sealer) {
+    return detector.reportedTo(sealer);
+  }
+
   void order(List<Wish> wishes) {
     change(
         () -> {
@@ -206,7 +211,7 @@ final class AuthorityLinks {
 
   /** Its own masks queue like any other's, so that the detector knows when it is slow itself. */
   private CompletableFuture<RelayFrame.Reply> issueHere(List<MaskJob> jobs, boolean ahead) {
-    Job.Masks frame = new Job.Masks(jobs, new Hold(), new CompletableFuture<>());
+    Job.Masks frame = new Job.Masks(self.number(), jobs, new Hold(), new CompletableFuture<>());
     if (!work.addFrame(self.number(), frame, ahead)) {
       frame.reply().cancel(false);
     }

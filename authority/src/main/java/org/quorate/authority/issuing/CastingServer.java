@@ -320,7 +320,8 @@ public final class CastingServer implements AutoCloseable {
     if (!frame.jobs().isEmpty() && !hours.givesMasks()) {
       return OUT_OF_HOURS.now();
     }
-    Job.Masks job = new Job.Masks(frame.jobs(), http.hold(), new CompletableFuture<>());
+    Job.Masks job =
+        new Job.Masks(frame.sender(), frame.jobs(), http.hold(), new CompletableFuture<>());
     return work.addFrame(frame.sender(), job, isAhead(http))
         ? job.reply().thenApply(reply -> Response.ok(reply.encode()))
         : CastingSteps.FULL.now();

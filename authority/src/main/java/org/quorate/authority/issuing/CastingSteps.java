@@ -240,17 +240,21 @@ final class CastingSteps implements AutoCloseable {
   private void issue(List<Job.Masks> frames) {
     List<MaskJob> jobs = new ArrayList<>();
     frames.forEach(frame -> jobs.addAll(frame.jobs()));
-    List<Integer> silent = peers.silent();
     List<byte[]> notes =
         jobs.isEmpty()
             ? List.of()
-            : masks.issue(jobs, (_, mask) -> new MaskNote(silent, mask.encode())).stream()
+            : masks
+                .issue(
+                    jobs, (job, mask) -> new MaskNote(peers.namedTo(job.sealer()), mask.encode()))
+                .stream()
                 .map(note -> note.ok() ? note.value() : NONE)
                 .toList();
     int at = 0;
     for (Job.Masks frame : frames) {
       int end = at + frame.jobs().size();
-      frame.reply().complete(new RelayFrame.Reply(silent, notes.subList(at, end)));
+      frame
+          .reply()
+          .complete(new RelayFrame.Reply(peers.namedTo(frame.sender()), notes.subList(at, end)));
       at = end;
     }
   }

@@ -44,7 +44,7 @@ record Greeter(
     long now = hours.now().toEpochMilli();
     Ticket ticket = Ticket.issue(self.manifest(), self.number(), self.secrets(), member, now);
     Response reply =
-        Response.ok(new Greeting(ticket, peers.silent(), hours.extension()).encode())
+        Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");
     return reading && Sockets.areShort() ? reply.thenClose() : reply;
   }

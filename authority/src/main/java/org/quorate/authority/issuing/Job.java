@@ -13,7 +13,7 @@ sealed interface Job {
   record Signed(CastingRequest request, long connection, Waiting waiting) implements Job {}
 
   /** Masks to issue for a sealer, which may be this one. */
-  record Masks(List<MaskJob> jobs, Hold hold, CompletableFuture<RelayFrame.Reply> reply)
+  record Masks(int sender, List<MaskJob> jobs, Hold hold, CompletableFuture<RelayFrame.Reply> reply)
       implements Job {}
 
   /** Something else that is too slow for an event loop. */

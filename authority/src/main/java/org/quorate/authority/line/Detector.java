@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,11 @@ public final class Detector<S> {
 
   /** In a crowd the quicker servers' lines come and go, while the slower ones are still loaded. */
   private static final int CROWD_LINGERS = 30_000;
+
+  /** An authority is slow once it has been this far behind at every tick for {@link #SLOW_FOR}. */
+  private static final int SLOW = 50;
+
+  private static final int SLOW_FOR = 300;
 
   private static final long FAR = Long.MAX_VALUE / 4;
 
@@ -66,6 +72,7 @@ public final class Detector<S> {
 
     long behind;
     long silentSince = FAR;
+    long slowSince = FAR;
     long reportedUntil = -FAR;
     long badUntil = -FAR;
   }
@@ -87,6 +94,9 @@ public final class Detector<S> {
   private long crowdedUntil = -FAR;
 
   private volatile List<Integer> reported = List.of();
+
+  /** Those that it finds slow, and itself if t others name it. */
+  private volatile List<Integer> slow = List.of();
 
   /** {@code needed} is how many authorities' masks a ballot takes. */
   public Detector(int self, int authorities, int threshold, int needed, RandomGenerator random) {
@@ -128,6 +138,16 @@ public final class Detector<S> {
   /** The authorities that this server's notes name, in order. Thread-safe. */
   public List<Integer> reported() {
     return reported;
+  }
+
+  /**
+   * The same, for this sealer's members. It also names their sealer if that is slow, which sends
+   * them elsewhere and can put no slot on standby. Thread-safe.
+   */
+  public List<Integer> reportedTo(int sealer) {
+    return slow.contains(sealer)
+        ? Stream.concat(reported.stream(), Stream.of(sealer)).distinct().sorted().toList()
+        : reported;
   }
 
   /** That authority's mask failed a trial. */
@@ -201,6 +221,7 @@ public final class Detector<S> {
     // Its own answers count only as far as they go: a busy sealer must not blame the others.
     settled = Math.min(party(self).answered, answered[answered.length - needed]);
     List<Integer> names = new ArrayList<>();
+    List<Integer> slowNow = new ArrayList<>();
     for (int j = 1; j <= parties.size(); j++) {
       Party party = party(j);
       party.behind = j == self ? 0 : party.links.stream().mapToLong(this::behind).min().orElse(FAR);
@@ -211,7 +232,16 @@ public final class Detector<S> {
       if (now < party.reportedUntil || now < party.badUntil) {
         names.add(j);
       }
+      // In a crowd every sealer is needed, and a second handshake is dear.
+      boolean lags = party.behind > SLOW && now >= crowdedUntil;
+      party.slowSince = lags ? Math.min(party.slowSince, now) : FAR;
+      if (j == self
+          ? now >= crowdedUntil && isAgreedSilent(j)
+          : now - party.slowSince >= SLOW_FOR) {
+        slowNow.add(j);
+      }
     }
+    slow = List.copyOf(slowNow);
     reported = List.copyOf(names);
   }
 
@@ -233,9 +263,10 @@ public final class Detector<S> {
     return now < party(authority).badUntil;
   }
 
-  /** Whether new notes from t authorities would name it. */
+  /** Whether new notes from t other authorities would name it. */
   boolean isAgreedSilent(int authority) {
     return parties.stream()
+            .filter(party -> !party.equals(party(authority)))
             .filter(party -> party.behind <= silent && party.names.contains(authority))
             .count()
         >= threshold;

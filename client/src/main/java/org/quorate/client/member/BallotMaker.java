@@ -25,6 +25,7 @@ public final class BallotMaker extends Errand<Sitting> {
   private final Set<Integer> sayUnrecognised = new HashSet<>();
   private final Set<Integer> movedWithin = new HashSet<>();
   private final Set<Integer> sayLate = new HashSet<>();
+  private final Set<Integer> passedOver = new HashSet<>();
   private boolean @Nullable [] answers;
   private boolean cast;
   private int sessions;
@@ -188,6 +189,8 @@ public final class BallotMaker extends Errand<Sitting> {
     if (doubtful && sayLate.size() < enoughNodes()) {
       // It lies, or her clock is slow. Once enough have said so, one of them is honest.
       leave(place);
+    } else if (greeting.silent().contains(sealer) && passesOver(sealer)) {
+      leave(place);
     } else if (among > place.among
         && sealers.index(member, among) != place.peer.index()
         && movedWithin.add(sealer)) {
@@ -274,6 +277,8 @@ public final class BallotMaker extends Errand<Sitting> {
         || place.lacking.contains(place.peer.number())) {
       // The sealer has left out a mask that she could have had, or its own.
       leave(place);
+    } else if (place.absences.excuses(place.peer.number()) && passesOver(place.peer.number())) {
+      leave(place);
     } else if (!unexcused(place).isEmpty()) {
       reach(place, Stage.SOME_MASKS);
     } else if (place.lacking.equals(place.standby)) {
@@ -333,6 +338,11 @@ public final class BallotMaker extends Errand<Sitting> {
     if (silent.size() <= sizes.maxStandby()) {
       sealers.putLast(silent);
     }
+  }
+
+  /** Whether she leaves a sealer that is named as slow: only before Cast, and only a few, once. */
+  private boolean passesOver(int sealer) {
+    return !cast && passedOver.size() < sizes.maxStandby() && passedOver.add(sealer);
   }
 
   private boolean isLiar(int authority) {

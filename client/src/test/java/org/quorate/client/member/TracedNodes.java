@@ -121,6 +121,9 @@ final class TracedNodes {
     Set<Integer> delivered = some(100);
     delivered.removeAll(without);
     delivered.removeAll(absent);
+    if (has(Fault.SLOWNESS, 40)) {
+      absent.add(sealer);
+    }
     return masks(delivered, standby, reported ? sorted(absent) : List.of());
   }
 

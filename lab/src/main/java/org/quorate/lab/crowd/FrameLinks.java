@@ -38,6 +38,7 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
 
   /** A frame at the server that is to issue its masks. Its reply is null if it is refused. */
   record Masks(
+      int sender,
       int jobs,
       boolean ahead,
       BooleanSupplier isGivenUp,
@@ -95,9 +96,9 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
     detector.standAt(server.self.index(), crowd.listed(self));
   }
 
-  /** The authorities that its notes and greetings name. */
-  List<Integer> named() {
-    return server.lie() == AuthorityLie.FALSE_REPORTS ? VICTIMS : detector.reported();
+  /** The authorities that its notes and greetings name to this sealer's members. */
+  List<Integer> namedTo(int sealer) {
+    return server.lie() == AuthorityLie.FALSE_REPORTS ? VICTIMS : detector.reportedTo(sealer);
   }
 
   void tick() {
@@ -139,7 +140,7 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
   }
 
   void issue(Masks frame) {
-    List<Integer> named = named();
+    List<Integer> named = namedTo(frame.sender);
     byte names = (byte) named.stream().mapToInt(j -> 1 << (j - 1)).sum();
     byte[] good = {1, names};
     byte[] bad = {0, names};
@@ -168,7 +169,7 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
             .allMatch(call -> call.ask.question instanceof Ask.Open open && open.ahead());
     if (to.equals(server)) {
       crowd.time.after(
-          0, () -> queue(to, new Masks(jobs, ahead, () -> false, reply -> end(trip, reply))));
+          0, () -> queue(to, new Masks(self, jobs, ahead, () -> false, reply -> end(trip, reply))));
       return;
     }
     crowd.counts.add(Count.FRAMES, 1);
@@ -181,7 +182,7 @@ final class FrameLinks implements Relay.Effects<Peer, Optional<HeldCall>> {
             crowd.time.after(
                 to.lie() == AuthorityLie.JUST_IN_TIME ? SILENT - 100 : 0,
                 () -> carry(to, server, cost, () -> end(trip, reply)));
-    carry(server, to, cost, () -> queue(to, new Masks(jobs, ahead, () -> trip.ended, back)));
+    carry(server, to, cost, () -> queue(to, new Masks(self, jobs, ahead, () -> trip.ended, back)));
   }
 
   @Override

@@ -23,7 +23,7 @@ public final class Scenarios {
     ALL.put("steady-85", s -> steady(s, 0.85));
     ALL.put("killed", s -> three(s, Crowd::kill, Crowd::restart));
     ALL.put("paused", s -> three(s, harm(m -> m.pauses++), harm(m -> m.pauses--)));
-    for (int lag : new int[] {50, 100, 250, 500, 2_000}) {
+    for (int lag : new int[] {50, 100, 150, 250, 500, 2_000}) {
       ALL.put("slow-" + lag, s -> three(s, harm(m -> m.lag = lag), harm(m -> m.lag = 0)));
     }
     ALL.put("starved", s -> three(s, harm(m -> m.speed = 0.1), harm(m -> m.speed = 1)));
@@ -103,7 +103,7 @@ public final class Scenarios {
     s.boardLatency += 5 * s.siteDelay;
   }
 
-  private static ObjIntConsumer<Crowd> harm(Consumer<Processor> change) {
+  static ObjIntConsumer<Crowd> harm(Consumer<Processor> change) {
     return (crowd, authority) -> {
       crowd.harm(authority, change);
       crowd.harmReplica(authority, change);

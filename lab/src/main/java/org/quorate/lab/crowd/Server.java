@@ -194,7 +194,8 @@ final class Server {
 
   private void greet(HeldCall call, boolean reading) {
     Answer greeting =
-        new Answer.Greeted(new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.named());
+        new Answer.Greeted(
+            new Ticket(self.number(), crowd.now(), Board.NO_BYTES), links.namedTo(self.number()));
     Runnable reply =
         () -> {
           if (knowsClose) {

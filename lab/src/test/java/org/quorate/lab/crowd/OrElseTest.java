@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.lab.crowd.Runs.assertAtLeast;
 import static org.quorate.lab.crowd.Runs.assertAtMost;
 
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,20 @@ final class OrElseTest {
   @EnumSource(names = {"BAD_MASKS", "EMPTY_NOTES", "BAD_SEALS", "HOLDS_COMMITS", "HOLDS_RESPONDS"})
   void aCrudeLieCostsLittleWait(AuthorityLie lie) {
     assertAtMost(400, Crowd.run(Runs.withThreeLiars(lie)).waited("all", 0.99));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 150, 250, 500})
+  void threeSlowAuthoritiesAndReplicasAtMostDoubleTheWait(int lag) {
+    Setting setting = Runs.small().arrive(40, 150).window("healthy", 0, 10);
+    setting.reading = 10_000;
+    ObjIntConsumer<Crowd> slow = Scenarios.harm(machine -> machine.lag = lag);
+    setting.at(10, crowd -> IntStream.of(5, 6, 7).forEach(j -> slow.accept(crowd, j)));
+    CrowdFigures run = Crowd.run(setting.window("first", 10, 15).window("later", 15, 60));
+    int healthy = run.waited("healthy", 0.99);
+    assertAtMost(healthy + 1_000, run.waited("first", 0.99));
+    assertAtMost(2L * healthy, run.waited("later", 0.99));
+    assertEquals(0, run.count(Count.STANDBY_SLOTS));
   }
 
   @Test
