@@ -79,12 +79,10 @@ Early probes take the handshakes that newcomers need for their tickets. At 30 s,
 
 ## What is still missed
 
-- **A sealer that is slow, and not silent.** It costs her twice its lag. She cannot tell that from distance or load, so we left it. We tried a sealer that names itself in its greeting when `t` peers name it, so that she
-  leaves. With three starved authorities the p99 went from 2.4 to 2.5 s, and we took it out.
-- **A sealer that lies with beats** holds her 2 to 10 s at a time. Any shorter limit is the hedging that made 0.3.0 collapse.
+- **A sealer that holds her open or her post with beats** keeps her for 2 to 10 s at first. [Her budget](her-budget.md) says why, and what became of slow sealers.
 - **A server that stops for a second** while its peers have no line is silent by any test, and its slots go on standby.
 - **The tail of a burst.** Her gaps double, so the last members sleep while servers are idle.
-- **A deadline in a backlog.** Every member's gap ends with the grace period, so all wake at once. Those who lose that lottery sleep for 50 s more.
+- **A deadline in a backlog.** Every member's gap ends with the grace period, so all wake at once, and the handshakes of those with no ticket crowd out the rest.
 
 ## Planted bugs
 

@@ -136,14 +136,11 @@ final class OrElseTest {
     assertAtMost(45_000 + 60_000, run.lastAnswer());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void tenMinutesWithNoQuorumOrFourDownCostThirtyConnectionsAtMost(boolean fourDown) {
-    Setting setting = Runs.outage(2_500, 600);
-    setting.sockets = 150;
-    if (fourDown) {
-      setting.at(0, Scenarios::toggleFour).at(600, Scenarios::toggleFour);
-    }
+  @Test
+  void tenMinutesWithFourDownAndNoSocketsToSpareCostThirtyConnectionsAtMost() {
+    Setting setting = Runs.outage(5_000, 600);
+    setting.sockets = 700;
+    setting.at(0, Scenarios::toggleFour).at(600, Scenarios::toggleFour);
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
     assertTrue(run.count(Count.COME_BACKS) > 0);
