@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import java.util.Arrays;
 import org.quorate.base.RecentMedian;
 import org.quorate.consensus.Vote.Kind;
 
@@ -128,7 +129,12 @@ final class Pacemaker {
     boolean cannotBeFinalized = round.givenUpCount() > members.faults();
     if (skipsSinceWait >= members.size()) {
       // Every leader in turn was skipped, so the guesses are at fault: act on facts alone.
-      return cannotBeFinalized ? workSince + timing.paceMs() : full;
+      if (cannotBeFinalized) {
+        return workSince + timing.paceMs();
+      }
+      // While a quorum is heard, the full wait is kept for the turn of one of them.
+      boolean awaited = isWorking() && round.proposal == null && leader != self;
+      return awaited && hearsQuorum(now) ? Math.min(full, silentAt(leader)) : full;
     }
     if (cannotBeFinalized || round.refused || cannotReachQuorum(round, now)) {
       return now;
@@ -168,6 +174,11 @@ final class Pacemaker {
           (replica == self ? findsSlow(leader, now) : peers.findsSlow(replica, leader)) ? 1 : 0;
     }
     return leader != self && opinions > members.faults();
+  }
+
+  private boolean hearsQuorum(long now) {
+    return 1 + Arrays.stream(members.others(self)).filter(peer -> now < silentAt(peer)).count()
+        >= members.quorum();
   }
 
   private boolean hasLeft(int peer, Round round) {

@@ -26,6 +26,12 @@ class SimulatorTest {
     assertTrue(Chaos.run(27_856).healedMs() < 3000);
   }
 
+  /** In this run a dead replica leads the round that follows many which were given up early. */
+  @Test
+  void aLongTimeoutIsNotWaitedOutForADeadLeader() {
+    assertTrue(Chaos.run(20_948).healedMs() < 3000);
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRun() {
     for (long seed = 0; seed < 10; seed++) {
