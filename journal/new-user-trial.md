@@ -36,7 +36,6 @@ As in the trial before, the worst fault lay where two features meet.
 
 - The terminal's own words are English, and it shows no descriptions.
 - The help desk finds Müller as `muller` but not as `mueller`, and the postcode LS1 1AA only with its space.
-- With two of four replicas stopped, `status` says that the board "has 0". It counts ready replicas, and its table shows the other two as cut off.
 - Chromium has no Welsh month names, so a Welsh date reads 5/01/2027.
 
 ### What held

@@ -13,7 +13,6 @@ import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
@@ -40,14 +39,6 @@ import org.quorate.protocol.definition.Manifest;
  */
 public final class StatusProbe {
   private static final int MAX_CAUSE_CHARS = 160;
-
-  /** States that never mend by themselves, and so are problems however many nodes are up. */
-  private static final List<Map.Entry<State, String>> GRAVE =
-      List.of(
-          Map.entry(State.HALTED, "Processes that have halted: %d. Read their logs."),
-          Map.entry(State.WRONG_ELECTION, "Processes on another election's folder: %d."),
-          Map.entry(
-              State.BAD_CERTIFICATE, "Processes with a certificate that browsers refuse: %d."));
 
   private record Reply<T>(Endpoint from, State state, @Nullable T status, @Nullable String cause) {
     Part part(String role, long logSize, ToLongFunction<T> size) {
@@ -101,7 +92,7 @@ public final class StatusProbe {
             .filter(j -> vouched(board, status -> hasOpening(status, j) ? 1 : 0) == 1)
             .boxed()
             .toList();
-    List<String> problems = problems(phase, opened, authorities, replicas);
+    List<String> problems = new Shortfalls(definition, authorities, replicas).in(phase, opened);
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened));
     return new ClusterStatus(
@@ -217,7 +208,7 @@ public final class StatusProbe {
     boolean lone = authority.parts().stream().filter(StatusProbe::isServer).count() == 1;
     List<Part> parts = new ArrayList<>();
     for (Part part : authority.parts()) {
-      boolean unreached = isServer(part) && isUnreached(part);
+      boolean unreached = isServer(part) && Shortfalls.UNREACHED.contains(part.state());
       if (unreached && lines.mostFindSilent(j)) {
         parts.add(part.with(State.DOWN, "no answer, and the other authorities find it silent"));
       } else if (unreached && lone && lines.mostHear(j)) {
@@ -231,10 +222,6 @@ public final class StatusProbe {
 
   private static boolean isServer(Part part) {
     return part.role().contains("server");
-  }
-
-  private static boolean isUnreached(Part part) {
-    return part.state() == State.BUSY || part.state() == State.UNKNOWN;
   }
 
   private <T> Reply<T> read(
@@ -309,99 +296,6 @@ public final class StatusProbe {
       return Phase.NOT_OPEN;
     }
     return now.isBefore(deadline) ? Phase.OPEN : Phase.CLOSING;
-  }
-
-  private List<String> problems(
-      Phase phase, List<Integer> opened, List<Node> authorities, List<Node> replicas) {
-    List<String> problems = new ArrayList<>();
-    List<Node> nodes = Stream.concat(authorities.stream(), replicas.stream()).toList();
-    for (var grave : GRAVE) {
-      long count =
-          nodes.stream()
-              .flatMap(node -> node.parts().stream())
-              .filter(part -> part.state() == grave.getKey())
-              .count();
-      if (count > 0) {
-        problems.add(grave.getValue().formatted(count));
-      }
-    }
-    long replicasUp = replicas.stream().filter(r -> anyUp(r, "worker")).count();
-    if (replicasUp < definition.quorum()) {
-      problems.add(
-          tooFew(
-              replicas,
-              "replica",
-              "worker",
-              "The board needs %d replicas and has %d."
-                  .formatted(definition.quorum(), replicasUp)));
-      if (nodes.stream()
-          .flatMap(node -> node.parts().stream())
-          .anyMatch(part -> part.state() == State.JOINING)) {
-        problems.add(
-            "Replicas began late with no log, or on copied folders. If the board has never run, each"
-                + " one's operator runs `quorate replica start-late`. If its data is lost or old, see"
-                + " `quorate replica restore`.");
-      }
-    }
-    int threshold = definition.threshold();
-    if (phase == Phase.NOT_OPEN || phase == Phase.OPEN) {
-      int needed = Math.max(threshold, authorities.size() - threshold + 1);
-      long serving = authorities.stream().filter(a -> anyUp(a, "server")).count();
-      if (serving < needed) {
-        problems.add(
-            tooFew(
-                authorities,
-                "authority",
-                "server",
-                "Casting needs %d authorities with a server up, and has %d."
-                    .formatted(needed, serving)));
-      }
-    } else {
-      long counting =
-          authorities.stream()
-              .filter(a -> opened.contains(a.number()) || anyUp(a, "counter"))
-              .count();
-      if (counting < threshold) {
-        problems.add(
-            tooFew(
-                authorities,
-                "authority",
-                "counter",
-                "The count needs %d authorities and has %d.".formatted(threshold, counting)));
-      }
-    }
-    return problems;
-  }
-
-  /** Members and other nodes pass over a server or a worker that is down, and use the others. */
-  private static boolean anyUp(Node node, String role) {
-    return any(node, role, State.UP);
-  }
-
-  private static boolean any(Node node, String role, State state) {
-    return node.parts().stream().anyMatch(p -> p.role().contains(role) && p.state() == state);
-  }
-
-  /**
-   * Gives the count only if some node answered, since silence from all may be this machine's fault.
-   */
-  private static String tooFew(List<Node> nodes, String kind, String role, String count) {
-    if (nodes.stream()
-        .flatMap(node -> node.parts().stream())
-        .allMatch(part -> part.state() == State.UNKNOWN || part.state() == State.DOWN)) {
-      return "No %s answered. All are down or overloaded, or this machine is cut off from them."
-          .formatted(kind);
-    }
-    long busy =
-        nodes.stream()
-            .filter(n -> !anyUp(n, role))
-            .filter(n -> any(n, role, State.BUSY) || any(n, role, State.UNKNOWN))
-            .count();
-    return busy == 0
-        ? count
-        : count
-            + " Another %d take no new connection, and may only be busy or out of this machine's reach."
-                .formatted(busy);
   }
 
   private static IntStream numbers(List<?> nodes) {

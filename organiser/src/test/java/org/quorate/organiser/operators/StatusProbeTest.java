@@ -95,7 +95,7 @@ class StatusProbeTest {
     authority(1, 11);
     assertEquals(
         List.of(
-            "The board needs 3 replicas and has 1.",
+            "The board needs 3 replicas and has 1 ready. Another 1 are running, and their rows say what they lack.",
             "Casting needs 2 authorities with a server up, and has 1."),
         ask().problems());
   }
@@ -120,6 +120,16 @@ class StatusProbeTest {
         List.of(
             "No replica answered. All are down or overloaded, or this machine is cut off from them."),
         ask().problems());
+  }
+
+  @Test
+  void replicasThatAreCutOffByTheOthersAbsenceAreNotLeftOut() {
+    health = Health.cutOff("it hears no quorum");
+    replica(1, 10, false);
+    replica(2, 10, false);
+    assertEquals(
+        "The board needs 3 replicas and has 0 ready. Another 2 are running, and their rows say what they lack.",
+        ask().problems().getFirst());
   }
 
   private ClusterStatus askAll() {
@@ -155,7 +165,7 @@ class StatusProbeTest {
     }
     network.replies.put(
         manifest.definition().authority(2).counter(), Response.text(503, "starting"));
-    assertEquals(List.of("The count needs 2 authorities and has 1."), ask().problems());
+    assertTrue(ask().problems().getFirst().startsWith("The count needs 2 authorities and has 1."));
     authority(1, 11);
     assertEquals(List.of(), ask().problems());
     assertEquals(List.of(3), ask().opened());

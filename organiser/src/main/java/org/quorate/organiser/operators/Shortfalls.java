@@ -1,0 +1,123 @@
+package org.quorate.organiser.operators;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.quorate.organiser.operators.ClusterStatus.Node;
+import org.quorate.organiser.operators.ClusterStatus.Phase;
+import org.quorate.organiser.operators.ClusterStatus.State;
+import org.quorate.protocol.definition.Definition;
+
+/** Why the nodes, as status found them, cannot go on with the election. */
+record Shortfalls(Definition definition, List<Node> authorities, List<Node> replicas) {
+  /** States that never mend by themselves, and so are problems however many nodes are up. */
+  private static final List<Map.Entry<State, String>> GRAVE =
+      List.of(
+          Map.entry(State.HALTED, "Processes that have halted: %d. Read their logs."),
+          Map.entry(State.WRONG_ELECTION, "Processes on another election's folder: %d."),
+          Map.entry(
+              State.BAD_CERTIFICATE, "Processes with a certificate that browsers refuse: %d."));
+
+  static final Set<State> UNREACHED = Set.of(State.BUSY, State.UNKNOWN);
+  private static final Set<State> UNREADY =
+      Set.of(State.STARTING, State.JOINING, State.CUT_OFF, State.BAD_CERTIFICATE, State.DAMAGED);
+
+  List<String> in(Phase phase, List<Integer> opened) {
+    List<String> problems = new ArrayList<>();
+    List<Node> nodes = Stream.concat(authorities.stream(), replicas.stream()).toList();
+    for (var grave : GRAVE) {
+      long count =
+          nodes.stream()
+              .flatMap(node -> node.parts().stream())
+              .filter(part -> part.state() == grave.getKey())
+              .count();
+      if (count > 0) {
+        problems.add(grave.getValue().formatted(count));
+      }
+    }
+    long replicasUp = replicas.stream().filter(r -> anyUp(r, "worker")).count();
+    if (replicasUp < definition.quorum()) {
+      problems.add(
+          tooFew(
+              replicas,
+              "replica",
+              "worker",
+              "The board needs %d replicas and has %d ready."
+                  .formatted(definition.quorum(), replicasUp)));
+      if (nodes.stream()
+          .flatMap(node -> node.parts().stream())
+          .anyMatch(part -> part.state() == State.JOINING)) {
+        problems.add(
+            "Replicas began late with no log, or on copied folders. If the board has never run, each"
+                + " one's operator runs `quorate replica start-late`. If its data is lost or old, see"
+                + " `quorate replica restore`.");
+      }
+    }
+    int threshold = definition.threshold();
+    if (phase == Phase.NOT_OPEN || phase == Phase.OPEN) {
+      int needed = Math.max(threshold, authorities.size() - threshold + 1);
+      long serving = authorities.stream().filter(a -> anyUp(a, "server")).count();
+      if (serving < needed) {
+        problems.add(
+            tooFew(
+                authorities,
+                "authority",
+                "server",
+                "Casting needs %d authorities with a server up, and has %d."
+                    .formatted(needed, serving)));
+      }
+    } else {
+      long counting =
+          authorities.stream()
+              .filter(a -> opened.contains(a.number()) || anyUp(a, "counter"))
+              .count();
+      if (counting < threshold) {
+        problems.add(
+            tooFew(
+                authorities,
+                "authority",
+                "counter",
+                "The count needs %d authorities and has %d.".formatted(threshold, counting)));
+      }
+    }
+    return problems;
+  }
+
+  /** Members and other nodes pass over a server or a worker that is down, and use the others. */
+  private static boolean anyUp(Node node, String role) {
+    return any(node, role, Set.of(State.UP));
+  }
+
+  private static boolean any(Node node, String role, Set<State> states) {
+    return node.parts().stream()
+        .anyMatch(p -> p.role().contains(role) && states.contains(p.state()));
+  }
+
+  /**
+   * Gives the count only if a node answered, since silence from all may be this machine's fault.
+   */
+  private static String tooFew(List<Node> nodes, String kind, String role, String count) {
+    if (nodes.stream()
+        .flatMap(node -> node.parts().stream())
+        .allMatch(part -> part.state() == State.UNKNOWN || part.state() == State.DOWN)) {
+      return "No %s answered. All are down or overloaded, or this machine is cut off from them."
+          .formatted(kind);
+    }
+    List<Node> others = nodes.stream().filter(node -> !anyUp(node, role)).toList();
+    long unready = others.stream().filter(node -> any(node, role, UNREADY)).count();
+    long busy =
+        others.stream()
+            .filter(node -> !any(node, role, UNREADY) && any(node, role, UNREACHED))
+            .count();
+    return count
+        + (unready == 0
+            ? ""
+            : " Another %d are running, and their rows say what they lack.".formatted(unready))
+        + (busy == 0
+            ? ""
+            : " Another %d take no new connection, and may only be busy or out of this machine's reach."
+                .formatted(busy));
+  }
+}
