@@ -20,7 +20,7 @@ import org.quorate.organiser.result.ElectionResult;
 
 /**
  * Runs the shell blocks of the docs on setting up and of the walk-through on a release, changing
- * only their ports and their waits.
+ * only their ports and their waits. {@code -Dquorate.installed} names another launcher's folder.
  */
 class WalkThroughTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
@@ -77,7 +77,9 @@ class WalkThroughTest {
             .directory(work.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());
-    bash.environment().put("PATH", releaseWithoutTheLab() + ":" + System.getenv("PATH"));
+    String given = System.getProperty("quorate.installed");
+    Path installed = given == null ? releaseWithoutTheLab() : Path.of(given);
+    bash.environment().put("PATH", installed + ":" + System.getenv("PATH"));
     bash.environment().put("JAVA_OPTS", "-Xmx512m");
     Process process = bash.start();
     try {
