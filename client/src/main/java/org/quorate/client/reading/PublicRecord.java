@@ -22,9 +22,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.base.RecentMedian;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -40,7 +40,7 @@ public final class PublicRecord implements AutoCloseable {
   /** The least wait before a second source is asked too: above a round trip between continents. */
   private static final Duration LEAST_PATIENCE = Duration.ofMillis(250);
 
-  /** The most, so that one late answer cannot make readers patient with a stalling source. */
+  /** The most, so that late answers cannot make readers patient with a stalling source. */
   private static final Duration MOST_PATIENCE = Duration.ofSeconds(2);
 
   /** How long a bundle's source may be silent before any bundle has shown the link's speed. */
@@ -66,7 +66,7 @@ public final class PublicRecord implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final DownloadWindow window = new DownloadWindow();
-  private final AtomicLong usualNanos = new AtomicLong();
+  private final RecentMedian usualNanos = new RecentMedian(15, 0);
 
   private PublicRecord(List<? extends RecordSource> sources) {
     if (sources.isEmpty()) {
@@ -284,8 +284,9 @@ public final class PublicRecord implements AutoCloseable {
   private <T> T timed(SourceHealth standing, Question<T> question) throws IOException {
     long start = System.nanoTime();
     T answer = judged(standing, question);
-    long took = Math.min(System.nanoTime() - start, MOST_PATIENCE.toNanos());
-    usualNanos.updateAndGet(usual -> usual + (took - usual) / 16);
+    synchronized (usualNanos) {
+      usualNanos.add(System.nanoTime() - start);
+    }
     return answer;
   }
 
@@ -309,8 +310,10 @@ public final class PublicRecord implements AutoCloseable {
   }
 
   private long patienceNanos() {
-    return Math.clamp(
-        LATE_FACTOR * usualNanos.get(), LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+    synchronized (usualNanos) {
+      return Math.clamp(
+          LATE_FACTOR * usualNanos.value(), LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+    }
   }
 
   private IOException allFailed(IOException failure) {

@@ -1,6 +1,7 @@
 package org.quorate.client.reading;
 
 import java.time.Duration;
+import org.quorate.base.Rest;
 
 /** How a source has behaved lately. One that fails rests for longer each time. */
 final class SourceHealth {
@@ -11,8 +12,9 @@ final class SourceHealth {
   private static final int MAX_DOUBLINGS = 7;
 
   final RecordSource source;
-  private int failures;
-  private long restsUntilNanos = System.nanoTime();
+
+  /** A failure takes two answers: serving heads must not clear the record of withholding tiles. */
+  private final Rest rest = new Rest(FIRST_REST.toNanos(), MAX_DOUBLINGS, 2);
 
   SourceHealth(RecordSource source) {
     this.source = source;
@@ -20,27 +22,20 @@ final class SourceHealth {
 
   /** Whether to ask it now. After failures, a rest's end lets one request through, not a crowd. */
   synchronized boolean claim() {
-    if (System.nanoTime() - restsUntilNanos < 0) {
-      return false;
+    long now = System.nanoTime();
+    boolean free = rest.isOver(now);
+    if (free && rest.faults() > 0) {
+      rest.again(now);
     }
-    if (failures > 0) {
-      rest();
-    }
-    return true;
+    return free;
   }
 
-  /** Forgives one failure only: serving heads must not clear the record of withholding tiles. */
   synchronized void succeeded() {
-    failures = Math.max(0, failures - 1);
-    restsUntilNanos = System.nanoTime();
+    rest.answered();
+    rest.endAt(System.nanoTime());
   }
 
   synchronized void failed() {
-    failures = Math.min(failures + 2, MAX_DOUBLINGS + 2);
-    rest();
-  }
-
-  private void rest() {
-    restsUntilNanos = System.nanoTime() + (FIRST_REST.toNanos() << Math.max(0, failures - 2));
+    rest.failed(System.nanoTime());
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.replica.acks;
 
+import org.quorate.base.Rest;
+
 /**
  * How promptly one worker of another replica has acknowledged batches. After a late answer, or
  * none, no certificate is planned on it until it has passed some trials on which nothing depends.
@@ -10,17 +12,16 @@ final class WorkerRecord {
   /** Trials start this long after a first fault, and twice as long after each further one. */
   private static final long FIRST_REST_MS = 100;
 
-  private static final int MAX_STRIKES = 7;
+  private static final int MAX_DOUBLINGS = 7;
 
   /** This many prompt verifications in a row cancel one strike. */
   private static final int ANSWERS_PER_STRIKE = 32;
 
+  private final Rest rest = new Rest(FIRST_REST_MS, MAX_DOUBLINGS, 1);
   private int trialsLeft;
-  private int strikes;
   private int prompt;
   private boolean wasSlow;
   private long struckAt = Long.MIN_VALUE;
-  private long nextTrialAt;
 
   boolean isQuick() {
     return trialsLeft == 0;
@@ -28,14 +29,14 @@ final class WorkerRecord {
 
   /** Lower is better: 0 for a quick worker. */
   int rank() {
-    return isQuick() ? 0 : strikes + 1;
+    return isQuick() ? 0 : rest.faults() + 1;
   }
 
   /** Tells whether to give it a trial now. The next then waits for this one's outcome. */
   boolean takesTrial(long now, long patienceMs) {
-    boolean due = !isQuick() && now >= nextTrialAt;
+    boolean due = !isQuick() && rest.isOver(now);
     if (due) {
-      nextTrialAt = now + patienceMs;
+      rest.endAt(now + patienceMs);
     }
     return due;
   }
@@ -52,10 +53,10 @@ final class WorkerRecord {
     wasSlow = false;
     if (trialsLeft > 0) {
       trialsLeft--;
-      nextTrialAt = now;
+      rest.endAt(now);
     } else if (++prompt == ANSWERS_PER_STRIKE) {
       prompt = 0;
-      strikes = Math.max(0, strikes - 1);
+      rest.answered();
     }
   }
 
@@ -68,8 +69,7 @@ final class WorkerRecord {
       struckAt = now;
       trialsLeft = TRIALS;
       prompt = 0;
-      nextTrialAt = now + (FIRST_REST_MS << strikes);
-      strikes = Math.min(MAX_STRIKES, strikes + 1);
+      rest.failed(now);
     }
   }
 }
