@@ -18,7 +18,9 @@ recurred, and "booth" meant four things.
 | `election` | the definition, keys, roll and their files | `protocol`, `net` |
 | `client` | reading the log, posting to it, casting, the terminal and the site | `election` |
 | `replica` | `worker` and `sequencer` | `client`, `consensus` |
-| `authority` | `issuing` masks and `counting`, which do not use each other | `client` | reading the log, posting to it, casting, the terminal and the site | `audit` | verifying, mirroring, monitoring | `client` | reading the log, posting to it, casting, the terminal and the site | `organiser` | member lists, codes, mail, set-up, the result | `audit` |
+| `authority` | `issuing` masks and `counting`, which do not use each other | `client` |
+| `audit` | verifying, mirroring, monitoring | `client` |
+| `organiser` | member lists, codes, mail, set-up, the result | `audit` |
 | `cli` | the `quorate` command | all of the above |
 | `lab` | drills, liars, experiments, benchmarks, fuzzing | anything; nothing uses it |
 
@@ -65,7 +67,8 @@ protocol's other classes, and lets only `ballot` make a `VerifiedBallot`. `Modul
 |---|---|
 | big-endian fields | `ByteReader` and `ByteWriter`. `Format` adds the protocol's header, and `FieldCodec` its scalars, heads and times. |
 | rate limits | `TokenBucket`. `RateLimit`, `Quota` and `RetryBudget` are policies over it. |
-| a usual wait | `RunningMedian` where samples come by the thousand (posts, acks), and `RecentMedian` where they are few (rounds, downloads) |
+| resting a peer that has failed | `Backoff` |
+| a usual wait | A median: `RunningMedian` where samples come by the thousand (posts, acks), and `RecentMedian` where they are few (rounds, reads, downloads) |
 | a member's hedged request | `Errand` |
 | a future's failure | `Futures` |
 | atomic rename | `PendingFile` |
@@ -81,18 +84,22 @@ protocol's refused it. The stricter rule stayed. The frozen vectors show that no
 - `FirstFormatSegment` reads 0.2.0's batch files, whose framing is not `RecordLog`'s. It never writes.
 - The registrar's `Register` and the mail's `SentLog` are lines of text. The register overwrites a spare's secret in place, which an
   append-only log cannot do, and the sent log has no checksums.
-- Five classes pass over a slow peer. We set out to make them one, and found that they share little but a doubling. Each judges by
-  the only evidence that its user has:
+- Four classes rest a slow peer. `Backoff` holds what they share: the doubling, its limit, and how good answers work faults off. We first thought that too little to share,
+  but the copies had drifted: a failed read made the next rest four times as long, where its comment said twice. What a fault is stays with each, since each has other evidence:
 
   | class | a fault is | the rest is measured in | it ends by |
   |---|---|---|---|
   | `SourceHealth` | a failed read | time | one request let through |
   | `WorkerRecord` | a late ack | time | four trials on which nothing depends |
-  | `Leaders` | a second wasted turn | time-outs | itself |
+  | `Leaders` | a wasted turn, from the second | time-outs | itself |
   | `BoardLinks` | a post held while others are served | receipts, and at most f links rest | one post served alone |
-  | `Detector` | being behind the other authorities | nothing: it probes all the time | catching up |
 
-- `PublicRecord` keeps a running mean of its small requests, not a median. Replacing it would change when a reader asks a second source.
+- `Detector` and `PeerPorts` rest nobody. The first probes all the time and asks who is behind the other authorities. The second only asks a holder last for 3 s after it failed.
+- The two medians stay two. The exact one sorts its window for each sample, and a window of a few would follow one slow batch of posts. The running one needs
+  dozens of samples to move, and a reader or a quiet board has too few.
+- Three requests are hedged besides the member's `Errand`, and no two end alike. `PublicRecord` blocks a thread and takes the first answer that it can check.
+  `OpenPosts` keeps thousands of posts on shared windows, and believes a refusal only from f + 1 replicas. `BatchCertifier` needs a quorum of answers, not one.
+  `Errand` must match the page's TypeScript step for step.
 - The launcher and `LabCommands` both name the lab's commands, since the launcher must explain a missing lab folder. A test holds them equal.
 - The field and vector arithmetic is unrolled by limb, for speed.
 - What else a duplicate finder shows is declaration, not logic: options with different help texts, Netty's callback signatures,
@@ -100,7 +107,8 @@ protocol's refused it. The stricter rule stayed. The frozen vectors show that no
 
 A few methods that only the lab calls stay in the product, such as `VotingClient.atHome`, `Ballot.sign` and `Wrapping.wrapInstead`.
 They work on private parts, so moving them would mean making those public. `MaskIssuer` can still leave a note unwrapped, which lets
-tests make ballots without ML-KEM. No server accepts an order for one.
+tests make ballots without ML-KEM. No server accepts an order for one. A search for methods that the product never calls found 13 in all. The others read a
+count, copy a record with one field changed, or open a tree or a client in another way. None changes what a node does.
 
 ## Names
 

@@ -1,39 +1,41 @@
 package org.quorate.consensus;
 
-import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.quorate.base.Backoff;
 
 /**
  * Which replicas to pass over when their turn comes: those whose votes lag, which costs no turn to
  * find out, and those that have wasted their last turns. Nothing here bears on safety.
  */
 final class Leaders {
-  /** A wasted turn adds this to a leader's faults, and a prompt one takes 1 away. */
-  private static final int WASTED_TURN = 2;
+  /** This many prompt turns make up for a wasted one. */
+  private static final int TURNS_PER_FAULT = 2;
 
   /** With this many faults it is passed over for 8 time-outs, and with more for up to 64. */
-  private static final int BENCHED = 4;
+  private static final int BENCHED = 2;
 
-  private static final int MAX_FAULTS = 10;
+  private static final int MAX_DOUBLINGS = 4;
 
   /** After this many late votes in a row, a peer lags until one is in time. */
   private static final int LATE_VOTES = 3;
 
   private static final int ROUNDS_REMEMBERED = 64;
 
-  private final Timing timing;
   private final PeerStatuses peers;
-  private final int[] faults;
-  private final long[] benchedUntil;
+  private final List<Backoff> rests;
   private final int[] lateVotes;
   private final TreeMap<Long, Long> notarizedAt = new TreeMap<>();
 
   Leaders(Membership members, Timing timing, PeerStatuses peers) {
-    this.timing = timing;
+
     this.peers = peers;
     lateVotes = new int[members.size() + 1];
-    faults = new int[members.size() + 1];
-    benchedUntil = new long[members.size() + 1];
+    rests =
+        Stream.generate(() -> new Backoff(4 * timing.timeoutMs(), MAX_DOUBLINGS, TURNS_PER_FAULT))
+            .limit(members.size() + 1)
+            .toList();
   }
 
   void notarized(long round, long now) {
@@ -60,21 +62,23 @@ final class Leaders {
   }
 
   boolean isBenched(int leader, long now) {
-    return faults[leader] >= BENCHED && now < benchedUntil[leader];
+    return rests.get(leader).faults() >= BENCHED && !rests.get(leader).isOver(now);
   }
 
   void wastedTurn(int leader, long now) {
+    Backoff rest = rests.get(leader);
     // A relapse counts twice, since voters pay for every trial of a slow leader.
-    int added = faults[leader] >= BENCHED ? 2 * WASTED_TURN : WASTED_TURN;
-    faults[leader] = Math.min(MAX_FAULTS, faults[leader] + added);
-    benchedUntil[leader] = now + (timing.timeoutMs() << (1 + faults[leader] / WASTED_TURN));
+    if (rest.faults() >= BENCHED) {
+      rest.failed(now);
+    }
+    rest.failed(now);
   }
 
   void usedTurn(int leader) {
-    faults[leader] = Math.max(0, faults[leader] - 1);
+    rests.get(leader).answered();
   }
 
   void forgiveAll() {
-    Arrays.fill(faults, 0);
+    rests.forEach(Backoff::forgive);
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Backoff;
 import org.quorate.net.Endpoint;
 
 /**
@@ -47,10 +48,9 @@ final class BoardLinks {
     private int window = MAX_WINDOW;
     private long restUntil = Long.MIN_VALUE;
     private boolean benched;
-    private int faults;
 
-    /** These three are counts of the sealer's receipts. */
-    private long trialAt;
+    /** These three count in the sealer's receipts. */
+    private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, 1);
 
     private long lastServed;
 
@@ -141,10 +141,10 @@ final class BoardLinks {
       nextForgivenAt = receipts + FIRST_BENCH;
       link.window = link.moves % workers.apply(link.replica).size() == 0 ? link.window : 1;
       link.moves = 0;
-      link.faults = 0;
+      link.bench.forgive();
     }
     return now >= link.restUntil
-        && (!link.benched || receipts >= link.trialAt)
+        && (!link.benched || link.bench.isOver(receipts))
         && link.unanswered < link.window;
   }
 
@@ -224,7 +224,7 @@ final class BoardLinks {
     if (moveOn(link, sentAt, now)) {
       link.benched = true;
       link.window = 1;
-      link.trialAt = receipts + (FIRST_BENCH << Math.min(MAX_DOUBLINGS, link.faults++));
+      link.bench.failed(receipts);
       List<Link> benched = links.stream().filter(one -> one.benched).toList();
       if (benched.size() > faults()) {
         // One of them is honest, and likeliest the one that served last.

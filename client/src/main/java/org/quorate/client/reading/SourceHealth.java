@@ -1,7 +1,7 @@
 package org.quorate.client.reading;
 
 import java.time.Duration;
-import org.quorate.base.Rest;
+import org.quorate.base.Backoff;
 
 /** How a source has behaved lately. One that fails rests for longer each time. */
 final class SourceHealth {
@@ -14,7 +14,7 @@ final class SourceHealth {
   final RecordSource source;
 
   /** A failure takes two answers: serving heads must not clear the record of withholding tiles. */
-  private final Rest rest = new Rest(FIRST_REST.toNanos(), MAX_DOUBLINGS, 2);
+  private final Backoff rest = new Backoff(FIRST_REST.toNanos(), MAX_DOUBLINGS, 2);
 
   SourceHealth(RecordSource source) {
     this.source = source;

@@ -1,6 +1,6 @@
 package org.quorate.replica.acks;
 
-import org.quorate.base.Rest;
+import org.quorate.base.Backoff;
 
 /**
  * How promptly one worker of another replica has acknowledged batches. After a late answer, or
@@ -17,7 +17,7 @@ final class WorkerRecord {
   /** This many prompt verifications in a row cancel one strike. */
   private static final int ANSWERS_PER_STRIKE = 32;
 
-  private final Rest rest = new Rest(FIRST_REST_MS, MAX_DOUBLINGS, 1);
+  private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
   private int trialsLeft;
   private int prompt;
   private boolean wasSlow;

@@ -8,8 +8,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class RestTest {
-  private final Rest rest = new Rest(10, 3, 2);
+class BackoffTest {
+  private final Backoff rest = new Backoff(10, 3, 2);
 
   private long restAfterAFault() {
     rest.failed(0);

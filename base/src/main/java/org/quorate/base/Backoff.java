@@ -4,7 +4,7 @@ package org.quorate.base;
  * How long to pass over a peer that has failed. Each fault doubles the rest, and good answers work
  * the faults off. The caller says what a fault is, and what time is counted in. Not thread-safe.
  */
-public final class Rest {
+public final class Backoff {
   private final long first;
   private final int maxDoublings;
   private final int answersPerFault;
@@ -12,7 +12,7 @@ public final class Rest {
   private long length;
   private long end = Long.MIN_VALUE;
 
-  public Rest(long first, int maxDoublings, int answersPerFault) {
+  public Backoff(long first, int maxDoublings, int answersPerFault) {
     this.first = first;
     this.maxDoublings = maxDoublings;
     this.answersPerFault = answersPerFault;
