@@ -3,6 +3,7 @@
 Operators in different organisations should be able to compare what they run, and to rebuild it from the source.
 `scripts/check-release` builds twice: once in the checkout, and once in a copy with other file times, another
 umask, time zone and locale, and a space in its path.
+`scripts/check-installs [GIT_URL]` holds the demo and the walk-through in a fresh clone, and in the release that the clone builds. It takes several minutes, so it is no part of `./quorate test`.
 
 | what varied | what fixes it |
 |---|---|

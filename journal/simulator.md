@@ -107,5 +107,7 @@ its files and memory for ever.
 - Believing a fetched entry without its leaf hash survived the first 20 or so seeds, because a full bundle existed only once the faults were nearly over. The last power cut now costs
   a worker its disk, and seed 2 finds it. The other 11 planted bugs are found by seed 0 or 1.
 
+Seeds 0 to 599 **all passed** at `86902d8`, at the first try. So it has found no fault in the product so far.
+
 **It does not cover** a thread that is interrupted between two blocking calls, so no data race. Nor a lost name in a folder, a torn write, a segment that fills, the close,
 or more than four replicas.

@@ -55,6 +55,7 @@ final class RoundsTest {
       List<String> taken = rounds.take(0);
       assertTrue(taken.containsAll(List.of("commit", "respond")));
       assertEquals(3 * Rounds.OPENS, Collections.frequency(taken, "fetch"));
+      assertTrue(taken.size() <= 100, "a commit waits behind " + taken.size());
     }
   }
 

@@ -158,7 +158,7 @@ class HomeTest extends ClientFixture {
   }
 
   @Test
-  void aHeldMemberIsToldWhyAndHoldsTwoPlacesAtMost() {
+  void aHeldMemberIsToldWhyAndKeepsOnePlaceAfterAProbe() {
     cluster.clock.now = Parties.OPENS.minusSeconds(1);
     LongAccumulator most = new LongAccumulator(Math::max, 0);
     cluster.conduct =

@@ -10,6 +10,7 @@ import org.quorate.protocol.line.Ticket;
 /** A world that only notes what she does, and keeps her alarm. */
 final class ScriptedWorld implements World {
   final List<Ask> asks = new ArrayList<>();
+  final List<Ask> cancelled = new ArrayList<>();
   final List<Object> ends = new ArrayList<>();
   int servers = 1;
 
@@ -93,7 +94,9 @@ final class ScriptedWorld implements World {
   }
 
   @Override
-  public void cancel(Ask ask) {}
+  public void cancel(Ask ask) {
+    cancelled.add(ask);
+  }
 
   @Override
   public void forget(int session) {}
