@@ -101,13 +101,14 @@ its files and memory for ever.
 
 **What went wrong.**
 
-- The same seed gave two runs. The election opened at the current second, and batches go at multiples of 24 ms on the wall clock. With a fixed opening, a seed
-  gives the same run even with other keys, since each link draws from a generator of its own.
+- The same seed gave two runs. The election opened at the current second, and batches go at multiples of 24 ms on the wall clock. Later it happened again: a bit was flipped at
+  an offset, and the order of fetched batches in a file follows their digests. The opening is now fixed, a flip goes by the ballot, and each link draws from a generator of its own.
+  Seeds 0 to 59 then gave the same traces in two runs with different keys.
 - Printing from a simulated thread met the test runner's own threads at a lock. So nodes log nothing, and only the scheduler prints.
 - Believing a fetched entry without its leaf hash survived the first 20 or so seeds, because a full bundle existed only once the faults were nearly over. The last power cut now costs
   a worker its disk, and seed 2 finds it. The other 11 planted bugs are found by seed 0 or 1.
 
 Seeds 0 to 599 **all passed** at `86902d8`, at the first try. So it has found no fault in the product so far.
 
-**It does not cover** a thread that is interrupted between two blocking calls, so no data race. Nor a lost name in a folder, a torn write, a segment that fills, the close,
+**It does not cover** a thread that is interrupted between two blocking calls, so no data race. Nor a lost name in a folder, a torn write, damage to a record's frame, a segment that fills, the close,
 or more than four replicas.

@@ -1,5 +1,7 @@
 package org.quorate.replica.whole;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -120,7 +122,10 @@ final class SimProcess {
     return threads.start(() -> old.join().close());
   }
 
-  /** Flips a bit in one of its batches or bundles. */
+  /**
+   * Flips a bit of one ballot, in one file of batches or one bundle. It goes by the ballot and not
+   * by an offset, since the order of batches in a file depends on their digests.
+   */
   void rot(Random random) throws IOException {
     try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
       List<Path> files =
@@ -130,9 +135,20 @@ final class SimProcess {
               .toList();
       if (!files.isEmpty()) {
         Path file = files.get(random.nextInt(files.size()));
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[random.nextInt(bytes.length)] ^= 1;
-        Files.write(file, bytes);
+        String bytes = Files.readString(file, ISO_8859_1);
+        List<byte[]> held =
+            election.ballots().stream()
+                .filter(one -> bytes.contains(new String(one, ISO_8859_1)))
+                .toList();
+        if (!held.isEmpty()) {
+          byte[] ballot = held.get(random.nextInt(held.size()));
+          byte[] rotten = ballot.clone();
+          rotten[random.nextInt(rotten.length)] ^= 1;
+          Files.writeString(
+              file,
+              bytes.replace(new String(ballot, ISO_8859_1), new String(rotten, ISO_8859_1)),
+              ISO_8859_1);
+        }
       }
     }
   }
