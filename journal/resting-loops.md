@@ -38,6 +38,7 @@ We chose 20 ms because her ballot is now sealed while she reviews, so only her p
 the gain is smaller: from 3,300 to 2,980 µs, or from 3,480 to 3,140 with JVMs sized for four cores. In one drill with each build, her median wait rose from 46 to 60 ms.
 
 This saves CPU at the loads that a cluster is sized for. A loop that is short of CPU finds several things at each turn anyway, so expect little gain in the highest rate.
+With all servers on four cores of a very busy machine and 1,500 offered a second, the backlog drained at 438 a second with rests and 433 without, in one run each.
 
 | a loop does not rest | because |
 |---|---|
