@@ -23,7 +23,7 @@ What can be chosen is when to spend. Most trouble is short, so she has a purse t
 | The same with gaps up to 12 s | 62 s |
 
 We chose 14, one in 40 s, and 12 s. The four live cores need about 34 s just to shake so many hands. The price is that after about two minutes with no answer she tries only once in 40 to 45 s,
-so a close that falls later than that, with three silent, can take over two minutes to reach her.
+so a close that falls later than that, with three silent, can take minutes to reach her: 376 s for the last member of `late-close-three-silent`. The last answer of `burst-3` also moved from 143 s to 178 s.
 
 ## What went wrong on the way
 
