@@ -23,7 +23,7 @@ So no stage was slow. We take it that each ran with cold caches, since a loop wo
 
 ## Resting
 
-A loop that serves a crowd sleeps after each turn, and then finds several things to do. Other threads need not wake it either.
+We had a loop that serves a crowd sleep after each turn, so that it finds several things to do. Other threads need not wake it either.
 
 | turns begin this far apart | members' loops and accepting, µs | all threads | context switches |
 |---|---|---|---|
@@ -32,15 +32,18 @@ A loop that serves a crowd sleeps after each turn, and then finds several things
 | 10 ms | 1,327 | 4,080 | 16.6 |
 | 20 ms | 1,142 | 3,822 | 15.2 |
 | 10 ms, and accepting rests too | 1,249 | 3,985 | 16.3 |
-| **20 ms, and accepting rests too** | 1,065 | 3,763 | 14.5 |
+| 20 ms, and accepting rests too | 1,065 | 3,763 | 14.5 |
 
-We chose 20 ms because her ballot is now sealed while she reviews, so only her post is delayed after Cast. That change gathered much of the same work, and on top of it
+We built 20 ms (0893856) because her ballot is now sealed while she reviews, so only her post is delayed after Cast. That change gathered much of the same work, and on top of it
 the gain is smaller: from 3,300 to 2,980 µs, or from 3,480 to 3,140 with JVMs sized for four cores. In one drill with each build, her median wait rose from 46 to 60 ms.
 
 This saves CPU at the loads that a cluster is sized for. A loop that is short of CPU finds several things at each turn anyway, so expect little gain in the highest rate.
 With all servers on four cores of a very busy machine and 1,500 offered a second, the backlog drained at 438 a second with rests and 433 without, in one run each.
 
-| a loop does not rest | because |
+**We took it out again.** Her wait comes before the cores, and it saved CPU only where CPU was to spare, so no cluster could be smaller for it. It also needed
+four exceptions:
+
+| a loop did not rest | because |
 |---|---|
 | With under 100 strangers | Things come too seldom to share a turn. |
 | While handshakes are near their share | Their timer takes lateness for a shortage of CPU. |

@@ -59,11 +59,6 @@ final class HandshakeQueue {
     return size;
   }
 
-  /** Whether handshakes are near their share. It then times the loop, to see how busy it is. */
-  boolean isShortOfCpu() {
-    return earning;
-  }
-
   static long threadCpu() {
     return THREADS.getCurrentThreadCpuTime();
   }

@@ -36,9 +36,6 @@ final class HttpListener implements Listener {
   /** It accepts no more while so many hellos wait for each loop. */
   private static final int HELLOS_PER_LOOP = 16;
 
-  /** So many that are accepted together go to one loop, since handshakes in a row are cheaper. */
-  private static final int IN_A_ROW = HELLOS_PER_LOOP / 2;
-
   private static final Duration RENEWAL_CHECK = Duration.ofSeconds(1);
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(5);
 
@@ -98,7 +95,7 @@ final class HttpListener implements Listener {
             .respectMaybeMoreData(false)
             .maxMessagesPerRead(backlog);
     socket.config().setRecvByteBufAllocator(accepts);
-    socket.pipeline().addLast(listener.new Acceptor(accepting));
+    socket.pipeline().addLast(listener.new Acceptor());
     accepting.register(socket).syncUninterruptibly();
     Throwable failure = socket.bind(local).awaitUninterruptibly().cause();
     if (failure != null) {
@@ -147,23 +144,15 @@ final class HttpListener implements Listener {
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
     private final AtomicInteger onTheirWay = new AtomicInteger();
-    private final Rest rest;
     private int next;
-    private int inRow;
     private boolean warned;
-
-    Acceptor(EventLoop accepting) {
-      rest = new Rest(accepting, () -> limit.open() >= PortLoop.CROWD * loops.size());
-    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       Channel channel = (Channel) accepted;
       channel.config().setRecvByteBufAllocator(READS);
       limit.countNew(1);
-      if (inRow++ % IN_A_ROW == 0) {
-        next++;
-      }
+      next++;
       PortLoop taker = loops.get(Math.floorMod(next, loops.size()));
       PortLoop forPeers =
           peerLoops.equals(loops) ? taker : peerLoops.get(Math.floorMod(next, peerLoops.size()));
@@ -183,12 +172,6 @@ final class HttpListener implements Listener {
       }
     }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      inRow = 0;
-      rest.afterThisTurn();
-    }
-
     /**
      * To accept a connection and close it costs a quarter of serving it, and she tries again. So
      * the excess is left to the kernel, which drops it for almost nothing.
@@ -199,8 +182,6 @@ final class HttpListener implements Listener {
     }
 
     private void pause() {
-      rest.forgo();
-      loops.forEach(each -> each.rest.forgo());
       socket.config().setAutoRead(false);
       EventLoops.after(socket.eventLoop(), ACCEPT_PAUSE, this::resume);
     }

@@ -24,9 +24,6 @@ final class PortLoop {
   /** A sweep that is this late shows a pause of the process. */
   private static final Duration STALL = Duration.ofSeconds(1);
 
-  /** With so many strangers, something comes often enough for the loop to {@link Rest}. */
-  static final int CROWD = 100;
-
   /** Where a connection is in its life, which decides what may close it to make room. */
   enum Stage {
     /** No handshake has been paid for. */
@@ -44,7 +41,6 @@ final class PortLoop {
   final EventLoop loop;
   final Exchanges exchanges;
   final ServerKeys keys;
-  final Rest rest;
   private final ConnectionLimit limit;
   private final HandshakeQueue ofStrangers;
   private final HandshakeQueue ofNodes;
@@ -66,18 +62,9 @@ final class PortLoop {
     this.limit = limit;
     ofStrangers = new HandshakeQueue(loop, loops, exchanges.options.crowded(), LONGEST_WAIT);
     ofNodes = new HandshakeQueue(loop, loops, () -> false, ServerConnection.LONGEST_SILENCE);
-    rest = new Rest(loop, this::mayRest);
     for (Stage stage : Stage.values()) {
       stages.put(stage, new LinkedHashSet<>());
     }
-  }
-
-  /** Not with a new socket, whose hello is there to be read. */
-  private boolean mayRest() {
-    return at(Stage.BUSY).size() + at(Stage.IDLE).size() >= CROWD
-        && at(Stage.NEW).isEmpty()
-        && !ofStrangers.isShortOfCpu()
-        && !ofNodes.isShortOfCpu();
   }
 
   /** How many strangers wait for their handshakes. Any thread may ask. */
@@ -141,7 +128,6 @@ final class PortLoop {
   }
 
   void move(ServerConnection connection, Stage to) {
-    rest.afterThisTurn();
     Stage from = connection.stage;
     if (from == to) {
       return;

@@ -150,13 +150,11 @@ final class ServerConnection {
       wroteAt = System.nanoTime();
     }
     streaming += change;
-    port.rest.forgo();
   }
 
   void wrotePiece() {
     touch();
     wroteAt = activeAt;
-    port.rest.forgo();
   }
 
   /** The writes of one turn of the loop share a TLS record and a system call. */
