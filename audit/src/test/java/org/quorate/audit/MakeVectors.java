@@ -248,10 +248,12 @@ public final class MakeVectors {
 
   private void close() {
     TreeHead head = TestElection.tree(log).head(log.size());
-    put(
-        "ordered_close",
-        Close.ordered(manifest, parties.election.officerKeys().signing(), CLOSES, head)
-            .encode(manifest));
+    byte[] ordered =
+        put(
+            "ordered_close",
+            Close.ordered(manifest, parties.election.officerKeys().signing(), CLOSES, head)
+                .encode(manifest));
+    put("not_cast", NotCastVector.of(ordered));
     Close close = new Close.Version1(null);
     if (!first) {
       List<CloseSignature> signatures =

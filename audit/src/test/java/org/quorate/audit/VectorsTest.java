@@ -19,6 +19,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
+import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
@@ -160,6 +161,12 @@ class VectorsTest {
     assertFalse(greeting.ticket().isFor(manifest, 3));
     assertEquals(new Beat(Beat.Cause.CROWD, 70_000, 45_000), Beat.decode(vectors.bytes("beat")));
     same("beat", Beat.decode(vectors.bytes("beat")).encode());
+    same("not_cast", NotCastVector.of(vectors.bytes("ordered_close")));
+    same(
+        "ordered_close",
+        NotCast.decode(vectors.bytes("not_cast"))
+            .closedWithout(NotCastVector.MEMBER, NotCastVector.POLICY)
+            .entry());
     for (String close : List.of("ordered_close", "scheduled_close")) {
       same(close, Close.decode(manifest, vectors.bytes(close)).encode(manifest));
     }
