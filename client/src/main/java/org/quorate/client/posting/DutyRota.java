@@ -21,7 +21,7 @@ final class DutyRota {
 
   /**
    * Under load, posts leave only at the multiples of this, so that they share packets and wake-ups.
-   * It divides the workers' beats.
+   * It divides a busy board's beats.
    */
   private static final int DEPARTURE_MS = 8;
 

@@ -7,8 +7,8 @@ import java.time.Instant;
  * moments, the multiples of a period on their wall clocks. Their batches then share syncs, vector
  * lanes and one consensus round, and a ballot waits for company once instead of at every step.
  *
- * <p>Each worker finds the period by itself. The periods divide each other, so workers that differ
- * still share beats. Clocks that differ cost only that sharing.
+ * <p>Each worker finds the period by itself. The periods all divide the longest, so workers that
+ * differ still share some beats. Clocks that differ cost only that sharing.
  */
 final class BatchPace {
   /** Below this many entries a second on the whole board, nothing waits. */
@@ -18,16 +18,21 @@ final class BatchPace {
   private static final double BUSY_RATE = 200;
 
   /** A beat costs the board about as much as thirty ballots, and a ballot waits half a beat. */
-  private static final int BUSY_MS = 32;
+  private static final int BUSY_MS = 24;
+
+  /** From this rate on, blocks are so large that sequencers pace them further apart than that. */
+  private static final double PEAK_RATE = 2700;
+
+  private static final int PEAK_MS = 32;
 
   /** The period on a board that is short of CPU. */
-  private static final int CROWDED_MS = 3 * BUSY_MS;
+  private static final int CROWDED_MS = 3 * PEAK_MS;
 
   /**
    * The board is short of CPU while certificates take this much longer than at their best. It is
    * more than the largest batch takes to verify, or a long period would keep itself going.
    */
-  private static final int QUEUEING_MS = 2 * BUSY_MS;
+  private static final int QUEUEING_MS = 2 * PEAK_MS;
 
   /** Each update moves the rate this far, so that it settles in about half a second. */
   private static final double SMOOTHING = 0.3;
@@ -54,7 +59,7 @@ final class BatchPace {
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
     bestMs = Math.min(bestMs * FORGETTING, certifyMs);
-    int usual = rate < BUSY_RATE ? BUSY_MS / 2 : BUSY_MS;
+    int usual = rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;
     periodMs = rate < QUIET_RATE ? 0 : certifyMs - bestMs > QUEUEING_MS ? CROWDED_MS : usual;
   }
 

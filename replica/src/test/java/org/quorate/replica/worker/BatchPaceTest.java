@@ -22,7 +22,8 @@ class BatchPaceTest {
   @Test
   void thePeriodFollowsTheLoadUpAndDown() {
     assertEquals(0, periodAfterTwoSeconds(20, 5));
-    assertEquals(16, periodAfterTwoSeconds(150, 5));
+    assertEquals(12, periodAfterTwoSeconds(150, 5));
+    assertEquals(24, periodAfterTwoSeconds(2000, 5));
     assertEquals(32, periodAfterTwoSeconds(9000, 5));
     assertEquals(32, periodAfterTwoSeconds(9000, 35));
     assertEquals(96, periodAfterTwoSeconds(9000, 80));
