@@ -48,6 +48,8 @@ the first worker of each replica would have done all the work. A cell's places n
 
 ## Frames, not built
 
+A busy sealer's posts now [share packets](the-boards-cost.md) without frames.
+
 Look-ups share a request, since nobody waits for them. Posts do not. At 430 a second, a frame gathered for one beat would hold 7 posts, and save 86 requests for
 each 100 ballots. But it would add half a beat, 8 ms, to a median wait of about 25, and the worker then waits for its own beat again. A frame sent just before
 that beat avoids this only where clocks agree and the link takes a millisecond or two. And on many small servers a frame holds one post.

@@ -36,7 +36,7 @@ AVX-512 machine at 1,000 a second, the rota alone took the board from 5.6 cores 
 
 ## What is left
 
-The beat has since become 48 ms, and a turn 96: see [fewer rounds](fewer-rounds.md). The rest of this page is about 16 ms.
+The beat has since become [24 or 32 ms](the-boards-cost.md), and a turn 96. The rest of this page is about 16 ms.
 
 The aim was a third of the CPU at under half of the wait. Against a pace of 10 ms the CPU is 39% at a slightly shorter
 wait, and against 40 ms it is 75% at a third of the wait. A round still takes about 200 messages and 30 syncs. A longer

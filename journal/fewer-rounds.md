@@ -5,7 +5,7 @@
 At 2,000 ballots a second, about two thirds of the board's CPU went on work that is done once for each batch or round, whatever it holds.
 Sequencers sent 810 of the 970 requests for each 100 ballots. The median wait was 25 ms, where 60 would do.
 
-The beat below was later halved to 24 ms, when [real machines](the-line.md#what-real-machines-showed) showed its wait. The figures here are for 48.
+The beat below was later halved to 24 ms, when [real machines](the-line.md#what-real-machines-showed) showed its wait. It is now [32 at the peak](the-boards-cost.md), with a pace of up to 25. The figures here are for 48.
 
 ## What was built
 

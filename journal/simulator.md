@@ -45,6 +45,12 @@ over eleven machines, so the percentiles are ranges over the parts.
 Seeds 0 to 99,999 **all passed** at `97e0c90`: 4.3M rounds, 13.1M entries, 214,812 lost disks and 171 forgotten finalize votes. The longest times
 from healing were 2,809 ms with no liars, 2,627 with liars, and 9,066 with the long grace.
 
+### With [a shorter pace](the-boards-cost.md)
+
+One seed failed at `9f1a4dc7`. In seed 20948 two replicas waited out 1.6 s for a dead leader, since its round came after `n` that they had given up early.
+With that fixed, seeds 0 to 99,999 **all passed** at `e5b995c9`: 4.4M rounds, 13.1M entries, 214,373 lost disks and 168 forgotten finalize votes. The longest times
+from healing were 2,940 ms with no liars, 2,409 with liars, and 9,038 with the long grace.
+
 ## Faults found
 
 Seed numbers hold only for the code of their time, since any change to the messages changes the runs.
