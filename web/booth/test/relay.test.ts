@@ -321,15 +321,15 @@ test("a sealer that adds a server with every greeting restarts her only once", {
   assert.equal(member.sent("/hello").filter(({ address }) => address === sealer).length, 2);
 });
 
-test("a connection that died while she read is not waited out", async () => {
+test("a connection that died during her review is not waited out", async () => {
   let dead: string | undefined;
   // Nothing ever comes back, not even a time-out.
-  const member = arrive(cluster, lastMember++, (call, send) =>
-    call.address === dead ? new Promise(() => {}) : send(call),
-  );
+  const member = arrive(cluster, lastMember++, (call, send) => {
+    if (call.path.endsWith("/respond")) dead ??= call.address;
+    return call.address === dead ? new Promise(() => {}) : send(call);
+  });
   member.client.review(ANSWERS);
-  await eventually("her commit", async () => member.sent("/commit").length > 0);
-  dead = at(member.sent("/commit"), 0).address;
+  await eventually("her respond", async () => dead !== undefined);
   assert.deepEqual(await standbyOf(member), []);
   const tickets = member.sent("/open").map(({ body }) => String(body?.slice(-64 - 73, -64)));
   assert.ok(tickets.length > 1 && new Set(tickets).size === 1, "she shows her first ticket again");
