@@ -1,5 +1,5 @@
 // Members in Chromium, for `quorate drill independent browsers-SEED`. The argument is the site's
-// folder. A line of input is a member's arrival, or "go on" for all who are reading. For each visit
+// folder. A line of input is a member's arrival, or "go on" for one who is reading. For each visit
 // the output has "reading", "in line" if her page says so, and how it ended.
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -57,10 +57,12 @@ async function vote({ visit, code, answers, reloads }: Arrival): Promise<void> {
   const posted = watchBallots(page);
   await page.goto(`${site.address}#${code}`);
   await heading(page, texts["questions.title"]);
+  await mark(page, answers);
   await new Promise<void>((goOn) => {
     readers.push(goOn);
     console.log("reading");
   });
+  await press(page, texts["questions.review"]);
   page.setDefaultTimeout(REACH);
   page.setDefaultNavigationTimeout(0);
   let [inLine, reloaded, last] = [false, false, ""];
@@ -99,7 +101,7 @@ async function vote({ visit, code, answers, reloads }: Arrival): Promise<void> {
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
-  if (line === "go on") for (const goOn of readers.splice(0)) goOn();
+  if (line === "go on") readers.shift()?.();
   else void vote(JSON.parse(line));
 }
 await browser.close();

@@ -89,7 +89,7 @@ final class Backlogs {
         "the backlog was gone before the close");
   }
 
-  static void awaitLine(LiveElection e) throws Exception {
+  private static void awaitLine(LiveElection e) throws Exception {
     e.await(
         A_LINE + " members wait in line",
         () ->

@@ -89,7 +89,7 @@ final class Browsers implements AutoCloseable {
     return reading.get() == visits.size();
   }
 
-  /** Those who are reading the questions answer them, and cast. */
+  /** One who is reading reviews her answers, and casts. */
   void goOn() throws IOException {
     tell("go on");
   }

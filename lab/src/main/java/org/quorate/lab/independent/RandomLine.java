@@ -23,6 +23,10 @@ import org.quorate.lab.independent.Recording.Outcome;
 final class RandomLine {
   private static final int WAVE = 2000;
   private static final Duration ARRIVING = Duration.ofSeconds(8);
+
+  /** When the line forms depends on the machine, so pages go one by one until one meets it. */
+  private static final Duration BETWEEN_PAGES = Duration.ofSeconds(2);
+
   private static final int BROWSERS = 6;
   private static final List<Lie> LIES =
       List.of(Lie.BAD_MASK, Lie.FALSE_SILENCE, Lie.BAD_RELAY, Lie.STALL);
@@ -93,9 +97,11 @@ final class RandomLine {
     e.await("the pages show the questions", browsers::allHaveBallots);
     Backlogs.starve(e.authorities());
     go.countDown();
-    Backlogs.awaitLine(e);
     int before = browsers.toldOfLine.get();
-    browsers.goOn();
+    for (int page = 0; page <= BROWSERS; page++) {
+      Thread.sleep(browsers.toldOfLine.get() > before ? Duration.ZERO : BETWEEN_PAGES);
+      browsers.goOn();
+    }
     e.await("a page shows the line", () -> browsers.toldOfLine.get() > before);
   }
 
