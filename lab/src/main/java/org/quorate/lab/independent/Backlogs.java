@@ -67,20 +67,20 @@ final class Backlogs {
           Thread.sleep(RUSH);
         });
     e.each(e.replicas(1, 2), Machine::resume);
-    closeInBacklog(e, order);
+    postOrder(e, order);
+    awaitAnswers(e);
   }
 
-  static void closeInBacklog(LiveElection e, byte[] order) throws Exception {
+  static void postOrder(LiveElection e, byte[] order) throws Exception {
     e.seen.mayClose = System.currentTimeMillis();
     Machine replica = e.replicas().getLast();
     e.await(
         "the order is logged",
         () -> e.headPoller.ask(replica, Request.post("/close", order)).status() == 200);
-    awaitAnswers(e);
   }
 
   /** The close fell in the backlog only if some who came well before it were too late. */
-  private static void awaitAnswers(LiveElection e) throws Exception {
+  static void awaitAnswers(LiveElection e) throws Exception {
     e.awaitVoters(LAST_ANSWER);
     long before = e.seen.mayClose - RUSH.toMillis();
     Set<Outcome> late = Set.of(Outcome.CLOSED, Outcome.ENDED);

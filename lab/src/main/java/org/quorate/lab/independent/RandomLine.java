@@ -67,7 +67,11 @@ final class RandomLine {
       }
       byte[] order = Closings.signOrder(e);
       wave(e, browsers);
-      Backlogs.closeInBacklog(e, order);
+      // Or the line could be served in the seconds that the order takes.
+      e.each(honest, Machine::pause);
+      Backlogs.postOrder(e, order);
+      e.each(honest, Machine::resume);
+      Backlogs.awaitAnswers(e);
       expectSome(e, browsers, "got a receipt after the line", end -> served(end) && end.inLine());
       expectSome(e, browsers, "got one after a reload", end -> served(end) && end.reloaded());
       expectSome(e, browsers, "had voted already", end -> end.outcome() == Outcome.ALREADY_VOTED);
