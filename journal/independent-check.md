@@ -14,6 +14,7 @@ An [eighth pass](#the-eighth-pass), on version 2, has a new harness that is in t
 both fixed, and no wrong tally, lost ballot or fork. A [ninth pass](#the-ninth-pass) at `919308d` passed every scenario.
 A [tenth pass](#the-tenth-pass), on the line, added six scenarios and found three faults, all fixed. At `6782c50` all 17 scenarios
 passed, again with no wrong tally, lost ballot or fork.
+An [eleventh pass](#the-eleventh-pass) tightened two checks that the tenth had loosened, and added members in Chromium.
 
 ## Method
 
@@ -434,7 +435,7 @@ model-run and model-reviewed. It added `liars`, `overload`, `backlog-close`, `ba
 |---|---|
 | Liars within the bounds break nothing | Members' verdicts and every honest reply are judged as before. Of a liar's replies, only heads that a quorum signed are. The lies are the drill's, so they are not independent. |
 | A close in a backlog loses nobody | Everyone has her answer within two minutes, and some who came 3 s before the close must have been too late. Every counted ballot has its receipt. |
-| "Closed" is true | A ballot of hers is counted only if another of her devices holds its receipt. |
+| "Closed" is true | A ballot of hers is counted only if another of her devices holds its receipt. The eleventh pass tightened this. |
 | Standby is for failures | In `early-close`, where nothing fails, every slot is fresh once members have had their first receipts. |
 | Damage in every copy is mended | A bundle and the roll become whole again byte for byte, on every node that has them. |
 | No second tally | All replicas and five authorities go back to snapshots after the result, and the officer closes that log. The five must stop with fork evidence, and it must give no result. |
@@ -492,6 +493,55 @@ backlog, and 17 s after the end of the grace period. `26d671d` changed `CastingL
 - It took heads that a liar had signed alone for broken promises.
 
 It does not cover browsers, partitions, power loss, organisations of several processes, a line that runs out of sockets, or more than f liars.
+
+## The eleventh pass
+
+An eleventh model that wrote none of Quorate judged the tenth pass's three changes, and read the line's server and client. This too is model-run and model-reviewed.
+
+| the tenth pass allowed | judgement | now |
+|---|---|---|
+| "Closed", if another of her devices holds the receipt | Right for a device that had made no ballot, which is told only that voting has ended. Too loose for one that posted, which is told that the log has none of hers. And nothing checked the look-up that follows. | The old rule is back for posts and look-ups. The board is asked about every member whose visit ended without a ballot, and its answer is judged. |
+| Two replacements by a killed command | Right: a code that may have left must be revoked, and no promise forbids it. But the manual says that a written file of codes is kept, and that case passed too. | Allowed only if the killed command left no file. |
+| 50 s for set-up | Harmless. It is the time before voting opens, and no promise or limit on a node depends on it. | Unchanged. |
+
+The product passed the stricter checks. The coercion and secrecy experiments already covered wrapped masks, tickets, and standby sets that are fixed before she reads a mask.
+
+### Chromium in a line
+
+`browsers-SEED` is a scenario of this check and not a test of the page, so one judge sees the browsers' receipts, the crowd's and the tally.
+The hard part was to have a line when the pages arrive:
+
+| try | what happened |
+|---|---|
+| 1,500 newcomers in 3 s | No line at the gate. They all waited for handshakes (finding 1). So the crowd is now greeted first. |
+| Pages go once `/line` shows 100 | Seed 1 passed. With seed 2, warm servers emptied one line before the pages got there. |
+| Pages go 2 s after the crowd | Seed 3 passed. With seed 2, on busy cores, they came before the line. |
+| Pages go one by one, until one meets the line | Seed 4 passed. With seed 2, the last line was served while the order to close was posted. |
+| The same, with the authorities paused for that order | Chosen. Seed 2 passed in 308 s, with 11,138 ballots. It is the only run of this form. |
+
+In that run, 23 of the 42 devices got a receipt after the line, 13 after a reload there, and 2 met the close in it. No run that was judged broke a promise.
+The first try was stopped with 13 members still waiting. The lying authority has no certificate for browsers, so it lies to them only through its masks. No replica lies.
+
+### Findings
+
+| | fault | how it was found |
+|---|---|---|
+| 1 | **A crowd that could not get its hellos slept while the servers were idle.** 1,500 members made 8,627 failed hellos in 20 s. Then 635 spent a turn on a replica's look-up, and for 25 s the servers gave 41 receipts. | Real processes, at `2f79c06` |
+| 2 | **Her gap between probes grew to 240 s, whatever the deadline.** After an outage of 300 s, three lying sealers held her for 675 s more. The default grace is 300 s. | The real errand in a scripted world, at `2f79c06` |
+| 3 | Members could crowd the links between authorities through `/mask`, and so put an honest one on standby. | Reading. Bounded in `ba6d790` |
+| 4 | A lying replica counted towards the authorities that do not recognise her code. | Reading. Fixed in `740d389` |
+| 5 | A sealer that hid an extension could give her a ticket dated after it, unnoticed. | Reading |
+
+Her budget was rewritten afterwards, in `a42b9314`. This pass did not repeat 1, 2 or 5 on it.
+
+### What was run
+
+Each of the 17 scenarios passed with the stricter judge, at various commits after `2f79c06` and load averages of 60 to 120. There was no whole pass on one commit. Three failed first:
+
+- `backlog-deadline` had too short a line at the gate, for finding 1. It now has 1,500 more members, who are greeted beforehand.
+- `early-close` had a standby slot in one ballot that was judged, at the lowest priority on a busy machine. That is the tenth pass's finding 4. It passed unchanged later.
+- In `backlog-close` two paused replicas were woken early and died, in the second in which the shell that had started the check ended. The cause was not established.
+  It passed twice when started with `setsid`, and the check now gives a dead node's exit status.
 
 ## Not covered
 
