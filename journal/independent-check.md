@@ -532,7 +532,7 @@ The first try was stopped with 13 members still waiting. The lying authority has
 | 4 | A lying replica counted towards the authorities that do not recognise her code. | Reading. Fixed in `740d389` |
 | 5 | A sealer that hid an extension could give her a ticket dated after it, unnoticed. | Reading |
 
-Her budget was rewritten afterwards, in `a42b9314`. This pass did not repeat 1, 2 or 5 on it.
+Her budget was rewritten afterwards, in `a42b9314`. The liars of finding 2 then held her for 123 s at most. Findings 1 and 5 were not tried again.
 
 ### What was run
 
