@@ -24,9 +24,6 @@ record ChangePoster(HelpDesk desk) {
   /** As many as a replica takes unverified from a new connection. */
   private static final int POSTS_AT_ONCE = 32;
 
-  /** Half of the revocations without a new code that a replica lets be on their way. */
-  private static final int REVOCATIONS_AT_ONCE = 16;
-
   static String limit(Definition definition) {
     return ("the board lets the registrar take at most %d members off the roll, so that she cannot"
             + " expose the ballots of the rest.")
@@ -63,10 +60,9 @@ record ChangePoster(HelpDesk desk) {
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
     List<Change> overLimit = new ArrayList<>();
-    boolean revoking = changes.stream().anyMatch(change -> change.activate() == Amendment.NONE);
+
     try (ExecutorService pool =
-        Executors.newFixedThreadPool(
-            revoking ? REVOCATIONS_AT_ONCE : POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
+        Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
       Iterator<Change> each = changes.iterator();
       for (Future<Boolean> answer : pool.invokeAll(posts)) {
         Change change = each.next();
