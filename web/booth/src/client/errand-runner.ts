@@ -1,5 +1,5 @@
 import { at, type Bytes, unlessInvalid } from "../protocol/bytes.ts";
-import { GIVE_UP } from "../protocol/casting-limits.ts";
+import { CLOCK_SLACK, GIVE_UP } from "../protocol/casting-limits.ts";
 import { readBeat, type Ticket } from "../protocol/line.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import type { Verdict } from "./board.ts";
@@ -173,6 +173,6 @@ export class ErrandRunner<E extends Errand> implements World {
 
   looksPostDated({ time }: Ticket): boolean {
     const { closes } = this.judge.board;
-    return time >= closes && Date.now() < closes;
+    return time >= closes && Date.now() < Math.max(closes, time - CLOCK_SLACK);
   }
 }

@@ -13,6 +13,7 @@ export const PURSE = 14;
 export const PURSE_REFILL = 40_000;
 export const SHORTEST_ABSENCE = 4_000;
 export const LONGEST_ABSENCE = 29_000;
+export const CLOCK_SLACK = 2_000;
 export const QUOTE_SLACK = 5_000;
 export const STEP_SLACK = 1_000;
 export const PROBE_STALLED = 2_000;

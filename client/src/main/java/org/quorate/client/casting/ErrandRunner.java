@@ -326,7 +326,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   @Override
   public boolean looksPostDated(Ticket ticket) {
     long deadline = Objects.requireNonNull(parts.deadline().get()).toEpochMilli();
-    return ticket.time() >= deadline && now() < deadline;
+    return ticket.looksPostDated(deadline, now());
   }
 
   private SessionSteps session(int number) {

@@ -33,7 +33,7 @@ public interface World extends Observer {
 
   int workers(int replica);
 
-  /** Whether it is dated at or past a deadline that her own clock has not reached. */
+  /** As {@link Ticket#looksPostDated}. */
   boolean looksPostDated(Ticket ticket);
 
   /**

@@ -48,6 +48,9 @@ public final class CastingLimits {
   /** The longest time that she stays away when told to come back. */
   public static final int LONGEST_ABSENCE = 29_000;
 
+  /** After the deadline, a ticket may be this far ahead of her clock before she doubts it. */
+  public static final int CLOCK_SLACK = 2_000;
+
   /** A quote is broken once she has waited twice as long, and this much more. */
   public static final int QUOTE_SLACK = 5_000;
 
