@@ -13,6 +13,7 @@ final class ScriptedWorld implements World {
   final List<Ask> cancelled = new ArrayList<>();
   final List<Object> ends = new ArrayList<>();
   int servers = 1;
+  byte[] ballot = {};
 
   private final RandomGenerator random = new SplittableRandom(1);
   private long now;
@@ -103,6 +104,7 @@ final class ScriptedWorld implements World {
 
   @Override
   public void made(byte[] ballot, Peer sealer) {
+    this.ballot = ballot;
     ends.add(sealer);
   }
 

@@ -165,7 +165,10 @@ class StatusProbeTest {
     }
     network.replies.put(
         manifest.definition().authority(2).counter(), Response.text(503, "starting"));
-    assertTrue(ask().problems().getFirst().startsWith("The count needs 2 authorities and has 1."));
+    assertEquals(
+        List.of(
+            "The count needs 2 authorities and has 1. Another 1 are running, and their rows say what they lack."),
+        ask().problems());
     authority(1, 11);
     assertEquals(List.of(), ask().problems());
     assertEquals(List.of(3), ask().opened());

@@ -91,7 +91,7 @@ class PeakTest {
   void workersThatShareNoBeatDoNotMultiplyTheRounds() {
     start(Map.of());
     long rounds = roundsUnderLoad(7);
-    assertTrue(rounds <= 400, rounds + " rounds in 10 s");
+    assertTrue(rounds <= 380, rounds + " rounds in 10 s");
   }
 
   /** Five workers' certificates come 1 ms apart on every beat, as they do at the peak. */

@@ -20,9 +20,9 @@ class SimulatorTest {
     assertTrue(runs.stream().anyMatch(run -> run.liars() > 1 && run.disksLost() > 0));
   }
 
-  /** In this run a wiped replica asks for blocks from a peer that has just died. */
+  /** This run loses five disks. It once met the fault that FetcherTest now holds. */
   @Test
-  void aLongTimeoutIsNotWaitedOutForADeadSource() {
+  void aBoardThatLostManyDisksHealsInTime() {
     assertTrue(Chaos.run(27_856).healedMs() < 3000);
   }
 
