@@ -15,7 +15,7 @@ import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random } from "./member/turns.ts";
 import type { World } from "./member/world.ts";
-import { MIRROR, type Network, NO_REPLY } from "./network.ts";
+import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { ReplyJudge } from "./reply-judge.ts";
@@ -28,11 +28,8 @@ import { type Observer, Visit } from "./visit.ts";
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
 const LOOK_UP_LIFE = 2000;
 
-/**
- * While she is casting, the page's own reads come out of her purse. It begins to check the hours
- * only if the purse holds so many, and no read takes it under half.
- */
-const SPARE = { check: PURSE - 3, read: PURSE / 2 + 1 };
+/** While she is casting, the page checks the hours only if her purse holds so many connections. */
+const SPARE = PURSE - 3;
 
 /** A fresh slot's serial, commitment and signature. */
 const FRESH_SLOT_BYTES = 16 + 32 + 64;
@@ -75,19 +72,16 @@ export class Client {
     for (const [i, { signingKey }] of manifest.authorities.entries()) {
       checkSignature(signingKey, "manifest", draft, at(signatures, i));
     }
-    this.board = new Board(manifest, async (call) => {
-      // Only errands listen for beats, and they pay for themselves.
-      if (this.casting && !call.onBeat && call.address !== MIRROR) {
-        if (!this.canSpare(SPARE.read)) return NO_REPLY;
-        this.visit?.standing.pay(this.casting);
-      }
-      return network(call);
-    });
+    this.board = new Board(manifest, network);
   }
 
-  private canSpare(count: number): boolean {
-    const now = this.casting?.now();
-    return now === undefined || (this.visit?.standing.affordableAt(now, count) ?? now) <= now;
+  /** Takes one connection from her purse for a check of the hours, if she can spare it. */
+  private payForCheck(): boolean {
+    const { casting, visit } = this;
+    if (!casting || !visit) return true;
+    if (visit.standing.affordableAt(casting, SPARE) > casting.now()) return false;
+    visit.standing.pay(casting);
+    return true;
   }
 
   private async whileCasting(runner: World & { result: Promise<End> }): Promise<End> {
@@ -115,7 +109,7 @@ export class Client {
     const { board, visit } = this;
     const { manifest } = board;
     // The server that holds her, or the next that she tries, would tell her of the close.
-    if (visit?.isInLine || !this.canSpare(SPARE.check)) return false;
+    if (visit?.isInLine || !this.payForCheck()) return false;
     const hers = this.maker?.sealer;
     const any = 1 + random(manifest.authorities.length);
     const other = server(any, random(authorityOf(manifest, any).servers.length));

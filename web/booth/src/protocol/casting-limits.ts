@@ -11,6 +11,7 @@ export const FIRST_CONNECTION_GAP = 2_000;
 export const LONGEST_CONNECTION_GAP = 12_000;
 export const PURSE = 14;
 export const PURSE_REFILL = 40_000;
+export const LAST_CALL = 40_000;
 export const SHORTEST_ABSENCE = 4_000;
 export const LONGEST_ABSENCE = 29_000;
 export const CLOCK_SLACK = 2_000;

@@ -205,7 +205,7 @@ export class BallotMaker extends Errand<Sitting> {
       this.ask(place, peer, { kind: "respond", session, ahead: !isCast });
     } else if (stage === Stage.seal && isCast) {
       this.end();
-      this.standing.renew(this.world.now());
+      this.standing.renew(this.world.now(), this.world.sizes.faults);
       this.world.made(place.ballot, peer);
     } else if (stage === Stage.seal) {
       this.standing.rests();

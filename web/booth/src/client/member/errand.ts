@@ -177,13 +177,13 @@ export abstract class Errand<P extends Place = Place> {
   /** Makes the connections that are due, and sets her alarm. */
   protected proceed(): void {
     const now = this.world.now();
-    if (!this.ended && now >= this.connectAt(now)) {
+    if (!this.ended && now >= this.connectAt()) {
       this.standing.spend(this.world, this.enoughNodes(), this.patience);
       this.connect();
     }
     // Returns come second, or a sealer that keeps calling her back could take all that she has.
     for (const place of this.places) {
-      if (place.ask && now >= this.returnAt(place, now)) {
+      if (place.ask && now >= this.returnAt(place)) {
         this.standing.pay(this.world);
         place.returnAt = NEVER;
         place.ask = place.ask.again();
@@ -191,10 +191,10 @@ export abstract class Errand<P extends Place = Place> {
       }
     }
     const due = this.places.flatMap((place) => [
-      this.returnAt(place, now),
+      this.returnAt(place),
       place.ask?.failsAt() ?? NEVER,
     ]);
-    const next = Math.max(now, Math.min(this.ended ? NEVER : this.connectAt(now), ...due));
+    const next = Math.max(now, Math.min(this.ended ? NEVER : this.connectAt(), ...due));
     if (next < this.wakeAt) {
       this.wakeAt = next;
       this.world.wakeAt(next);
@@ -206,13 +206,13 @@ export abstract class Errand<P extends Place = Place> {
     this.world.settled(verdict);
   }
 
-  private returnAt(place: P, now: number): number {
-    return Math.max(place.returnAt, this.standing.affordableAt(now));
+  private returnAt(place: P): number {
+    return Math.max(place.returnAt, this.standing.affordableAt(this.world));
   }
 
-  private connectAt(now: number): number {
+  private connectAt(): number {
     const probes = this.needsConnection() ? [] : this.places.map((place) => this.probeAt(place));
-    return Math.max(this.standing.notBefore(now), ...probes);
+    return Math.max(this.standing.notBefore(this.world), ...probes);
   }
 
   private hold(place: P, ask: Ask, beat: Beat): void {

@@ -1,5 +1,6 @@
 import {
   FIRST_CONNECTION_GAP,
+  LAST_CALL,
   LONGEST_CONNECTION_GAP,
   LONGEST_PROBE_GAP,
   MOST_PATIENCE,
@@ -95,25 +96,29 @@ export class Standing {
     return Math.max(least, Math.min(Math.floor(waited / 4), MOST_PATIENCE));
   }
 
-  /** When her purse next holds so many connections. */
-  affordableAt(now: number, count = 1): number {
+  /** When her purse next holds so many connections, or the last call begins. */
+  affordableAt(world: World, count = 1): number {
+    const [now, ends] = [world.now(), world.votingEnds()];
     // Her clock may have been set back since.
     const latest = now + (PURSE + 1) * PURSE_REFILL;
     if (this.kept.fullAt > latest) this.change({ fullAt: latest });
-    return this.kept.fullAt - (PURSE - count) * PURSE_REFILL;
+    const refilled = this.kept.fullAt - (PURSE - count) * PURSE_REFILL;
+    return now < ends ? Math.min(refilled, ends - LAST_CALL) : refilled;
   }
 
   /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */
   pay(world: World): void {
+    const left = world.votingEnds() - world.now();
+    if (left > 0 && left <= LAST_CALL) return;
     const price = PURSE_REFILL + world.random(PURSE_REFILL / 8);
     this.change({ fullAt: Math.max(this.kept.fullAt, world.now()) + price });
   }
 
   /** The earliest time for her next try of a node. */
-  notBefore(now: number): number {
-    const latest = now + LONGEST_CONNECTION_GAP;
+  notBefore(world: World): number {
+    const latest = world.now() + LONGEST_CONNECTION_GAP;
     if (this.kept.notBefore > latest) this.change({ notBefore: latest });
-    return Math.max(this.kept.notBefore, this.affordableAt(now));
+    return Math.max(this.kept.notBefore, this.affordableAt(world));
   }
 
   /**
@@ -140,9 +145,11 @@ export class Standing {
     this.change({ connections: Math.max(0, this.kept.connections - 1), notBefore: now });
   }
 
-  /** She has her ballot, and needs no new connection to post it. Her gaps start afresh. */
-  renew(now: number): void {
-    const fullAt = this.kept.fullAt - PURSE_REFILL;
+  /** She has her ballot. Her gaps start afresh, and she can afford her sealer and f + 1 replicas. */
+  renew(now: number, faults: number): void {
+    // One more than those, for the random parts of their prices.
+    const enough = now + (PURSE - faults - 3) * PURSE_REFILL;
+    const fullAt = Math.min(this.kept.fullAt - PURSE_REFILL, enough);
     this.change({ fullAt, connections: 0, notBefore: now, probeGap: PROBE_STALLED });
   }
 

@@ -228,7 +228,7 @@ public final class BallotMaker extends Errand<Sitting> {
       case SEAL -> {
         if (cast) {
           end();
-          standing.renew(world.now());
+          standing.renew(world.now(), sizes.faults());
           world.made(place.ballot, place.peer);
         } else {
           standing.rests();

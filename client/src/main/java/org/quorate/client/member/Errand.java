@@ -169,22 +169,22 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
   /** Makes the connections that are due, and sets her alarm. */
   final void proceed() {
     long now = world.now();
-    if (!ended && now >= connectAt(now)) {
+    if (!ended && now >= connectAt()) {
       standing.spend(world, enoughNodes(), patience);
       connect();
     }
     // Returns come second, or a sealer that keeps calling her back could take all that she has.
     for (P place : places) {
-      if (place.ask != null && now >= returnAt(place, now)) {
+      if (place.ask != null && now >= returnAt(place)) {
         standing.pay(world);
         place.returnAt = NEVER;
         place.ask = place.ask.again();
         world.send(place.ask);
       }
     }
-    long next = ended ? NEVER : connectAt(now);
+    long next = ended ? NEVER : connectAt();
     for (P place : places) {
-      next = Math.min(next, returnAt(place, now));
+      next = Math.min(next, returnAt(place));
       next = Math.min(next, place.ask == null ? NEVER : place.ask.failsAt());
     }
     next = Math.max(next, now);
@@ -194,12 +194,12 @@ public abstract sealed class Errand<P extends Place> permits BallotMaker, Postin
     }
   }
 
-  private long returnAt(P place, long now) {
-    return Math.max(place.returnAt, standing.affordableAt(now));
+  private long returnAt(P place) {
+    return Math.max(place.returnAt, standing.affordableAt(world));
   }
 
-  private long connectAt(long now) {
-    long at = standing.notBefore(now);
+  private long connectAt() {
+    long at = standing.notBefore(world);
     if (!needsConnection()) {
       for (P place : places) {
         at = Math.max(at, probeAt(place));

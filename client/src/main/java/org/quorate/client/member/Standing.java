@@ -1,6 +1,7 @@
 package org.quorate.client.member;
 
 import static org.quorate.protocol.line.CastingLimits.FIRST_CONNECTION_GAP;
+import static org.quorate.protocol.line.CastingLimits.LAST_CALL;
 import static org.quorate.protocol.line.CastingLimits.LONGEST_CONNECTION_GAP;
 import static org.quorate.protocol.line.CastingLimits.LONGEST_PROBE_GAP;
 import static org.quorate.protocol.line.CastingLimits.MOST_PATIENCE;
@@ -82,23 +83,28 @@ public final class Standing {
     return (int) Math.max(least, Math.min(waited / 4, MOST_PATIENCE));
   }
 
-  /** When her purse next holds a connection. */
-  synchronized long affordableAt(long now) {
+  /** When her purse next holds a connection, or the last call begins. */
+  synchronized long affordableAt(World world) {
+    long now = world.now();
     // Her clock may have been set back since.
     fullAt = Math.min(fullAt, now + (PURSE + 1L) * PURSE_REFILL);
-    return fullAt - (PURSE - 1L) * PURSE_REFILL;
+    long refilled = fullAt - (PURSE - 1L) * PURSE_REFILL;
+    return now < world.votingEnds() ? Math.min(refilled, world.votingEnds() - LAST_CALL) : refilled;
   }
 
   /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */
   synchronized void pay(World world) {
-    fullAt =
-        Math.max(fullAt, world.now()) + PURSE_REFILL + world.random().nextInt(PURSE_REFILL / 8);
+    long left = world.votingEnds() - world.now();
+    if (left <= 0 || left > LAST_CALL) {
+      fullAt =
+          Math.max(fullAt, world.now()) + PURSE_REFILL + world.random().nextInt(PURSE_REFILL / 8);
+    }
   }
 
   /** The earliest time for her next try of a node. */
-  synchronized long notBefore(long now) {
-    notBefore = Math.min(notBefore, now + LONGEST_CONNECTION_GAP);
-    return Math.max(notBefore, affordableAt(now));
+  synchronized long notBefore(World world) {
+    notBefore = Math.min(notBefore, world.now() + LONGEST_CONNECTION_GAP);
+    return Math.max(notBefore, affordableAt(world));
   }
 
   /**
@@ -128,9 +134,12 @@ public final class Standing {
     notBefore = now;
   }
 
-  /** She has her ballot, and needs no new connection to post it. Her gaps start afresh. */
-  synchronized void renew(long now) {
-    fullAt -= PURSE_REFILL;
+  /**
+   * She has her ballot. Her gaps start afresh, and she can afford her sealer and f + 1 replicas.
+   */
+  synchronized void renew(long now, int faults) {
+    // One more than those, for the random parts of their prices.
+    fullAt = Math.min(fullAt - PURSE_REFILL, now + (PURSE - faults - 3L) * PURSE_REFILL);
     connections = 0;
     notBefore = now;
     probeGap = PROBE_STALLED;

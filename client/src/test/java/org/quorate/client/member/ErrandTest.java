@@ -179,6 +179,35 @@ final class ErrandTest {
     assertEquals(4, world.asks.stream().map(ask -> ask.to).distinct().count());
   }
 
+  @Test
+  void anEmptyPurseDoesNotKeepHerFromFourTriesAsVotingEnds() {
+    world.votingEnds = 400_000;
+    maker.cast(YES);
+    world.pass(360_000, maker);
+    int before = world.asks.size();
+    world.pass(39_999, maker);
+    assertTrue(world.asks.size() - before >= 4, world.asks.size() - before + " tries");
+  }
+
+  @Test
+  void anEmptyPurseDoesNotKeepHerBallotFromFourReplicas() {
+    maker.cast(YES);
+    world.pass(240_000, maker);
+    for (int asked = world.asks.size();
+        world.asks.size() == asked || !(latest() instanceof Ask.Hello); ) {
+      world.pass(100, maker);
+    }
+    world.answer(maker, new Answer.Greeted(new Ticket(1, 0, new byte[0]), List.of()));
+    world.answer(maker, masks(0, 0, Set.of()));
+    world.answer(maker, new Answer.Committed());
+    world.answer(maker, new Answer.Sealed(new byte[1]));
+    Posting posting = Posting.throughSealer(world, standing, 0, (Peer) world.ends.getFirst());
+    int before = world.asks.size();
+    posting.wake();
+    world.pass(13_000, posting);
+    assertTrue(world.asks.size() - before >= 5, world.asks.size() - before + " posts");
+  }
+
   /** Takes her as far as her open, and gives her sealer. */
   private int open() {
     maker.cast(YES);

@@ -13,6 +13,7 @@ final class ScriptedWorld implements World {
   final List<Ask> cancelled = new ArrayList<>();
   final List<Object> ends = new ArrayList<>();
   int servers = 1;
+  long votingEnds = Ask.NEVER;
   byte[] ballot = {};
 
   private final RandomGenerator random = new SplittableRandom(1);
@@ -71,7 +72,7 @@ final class ScriptedWorld implements World {
 
   @Override
   public long votingEnds() {
-    return Ask.NEVER;
+    return votingEnds;
   }
 
   @Override

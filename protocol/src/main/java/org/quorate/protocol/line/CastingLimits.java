@@ -42,6 +42,11 @@ public final class CastingLimits {
   /** It gains one this often, or up to an eighth later. */
   public static final int PURSE_REFILL = 40_000;
 
+  /**
+   * For this long before voting ends her tries are free, so an empty purse cannot cost her vote.
+   */
+  public static final int LAST_CALL = 40_000;
+
   /** The least time that she stays away when told to come back, since that costs a handshake. */
   public static final int SHORTEST_ABSENCE = 4_000;
 
