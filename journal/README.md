@@ -28,8 +28,11 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | file | subject |
 |---|---|
 | [the-line](the-line.md) | Why a server holds members in a line, and what the collapse of 0.3.0 taught |
+| [sealing-at-review](sealing-at-review.md) | Why Cast is one request, and how a late post is told so |
+| [her-budget](her-budget.md) | Why her connections come from a purse, how she leaves a slow sealer, and which lies must cost her time |
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
 | [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
+| [review-of-the-early-seal](review-of-the-early-seal.md) | What a model's review of the early seal, the purse and the exact cap found, and what it left unread |
 | [relay](relay.md) | One connection for a member: her sealer carries her masks |
 | [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |
 | [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |
@@ -54,6 +57,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [fewer-rounds](fewer-rounds.md) | A slower pace that cuts a busy board's CPU, and what many workers cost |
+| [the-boards-cost](the-boards-cost.md) | Why the replicas' and counters' CPU did not halve, how the beat and the pace fit, and a cold restart at Kestrel's size |
 | [work-that-workers-need-not-do](work-that-workers-need-not-do.md) | Spreading the verifying evenly, and polling less |
 | [ordering-without-certificates](ordering-without-certificates.md) | Two hops saved for more CPU: built, measured and reverted |
 | [passing-over-slow-replicas](passing-over-slow-replicas.md) | Getting round slow workers, verifiers and leaders |
@@ -79,6 +83,7 @@ The line replaced these three designs. They show what it had to avoid.
 |---|---|
 | [transport-on-netty](transport-on-netty.md) | The transport's rewrite, its costs, and overload at the socket |
 | [handshakes-and-sockets](handshakes-and-sockets.md) | A share of the CPU for handshakes, whom to close for room, and what a member costs |
+| [resting-loops](resting-loops.md) | Where a warm server's CPU goes, and why its loops do not sleep between turns |
 | [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
 | [honest-health](honest-health.md) | How a node learns that it is cut off, halted or on the wrong election |
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
@@ -124,7 +129,7 @@ The line replaced these three designs. They show what it had to avoid.
 | file | subject |
 |---|---|
 | [modules](modules.md) | How the code is divided, and what is written twice on purpose |
-| [simulator](simulator.md) | What seeded faults found in consensus and the sequencer |
+| [simulator](simulator.md) | What seeded faults found in consensus, the sequencer and whole replicas |
 | [drills](drills.md) | How drills check, lie and scale, and what they found |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
 | [test-schedule](test-schedule.md) | Running the suite's parts side by side |

@@ -34,6 +34,10 @@ so a close that falls later than that, with three silent, can take minutes to re
 | Replicas' words were free, and a reload forgot them, so she gathered them again and again | 49 connections in ten minutes | Nothing is free, and their word of the close outlasts a reload |
 | Probes doubled to 240 s, so after an outage of 300 s three liars could hold her for 675 s more | A scripted member | They stop at 60 s, since the purse now bounds them |
 
+A review then found that the bound had been put before her vote. An empty purse could leave her asleep as voting ended, and kept a finished ballot from the replicas for up to 174 s.
+So tries are now free in the last 40 s, and a ballot brings enough for `f + 1` replicas. Either can take her a few past 30. The page's reads of the board had also come out of the purse,
+and those that it refused looked like silence. Now a whole check of the hours costs one.
+
 The purse cannot see a connection that her device opens again because a sealer closed an idle one. With only 700 sockets a server, all taken in ten minutes with no quorum, that made it 33.
 
 ## Slow sealers

@@ -43,7 +43,7 @@ are 300 ms of it, and a new connection another 300.
 ## Opening at the review
 
 While the page opened on arrival, it could not commit early with three authorities silent, and four round trips followed Cast: 1,395 ms. In
-[the line](../docs/spec/casting.md) standby slots are settled at the review, so Cast is always two round trips. The price is that the open and its
+[the line](../docs/spec/casting.md) standby slots are settled at the review, so Cast was always two round trips, and is [now one](sealing-at-review.md). The price is that the open and its
 arithmetic now come while she looks at her answers. So the worker prepares a spare session while she reads: her keys, her secret with each authority, and her
 part of the first move. It works one question at a time, so that a reply or her review never waits long, and starts after the greeting, so that it cannot make a sealer look silent.
 

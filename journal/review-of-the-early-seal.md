@@ -5,7 +5,7 @@ and ran only single tests and two scripts. It found no way to break a promise.
 
 ## Found
 
-Both faults come from [the purse](her-budget.md). They are described as they stood at 11cccbb1.
+Both faults come from [the purse](her-budget.md). They are described as they stood at 11cccbb1, and c0a619a2 mended both, with tests that failed before it.
 
 | fault | how we knew |
 |---|---|

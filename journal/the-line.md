@@ -57,6 +57,19 @@ All were virtual machines of 4 cores. [Performance](../docs/performance.md) has 
 The CPU comparison ran at 4a4f20a against 8461f0c, which is 0.3.0's casting with the new instruments. `faults-in-turn` ran at b300b8c.
 The bursts' first runs had a longest gap of 35 s, and their second runs were at 26d671d. With 0.3.0's casting `burst-small` lost nobody either, and gave 796 to 1,599 receipts a second, but put 122,268 slots on standby.
 
+## Bursts again
+
+Real bursts had given 22 to 43% of the best rate, where the simulator gave 80%. We expected a storm of dead connections. A profile of 11 servers on three cores showed something else: the
+optimising compiler took 23% of an authority's CPU in the burst, other work took a third of those cores, and members' loops had about their usual share. So a rig with less than a core for each JVM mostly
+measures compiling, and its best 20 s are the ones after that has ended. The burst workloads now warm each server at about half its capacity first.
+
+| tried in the simulator, at three times capacity | receipts in the burst | in fair time | p99, s |
+|---|---|---|---|
+| A kernel queue of 512, 128 or 32 | 80, 81, 81% | 79, 78, 78% | 87, 95, 96 |
+| A sixth, three tenths or half of the CPU for handshakes, with the purse | 81, 74, 74% | 79, 78, 78% | 97, 116, 115 |
+
+We had hoped that greeting everyone would put a burst in order, since a handshake is work that she needs anyway. But the sockets run out first, and each member who is sent away costs another. Neither was changed.
+
 ## Wrong guesses
 
 - That a quarter of the CPU for handshakes would protect the rest. What it shed cost more than what it served.
@@ -68,8 +81,6 @@ The bursts' first runs had a longest gap of 35 s, and their second runs were at 
 ## What is left
 
 - A member with no ticket gets in by lottery, so a burst is not served in order, and its last sleepers return after the servers have gone idle.
-- A sealer that is slow by less than her patience keeps her. Letting it name itself gained nothing in the simulator.
 - A starved server that falls 600 ms behind before its peers have any line is still taken for silent.
-- Four tries in two minutes leave no margin: with three authorities silent, one shed connection makes her late. Her vote is not at stake then, only the news of the close.
-  Spending her budget in volleys of `t` tries, with one long gap between volleys, would bound this at any gap. It is not built.
-- A dead authority costs the evening seconds at the p99, where the simulator shows none. The simulator has neither cold code nor tunnels, and its servers are a third busy.
+
+[Sealing at review](sealing-at-review.md) and [her budget](her-budget.md) came after the runs above. They deal with the dead authority, slow sealers and the longest gap.

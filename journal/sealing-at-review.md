@@ -1,0 +1,3 @@
+# Sealing at review
+
+Being written.
