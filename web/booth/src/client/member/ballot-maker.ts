@@ -278,6 +278,8 @@ export class BallotMaker extends Errand<Sitting> {
     } else {
       this.sealers.putLast(place.lacking);
       this.leave(place);
+      // She has paid for a try, and the next may be far off.
+      this.connect();
     }
   }
 

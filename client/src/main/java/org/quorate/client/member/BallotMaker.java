@@ -288,7 +288,10 @@ public final class BallotMaker extends Errand<Sitting> {
     }
   }
 
-  /** Asks one more authority for the masks that she lacks, or leaves if all have been asked. */
+  /**
+   * Asks one more authority for the masks that she lacks, or tries another sealer if all have been
+   * asked.
+   */
   private void fetch(Sitting place) {
     Set<Integer> wanted = unexcused(place);
     helpers.putLast(place.lacking);
@@ -300,6 +303,8 @@ public final class BallotMaker extends Errand<Sitting> {
     } else {
       sealers.putLast(place.lacking);
       leave(place);
+      // She has paid for a try, and the next may be far off.
+      connect();
     }
   }
 

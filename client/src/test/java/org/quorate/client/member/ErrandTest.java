@@ -208,6 +208,22 @@ final class ErrandTest {
     assertTrue(world.asks.size() - before >= 5, world.asks.size() - before + " posts");
   }
 
+  @Test
+  void runningOutOfHelpersCostsHerNoTry() {
+    int absent = open() % 7 + 1;
+    world.answer(maker, masks(absent, 0, Set.of()));
+    long longest = 0;
+    long askedAt = 0;
+    for (int asked = world.asks.size(); !(latest() instanceof Ask.Hello); world.pass(100, maker)) {
+      if (world.asks.size() > asked) {
+        asked = world.asks.size();
+        askedAt = world.now();
+      }
+      longest = Math.max(longest, world.now() - askedAt);
+    }
+    assertTrue(longest <= CastingLimits.LONGEST_CONNECTION_GAP, longest + " ms with no try");
+  }
+
   /** Takes her as far as her open, and gives her sealer. */
   private int open() {
     maker.cast(YES);
