@@ -36,7 +36,12 @@ so a close that falls later than that, with three silent, can take minutes to re
 
 A review then found that the bound had been put before her vote. An empty purse could leave her asleep as voting ended, and kept a finished ballot from the replicas for up to 174 s.
 So tries are now free in the last 40 s, and a ballot brings enough for `f + 1` replicas. Either can take her a few past 30. The page's reads of the board had also come out of the purse,
-and those that it refused looked like silence. Now a whole check of the hours costs one.
+and those that it refused looked like silence. Charging one for a whole check then made a check that she could not afford look like good news, so those reads are outside the purse again.
+A second review found that the last 40 s were the wrong ones for a member with no ticket, who needs one before the deadline.
+
+A real burst of 14,000 a second on four authority cores, with a close while 388,000 waited, left 11 with no answer two minutes later. About 400 had slept through two gaps of 45 s with the servers idle.
+We first suspected the lottery, but the servers had room by then. They were members who had asked every helper for a mask: leaving that sealer spent a try and made no connection. She now says hello to the next
+at once. In the same run again, 26 were still waiting where 394 had been, and the last answer came after 108 s. A try that a replica answers with "not voted" still costs her a whole gap.
 
 The purse cannot see a connection that her device opens again because a sealer closed an idle one. With only 700 sockets a server, all taken in ten minutes with no quorum, that made it 33.
 

@@ -27,9 +27,11 @@ test("while she casts, ten healthy replicas are not taken for silent", async () 
   client.attend(0, undefined, { delayed() {}, deadlineMoved() {}, keep() {} });
   const posted = client.post(0, u8(0));
 
-  assert.equal(await client.hoursMayHaveChanged(manifest.closes), undefined);
+  // However often it asks, a silent server is never taken for one that answered.
+  const checks = await Promise.all(times(20, () => client.hoursMayHaveChanged(manifest.closes)));
   const [ending] = await Promise.all([client.ending(), client.deadline()]);
   release();
   await posted;
+  assert.deepEqual(new Set(checks), new Set([undefined]));
   assert.equal(ending.close, "open");
 });

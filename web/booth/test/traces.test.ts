@@ -76,7 +76,7 @@ function replay(trace: string): void {
   const numbers = (step: number) => at(at(steps, step), 0).split(" ").slice(2).map(Number);
   const [authorities = 0, threshold = 0, maxStandby = 0] = numbers(0);
   const [replicas = 0, faults = 0] = numbers(1);
-  const [member = 0, roundTrip = 0, votingEnds = 0] = numbers(2);
+  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0] = numbers(2);
   const asks: Ask[] = [];
   const live = new Set<Ask>();
   let [now, servers] = [0, 0];
@@ -86,6 +86,7 @@ function replay(trace: string): void {
     sizes: { authorities, threshold, maxStandby, replicas, faults },
     roundTrip,
     now: () => now,
+    deadline: () => deadline,
     votingEnds: () => votingEnds,
     servers: () => servers,
     workers: (replica) => replica,

@@ -1,6 +1,6 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
 import { at, type Bytes, equal, Reader } from "../protocol/bytes.ts";
-import { GIVE_UP, PURSE } from "../protocol/casting-limits.ts";
+import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
 import { checkSignature } from "../protocol/group.ts";
@@ -28,9 +28,6 @@ import { type Observer, Visit } from "./visit.ts";
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
 const LOOK_UP_LIFE = 2000;
 
-/** While she is casting, the page checks the hours only if her purse holds so many connections. */
-const SPARE = PURSE - 3;
-
 /** A fresh slot's serial, commitment and signature. */
 const FRESH_SLOT_BYTES = 16 + 32 + 64;
 
@@ -51,8 +48,6 @@ export class Client {
   private readonly board: Board;
   private visit: Visit | undefined;
   private maker: BallotMaker | undefined;
-  /** The errand that is making or posting her ballot. */
-  private casting: World | undefined;
   private made: Made | undefined;
   /** The server that was last asked for the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
@@ -75,27 +70,6 @@ export class Client {
     this.board = new Board(manifest, network);
   }
 
-  /** Takes one connection from her purse for a check of the hours, if she can spare it. */
-  private payForCheck(): boolean {
-    const { casting, visit } = this;
-    if (!casting || !visit) return true;
-    if (visit.standing.affordableAt(casting, SPARE) > casting.now()) return false;
-    visit.standing.pay(casting);
-    return true;
-  }
-
-  private async whileCasting(runner: World & { result: Promise<End> }): Promise<End> {
-    this.casting = runner;
-    return runner.result.finally(() => {
-      this.casting = undefined;
-    });
-  }
-
-  /** Hers, if she is the member at the screen. */
-  private visitOf(member: number): Visit | undefined {
-    return this.visit?.member === member ? this.visit : undefined;
-  }
-
   /** This member is at the screen. `kept` is her standing from before a reload. */
   attend(member: number, kept: Kept | undefined, observer: Observer): void {
     this.visit = new Visit(this.board, member, kept, observer);
@@ -108,8 +82,8 @@ export class Client {
   async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
     const { board, visit } = this;
     const { manifest } = board;
-    // The server that holds her, or the next that she tries, would tell her of the close.
-    if (visit?.isInLine || !this.payForCheck()) return false;
+    // The server that holds her would tell her of the close.
+    if (visit?.isInLine) return false;
     const hers = this.maker?.sealer;
     const any = 1 + random(manifest.authorities.length);
     const other = server(any, random(authorityOf(manifest, any).servers.length));
@@ -153,7 +127,7 @@ export class Client {
     );
     this.maker = runner.errand;
     visit.arrive();
-    const end = await this.whileCasting(runner).finally(() => visit.leave());
+    const end = await runner.result.finally(() => visit.leave());
     this.maker = undefined;
     if (end.kind === "made") {
       this.made = end;
@@ -178,14 +152,13 @@ export class Client {
   async post(member: number, ballot: Bytes): Promise<Verdict> {
     const { made, board } = this;
     const judge = new ReplyJudge(board, member, ballot);
-    const visit = this.visitOf(member);
+    const visit = this.visit?.member === member ? this.visit : undefined;
     const hooks: Hooks = {
       delayed: (cause, quote) => visit?.delayed(cause, quote),
       beforePost: repeatsMasks(board.manifest, ballot) ? this.freshLookUp(judge) : undefined,
     };
     const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
-    const runner = this.askBoard(judge, "post", visit?.standing, hooks, sealer);
-    const end = await (visit ? this.whileCasting(runner) : runner.result);
+    const end = await this.askBoard(judge, "post", visit?.standing, hooks, sealer).result;
     const verdict = verdictOf(end);
     if (verdict === undefined) throw new Error("a post ended without a verdict");
     return verdict;
@@ -193,8 +166,7 @@ export class Client {
 
   /** Undefined if she has not voted, or if the board does not say soon. */
   async lookUp(member: number): Promise<Verdict | undefined> {
-    const judge = new ReplyJudge(this.board, member);
-    const runner = this.askBoard(judge, "look-up", this.visitOf(member)?.standing);
+    const runner = this.askBoard(new ReplyJudge(this.board, member), "look-up");
     const turns = this.board.manifest.replicas.length * patienceOn(this.roundTrip);
     const end = await Promise.race([runner.result, sleep(GIVE_UP + turns)]);
     runner.stop();

@@ -159,6 +159,10 @@ export class ErrandRunner<E extends Errand> implements World {
     this.cancelAlarm = onSilence(time - performance.timeOrigin, () => this.errand.wake());
   }
 
+  deadline(): number {
+    return this.judge.board.closes;
+  }
+
   votingEnds(): number {
     return this.now() + this.judge.board.closes + this.manifest.grace - Date.now();
   }

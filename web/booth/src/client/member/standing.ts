@@ -96,19 +96,19 @@ export class Standing {
     return Math.max(least, Math.min(Math.floor(waited / 4), MOST_PATIENCE));
   }
 
-  /** When her purse next holds so many connections, or the last call begins. */
-  affordableAt(world: World, count = 1): number {
-    const [now, ends] = [world.now(), world.votingEnds()];
+  /** When her purse next holds a connection, or the last call begins. */
+  affordableAt(world: World): number {
+    const [now, ends] = [world.now(), this.tooLateAt(world)];
     // Her clock may have been set back since.
     const latest = now + (PURSE + 1) * PURSE_REFILL;
     if (this.kept.fullAt > latest) this.change({ fullAt: latest });
-    const refilled = this.kept.fullAt - (PURSE - count) * PURSE_REFILL;
+    const refilled = this.kept.fullAt - (PURSE - 1) * PURSE_REFILL;
     return now < ends ? Math.min(refilled, ends - LAST_CALL) : refilled;
   }
 
   /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */
   pay(world: World): void {
-    const left = world.votingEnds() - world.now();
+    const left = this.tooLateAt(world) - world.now();
     if (left > 0 && left <= LAST_CALL) return;
     const price = PURSE_REFILL + world.random(PURSE_REFILL / 8);
     this.change({ fullAt: Math.max(this.kept.fullAt, world.now()) + price });
@@ -133,7 +133,7 @@ export class Standing {
     let gap = patience;
     if (connections >= quick) {
       gap = Math.min(FIRST_CONNECTION_GAP * 2 ** (connections - quick), LONGEST_CONNECTION_GAP);
-      const left = world.votingEnds() - now;
+      const left = this.tooLateAt(world) - now;
       if (left > 0) gap = Math.min(gap, Math.max(FIRST_CONNECTION_GAP, left));
       gap -= world.random(Math.floor(gap / 4));
     }
@@ -160,6 +160,11 @@ export class Standing {
 
   probed(moving: boolean): void {
     this.change({ probeGap: Math.min(LONGEST_PROBE_GAP, 2 * this.probeGap(moving)) });
+  }
+
+  /** Only a ticket from before the deadline lets her start during the grace period. */
+  private tooLateAt(world: World): number {
+    return !this.ticket && world.now() < world.deadline() ? world.deadline() : world.votingEnds();
   }
 
   private change(change: Partial<Kept>): void {

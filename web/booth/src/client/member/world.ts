@@ -59,6 +59,8 @@ export interface World {
   wakeAt(time: number): void;
   /** A whole number from 0, and below the bound. */
   random(bound: number): number;
+  /** The latest deadline that she has proof of. */
+  deadline(): number;
   /** When the grace period ends, as far as she has proof. */
   votingEnds(): number;
   servers(authority: number): number;

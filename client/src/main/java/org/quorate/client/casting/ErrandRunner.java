@@ -308,9 +308,13 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   }
 
   @Override
+  public long deadline() {
+    return Objects.requireNonNull(parts.deadline().get()).toEpochMilli();
+  }
+
+  @Override
   public long votingEnds() {
-    Instant deadline = Objects.requireNonNull(parts.deadline().get());
-    return deadline.plus(parts.manifest().definition().grace()).toEpochMilli();
+    return deadline() + parts.manifest().definition().grace().toMillis();
   }
 
   @Override
@@ -325,8 +329,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
 
   @Override
   public boolean looksPostDated(Ticket ticket) {
-    long deadline = Objects.requireNonNull(parts.deadline().get()).toEpochMilli();
-    return ticket.looksPostDated(deadline, now());
+    return ticket.looksPostDated(deadline(), now());
   }
 
   private SessionSteps session(int number) {

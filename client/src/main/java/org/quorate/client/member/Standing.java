@@ -89,12 +89,18 @@ public final class Standing {
     // Her clock may have been set back since.
     fullAt = Math.min(fullAt, now + (PURSE + 1L) * PURSE_REFILL);
     long refilled = fullAt - (PURSE - 1L) * PURSE_REFILL;
-    return now < world.votingEnds() ? Math.min(refilled, world.votingEnds() - LAST_CALL) : refilled;
+    long end = tooLateAt(world);
+    return now < end ? Math.min(refilled, end - LAST_CALL) : refilled;
+  }
+
+  /** Only a ticket from before the deadline lets her start during the grace period. */
+  private long tooLateAt(World world) {
+    return ticket == null && world.now() < world.deadline() ? world.deadline() : world.votingEnds();
   }
 
   /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */
   synchronized void pay(World world) {
-    long left = world.votingEnds() - world.now();
+    long left = tooLateAt(world) - world.now();
     if (left <= 0 || left > LAST_CALL) {
       fullAt =
           Math.max(fullAt, world.now()) + PURSE_REFILL + world.random().nextInt(PURSE_REFILL / 8);
@@ -119,7 +125,7 @@ public final class Standing {
     if (connections >= quick) {
       long doubled = (long) FIRST_CONNECTION_GAP << Math.min(connections - quick, 5);
       gap = Math.min(doubled, LONGEST_CONNECTION_GAP);
-      long left = world.votingEnds() - now;
+      long left = tooLateAt(world) - now;
       if (left > 0) {
         gap = Math.min(gap, Math.max(FIRST_CONNECTION_GAP, left));
       }

@@ -26,6 +26,9 @@ public interface World extends Observer {
   /** What she knows of her link, in milliseconds. */
   int roundTrip();
 
+  /** The latest deadline that she has proof of. */
+  long deadline();
+
   /** When the grace period ends, as far as she has proof. */
   long votingEnds();
 

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
@@ -179,9 +181,14 @@ final class ErrandTest {
     assertEquals(4, world.asks.stream().map(ask -> ask.to).distinct().count());
   }
 
-  @Test
-  void anEmptyPurseDoesNotKeepHerFromFourTriesAsVotingEnds() {
-    world.votingEnds = 400_000;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyPurseDoesNotKeepHerFromFourTriesBeforeSheIsTooLate(boolean hasTicket) {
+    world.grace = 300_000;
+    world.votingEnds = hasTicket ? 400_000 : 700_000;
+    if (hasTicket) {
+      var _ = standing.offer(new Ticket(1, 0, new byte[0]));
+    }
     maker.cast(YES);
     world.pass(360_000, maker);
     int before = world.asks.size();

@@ -14,6 +14,7 @@ final class ScriptedWorld implements World {
   final List<Object> ends = new ArrayList<>();
   int servers = 1;
   long votingEnds = Ask.NEVER;
+  long grace;
   byte[] ballot = {};
 
   private final RandomGenerator random = new SplittableRandom(1);
@@ -68,6 +69,11 @@ final class ScriptedWorld implements World {
   @Override
   public int roundTrip() {
     return 0;
+  }
+
+  @Override
+  public long deadline() {
+    return votingEnds - grace;
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.quorate.protocol.line.Ticket;
  * given, and under it all that she does. testdata/traces/README.md has the format.
  */
 final class Trace implements World {
+  private static final int GRACE = 10_000;
   private static final int MAX_EVENTS = 160;
   private static final long START = 1_000_000;
   private static final List<Sizes> SIZES =
@@ -57,7 +58,7 @@ final class Trace implements World {
     servers = 1 + dice.nextInt(2);
     event("sizes", sizes.authorities(), sizes.threshold(), sizes.maxStandby());
     event("board", sizes.replicas(), sizes.faults());
-    event("member", member, roundTrip, votingEnds);
+    event("member", member, roundTrip, votingEnds, deadline());
     event("servers", servers);
     errand = seed % 5 == 4 ? askBoard(dice.nextBoolean()) : arrive();
   }
@@ -273,6 +274,11 @@ final class Trace implements World {
   @Override
   public int roundTrip() {
     return roundTrip;
+  }
+
+  @Override
+  public long deadline() {
+    return votingEnds - GRACE;
   }
 
   @Override

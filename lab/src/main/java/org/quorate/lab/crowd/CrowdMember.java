@@ -218,6 +218,11 @@ final class CrowdMember implements World {
   }
 
   @Override
+  public long deadline() {
+    return crowd.setting.deadline;
+  }
+
+  @Override
   public long votingEnds() {
     return crowd.votingEnds();
   }

@@ -42,9 +42,7 @@ public final class CastingLimits {
   /** It gains one this often, or up to an eighth later. */
   public static final int PURSE_REFILL = 40_000;
 
-  /**
-   * For this long before voting ends her tries are free, so an empty purse cannot cost her vote.
-   */
+  /** Her tries are free for this long before she would be too late. */
   public static final int LAST_CALL = 40_000;
 
   /** The least time that she stays away when told to come back, since that costs a handshake. */
