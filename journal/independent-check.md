@@ -15,6 +15,7 @@ both fixed, and no wrong tally, lost ballot or fork. A [ninth pass](#the-ninth-p
 A [tenth pass](#the-tenth-pass), on the line, added six scenarios and found three faults, all fixed. At `6782c50` all 17 scenarios
 passed, again with no wrong tally, lost ballot or fork.
 An [eleventh pass](#the-eleventh-pass) tightened two checks that the tenth had loosened, and added members in Chromium.
+A [twelfth pass](#the-twelfth-pass) passed all 17 scenarios and two with browsers at `d420fbc1`. It found two faults by reading, both fixed.
 
 ## Method
 
@@ -542,6 +543,59 @@ Each of the 17 scenarios passed with the stricter judge, at various commits afte
 - `early-close` had a standby slot in one ballot that was judged, at the lowest priority on a busy machine. That is the tenth pass's finding 4. It passed unchanged later.
 - In `backlog-close` two paused replicas were woken early and died, in the second in which the shell that had started the check ended. The cause was not established.
   It passed twice when started with `setsid`, and the check now gives a dead node's exit status.
+
+## The twelfth pass
+
+A twelfth model that wrote none of Quorate ran the harness unchanged at `d420fbc1`, each scenario once. This too is model-run and model-reviewed.
+**All 17 passed**, four at a time on 32 cores, in 501 s with the build. They made 46,501 ballots and 534,216 recorded requests.
+Two new seeds with browsers then passed, which makes **67,711 ballots in all**. `quorate coercion`, `secrecy` and `secrecy --second-ballot` passed too.
+
+| scenario | ballots | with a standby slot | seconds |
+|---|---|---|---|
+| `extension` | 3,670 | 264 | 144 |
+| `crashes` | 2,608 | 1,389 | 148 |
+| `overload` | 6,123 | 1,431 | 166 |
+| `clocks` | 7,300 | 4,634 | 181 |
+| `liars` | 2,117 | 1,918 | 76 |
+| `backups` | 2,229 | 103 | 116 |
+| `lost-disks` | 2,883 | 1,106 | 100 |
+| `backlog-deadline` | 2,513 | 0 | 153 |
+| `backlog-close` | 1,201 | 24 | 67 |
+| `empty-quorum` | 2,287 | 0 | 96 |
+| `bad-sectors` | 2,504 | 85 | 124 |
+| `damaged-disks` | 2,196 | 191 | 98 |
+| `damaged-at-start` | 1,829 | 159 | 68 |
+| `deadline` | 2,170 | 0 | 121 |
+| `few-authorities` | 1,067 | 947 | 66 |
+| `amendments` | 2,562 | 0 | 81 |
+| `early-close` | 1,242 | 0 | 62 |
+| `browsers-6` | 10,304 | 9,659 | 331 |
+| `browsers-5` | 10,906 | 6,654 | 359 |
+
+Of the 84 devices in Chromium, 43 got a receipt after the line, 20 after a reload there, and 2 met the close in it.
+
+### Findings
+
+Both came from reading the last two changes to her purse, and were reproduced with the real client in a scripted world. No scenario showed either.
+
+| | fault | after `cbeb1b55` |
+|---|---|---|
+| 1 | **The last call came too late for a member with no ticket.** Her tries were free before the grace period ended, but she needs a ticket before the deadline. After minutes of silence, 374 of 1,000 members said no hello in its last 30 s. | None of the 1,000, even in the last 10 s |
+| 2 | **A check of the hours that she could not afford looked like good news.** With every node gone after the deadline, the page kept its spinner for her post and did not ask the mirror. That last step is by reading. | Each check reports the silence |
+
+By reading, a lying sealer's ticket from after the deadline still costs her the earlier last call, since she then has a ticket.
+
+**No scenario has passed at `cbeb1b55`.** `deadline`, `extension` and `backlog-deadline` were started once, at a load average of up to 300 from other work.
+All three failed in set-up, before any vote, because the nodes were not up in time. They were not run again.
+
+### What the judge does not cover
+
+- The purse: its bound, the last call, and a finished ballot's `f + 1` replicas. No scenario has an outage of minutes before a deadline.
+- The signatures in a proof of no ballot. The judge checks only that the final log is closed and has no ballot of hers.
+- The exact cap on revocations, which no scenario reaches, and blocks written by an earlier release.
+- That a ballot sealed at review is never saved or posted without Cast. Members change their answers, but none walks away, or reviews for 30 minutes.
+- Leaving slow sealers, the bound on fetches, tickets from a sealer that hides an extension, and the time for which liars can hold her.
+- As before: the cryptography, a real fork, partitions, power loss, and organisations of several processes.
 
 ## Not covered
 
