@@ -164,7 +164,8 @@ export class Standing {
 
   /** Only a ticket from before the deadline lets her start during the grace period. */
   private tooLateAt(world: World): number {
-    return !this.ticket && world.now() < world.deadline() ? world.deadline() : world.votingEnds();
+    const needsOne = !this.ticket || this.ticket.time >= world.deadline();
+    return needsOne && world.now() < world.deadline() ? world.deadline() : world.votingEnds();
   }
 
   private change(change: Partial<Kept>): void {

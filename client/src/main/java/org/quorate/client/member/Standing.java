@@ -95,7 +95,8 @@ public final class Standing {
 
   /** Only a ticket from before the deadline lets her start during the grace period. */
   private long tooLateAt(World world) {
-    return ticket == null && world.now() < world.deadline() ? world.deadline() : world.votingEnds();
+    boolean needsOne = ticket == null || ticket.time() >= world.deadline();
+    return needsOne && world.now() < world.deadline() ? world.deadline() : world.votingEnds();
   }
 
   /** She takes a connection from her purse. The random part keeps a crowd from moving in step. */

@@ -11,9 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
@@ -182,12 +183,13 @@ final class ErrandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anEmptyPurseDoesNotKeepHerFromFourTriesBeforeSheIsTooLate(boolean hasTicket) {
+  @CsvSource({"0, 400000", "400000, 700000", ", 700000"})
+  void anEmptyPurseDoesNotKeepHerFromFourTriesBeforeSheIsTooLate(
+      @Nullable Long ticket, long votingEnds) {
     world.grace = 300_000;
-    world.votingEnds = hasTicket ? 400_000 : 700_000;
-    if (hasTicket) {
-      var _ = standing.offer(new Ticket(1, 0, new byte[0]));
+    world.votingEnds = votingEnds;
+    if (ticket != null) {
+      var _ = standing.offer(new Ticket(1, ticket, new byte[0]));
     }
     maker.cast(YES);
     world.pass(360_000, maker);
