@@ -76,8 +76,11 @@ export class Standing {
     return this.kept.sayClosed;
   }
 
+  /** Each replica's first such word is free, since she needs f + 1 and voting is over. */
   saysClosed(replica: number): void {
-    this.change({ sayClosed: [...new Set([...this.sayClosed, replica])] });
+    if (this.sayClosed.includes(replica)) return;
+    const fullAt = this.kept.fullAt - PURSE_REFILL - PURSE_REFILL / 8;
+    this.change({ sayClosed: [...this.sayClosed, replica], fullAt });
   }
 
   /** She is waiting for her session or her receipt, if she was not already. */

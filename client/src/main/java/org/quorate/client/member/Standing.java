@@ -63,8 +63,11 @@ public final class Standing {
     return Set.copyOf(sayClosed);
   }
 
+  /** Each replica's first such word is free, since she needs f + 1 and voting is over. */
   synchronized void saysClosed(int replica) {
-    sayClosed.add(replica);
+    if (sayClosed.add(replica)) {
+      fullAt -= PURSE_REFILL + PURSE_REFILL / 8;
+    }
   }
 
   /** She is waiting for her session or her receipt, if she was not already. */

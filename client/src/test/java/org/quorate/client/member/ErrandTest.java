@@ -233,6 +233,31 @@ final class ErrandTest {
     assertTrue(longest <= CastingLimits.LONGEST_CONNECTION_GAP, longest + " ms with no try");
   }
 
+  @Test
+  void withAnEmptyPurseSheStillTriesThreeNodesInAnyTwoMinutes() {
+    maker.cast(YES);
+    List<Integer> countAt = new ArrayList<>();
+    for (int second = 0; second < 1_200; second++) {
+      countAt.add(world.asks.size());
+      world.pass(1_000, maker);
+      assertTrue(second < 119 || world.asks.size() - countAt.get(second - 119) >= 3, second + " s");
+    }
+  }
+
+  @Test
+  void oneTryFromAnEmptyPurseGathersTheReplicasWordOfTheClose() {
+    Posting posting = Posting.direct(world, standing, 0, 1);
+    posting.wake();
+    world.pass(300_000, posting);
+    for (int asked = world.asks.size(); world.asks.size() == asked; ) {
+      world.pass(100, posting);
+    }
+    for (int replicas = 0; replicas < 4; replicas++) {
+      world.answer(posting, new Answer.Refused(new Verdict.Closed(9)));
+    }
+    assertEquals(List.of(new Verdict.Closed(9)), world.ends);
+  }
+
   /** Takes her as far as her open, and gives her sealer. */
   private int open() {
     maker.cast(YES);

@@ -37,10 +37,10 @@ public final class CastingLimits {
   public static final int LONGEST_CONNECTION_GAP = 12_000;
 
   /** How many connections her purse holds. */
-  public static final int PURSE = 14;
+  public static final int PURSE = 13;
 
-  /** It gains one this often, or up to an eighth later. */
-  public static final int PURSE_REFILL = 40_000;
+  /** It gains one this often, or up to an eighth later. That is three in any two minutes. */
+  public static final int PURSE_REFILL = 35_400;
 
   /** Her tries are free for this long before she would be too late. */
   public static final int LAST_CALL = 40_000;
