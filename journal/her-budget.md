@@ -22,7 +22,7 @@ What can be chosen is when to spend. Most trouble is short, so she has a purse t
 | 14, and one in 38 s; gaps up to 15 s | 75 s |
 | The same with gaps up to 12 s | 62 s |
 
-We chose 14, one in 40 s, and 12 s. The four live cores need about 34 s just to shake so many hands. The price is that after about two minutes with no answer she tries only once in 40 to 45 s,
+We first chose 14, one in 40 s, and 12 s. The four live cores need about 34 s just to shake so many hands. The price is that after about two minutes with no answer she tries only once in 40 to 45 s,
 so a close that falls later than that, with three silent, can take minutes to reach her: 376 s for the last member of `late-close-three-silent`. The last answer of `burst-3` also moved from 143 s to 178 s.
 
 ## What went wrong on the way
@@ -41,7 +41,12 @@ A second review found that the last 40 s were the wrong ones for a member with n
 
 A real burst of 14,000 a second on four authority cores, with a close while 388,000 waited, left 11 with no answer two minutes later. About 400 had slept through two gaps of 45 s with the servers idle.
 We first suspected the lottery, but the servers had room by then. They were members who had asked every helper for a mask: leaving that sealer spent a try and made no connection. She now says hello to the next
-at once. In the same run again, 26 were still waiting where 394 had been, and the last answer came after 108 s. A try that a replica answers with "not voted" still costs her a whole gap.
+at once. In the same run again, 26 were still waiting where 394 had been, and the last answer came after 108 s. A try that a replica answers with "not voted" still costs her a whole gap. In one burst at three times capacity about 8,000 of 330,000 members slept on while the servers were idle, probably for that reason.
+
+Three of thirteen random schedules then left one to four members with no news of the close after two minutes, on a machine at a load of 200 to 300. The same kind had passed 22 times on a quieter one.
+We read their histories so: two dead authorities cost two gaps of 45 s, and a ballot in doubt cost one for each replica's word. Those words are now free, and the purse is 13 with one in 35.4 s, which gives three tries in any two minutes.
+Four tries would need one in 26 s. With 13 that is 36 connections in ten minutes, and with 9 a large close takes 129 s. We kept the bound of 30, so **three silent authorities can still delay the news past two minutes**.
+Her vote is not at stake then. If that matters more than the bound, change `PURSE_REFILL`.
 
 The purse cannot see a connection that her device opens again because a sealer closed an idle one. With only 700 sockets a server, all taken in ten minutes with no quorum, that made it 33.
 
@@ -59,7 +64,7 @@ for silence, 600 ms, and gained nothing. Nobody is named while there is a line, 
 | 250 ms | 601 | 338 | 123 |
 | 500 ms | 904 | | 118 |
 
-This has not been timed on real processes. A member who reviews for less time than a slow open takes gains only from the greeting.
+A member who reviews for less time than a slow open takes gains only from the greeting.
 
 ## Liars that beat
 

@@ -20,6 +20,7 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
+import { nodeNetwork } from "./support/member.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
 const HOSTILE = `<img src=x onerror="document.title='owned'"></legend><script>x=1</script> {id} &amp;`;
@@ -330,6 +331,13 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
   await slow
     .getByText(/holds no ballot for this code|No ballot was cast from this device/)
     .waitFor();
+  // A server asks the board about the close once a second, and greets her as usual until it knows.
+  const send = nodeNetwork(cluster);
+  for (const [name, address] of cluster.addresses) {
+    if (!name.startsWith("authority")) continue;
+    const hello = () => send({ address, path: "/hello/11", timeout: 5000 });
+    await eventually(`${name} knowing of the close`, async () => (await hello()).status === 410);
+  }
   const page = await newDevice(browser, PHONE);
   await page.goto(link(11));
   await page.getByText("No ballot was cast from this device").waitFor();
