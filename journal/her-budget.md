@@ -46,6 +46,7 @@ at once. In the same run again, 26 were still waiting where 394 had been, and th
 Three of thirteen random schedules then left one to four members with no news of the close after two minutes, on a machine at a load of 200 to 300. The same kind had passed 22 times on a quieter one.
 We read their histories so: two dead authorities cost two gaps of 45 s, and a ballot in doubt cost one for each replica's word. Those words are now free, and the purse is 13 with one in 35.4 s, which gives three tries in any two minutes.
 Four tries would need one in 26 s. With 13 that is 36 connections in ten minutes, and with 9 a large close takes 129 s. We kept the bound of 30, so **three silent authorities can still delay the news past two minutes**.
+On 14 nodes with 8 cores all 22 schedules then passed. With 4 cores two of those three still failed, with 2 and 3 members unanswered. Their boards took 45 s to log the close.
 Her vote is not at stake then. If that matters more than the bound, change `PURSE_REFILL`.
 
 The purse cannot see a connection that her device opens again because a sealer closed an idle one. With only 700 sockets a server, all taken in ten minutes with no quorum, that made it 33.

@@ -331,10 +331,10 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
   await slow
     .getByText(/holds no ballot for this code|No ballot was cast from this device/)
     .waitFor();
-  // A server asks the board about the close once a second, and greets her as usual until it knows.
+  // Four servers are still up. Each asks the board about the close once a second, and greets her as usual until it knows.
   const send = nodeNetwork(cluster);
-  for (const [name, address] of cluster.addresses) {
-    if (!name.startsWith("authority")) continue;
+  for (const name of ["authority-2", "authority-4", "authority-6", "authority-7"] as const) {
+    const address = cluster.addresses.get(name) ?? assert.fail();
     const hello = () => send({ address, path: "/hello/11", timeout: 5000 });
     await eventually(`${name} knowing of the close`, async () => (await hello()).status === 410);
   }

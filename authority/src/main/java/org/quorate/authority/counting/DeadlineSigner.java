@@ -192,7 +192,8 @@ final class DeadlineSigner {
       return;
     }
     clocks.poll(due);
-    if (clocks.hasPassed(due)) {
+    // Its own clock may have been set back during the poll.
+    if (clocks.hasPassed(due) && !clock.instant().isBefore(due)) {
       if (signed == null || !signed.deadline().equals(deadline)) {
         signed =
             CloseSignature.sign(
