@@ -16,6 +16,7 @@ A [tenth pass](#the-tenth-pass), on the line, added six scenarios and found thre
 passed, again with no wrong tally, lost ballot or fork.
 An [eleventh pass](#the-eleventh-pass) tightened two checks that the tenth had loosened, and added members in Chromium.
 A [twelfth pass](#the-twelfth-pass) passed all 17 scenarios and two with browsers at `d420fbc1`. It found two faults by reading, both fixed.
+A [thirteenth pass](#the-thirteenth-pass) passed all 17 at `4838204f`, and found one small fault in the browser by reading.
 
 ## Method
 
@@ -596,6 +597,23 @@ All three failed in set-up, before any vote, because the nodes were not up in ti
 - That a ballot sealed at review is never saved or posted without Cast. Members change their answers, but none walks away, or reviews for 30 minutes.
 - Leaving slow sealers, the bound on fetches, tickets from a sealer that hides an extension, and the time for which liars can hold her.
 - As before: the cryptography, a real fork, partitions, power loss, and organisations of several processes.
+
+## The thirteenth pass
+
+A thirteenth model that wrote none of Quorate ran the harness unchanged at `4838204f`, each scenario once. This too is model-run and model-reviewed.
+**All 17 passed**, four at a time on 32 cores, in 444 s, with **48,011 ballots in all**. No browser was run, and nor was the later change to `DeadlineSigner` in `94d6ec5f`.
+
+Reading the changes to `Standing` showed no fault in Java, and **one in the browser, which is open and was not reproduced**. There `deadline()` is wall-clock time,
+but `tooLateAt` compares it with `now()`, which can stand still while a device sleeps. After a sleep of 40 s, a member with no ticket and an empty purse gets no last call before the deadline.
+
+| changed test | judgement, by reading |
+|---|---|
+| `ErrandTest`, four tries before she is too late | Stricter: the same limit, in three cases instead of one. |
+| `HostListTest`, 25 hosts | As strict. `d420fbc1` cut the list from 28 to 25, and left the test behind. |
+| `election.test.ts`, the latecomer | Every assertion is kept, but she can no longer arrive before her server knows of the close. At `4838204f` it waited for three killed authorities too; `94d6ec5f` waits for the four that are up. |
+
+The code fits the explanation of that test's one timeout in CI, whose log was not read. A server polls for the close once a second, and greets her until it knows.
+Her page then shows the ballot and asks again after 120 s, while the test waits 60 s by default.
 
 ## Not covered
 
