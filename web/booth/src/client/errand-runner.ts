@@ -160,7 +160,7 @@ export class ErrandRunner<E extends Errand> implements World {
   }
 
   deadline(): number {
-    return this.judge.board.closes;
+    return this.now() + this.judge.board.closes - Date.now();
   }
 
   votingEnds(): number {
