@@ -45,6 +45,6 @@ We never got a profile of the dead authority's seconds at full size. The generat
 
 ## Wrong guesses
 
-- That full lanes would take a third off an authority's CPU. At 130 members a second for each server they took a fifth. At 390 a second, in turn with 0.3.0, warmed CPU went from 3.6, 3.4 and 3.9 ms to 3.3, 3.5 and 3.9,
+- That full lanes would take a third off an authority's CPU. At 130 members a second for each server, its threads went from 4,150 to 3,300 µs. At 390 a second, in turn with 0.3.0, warmed CPU went from 3.6, 3.4 and 3.9 ms to 3.3, 3.5 and 3.9,
   while the hosts' speed moved by a fifth between runs. A busy server's batches were fairly full already, and [what is left](resting-loops.md) is handshakes, sockets and ML-KEM.
 - That a third of the evening would fit on one machine of 32 cores. It took 29 of them, half in the generators.
