@@ -188,12 +188,12 @@ final class DeadlineSigner {
             .max(Comparator.naturalOrder())
             .orElse(deadline)
             .plus(self.definition().grace());
-    if (clock.instant().isBefore(due)) {
+    if (!isPast(due)) {
       return;
     }
     clocks.poll(due);
     // Its own clock may have been set back during the poll.
-    if (clocks.hasPassed(due) && !clock.instant().isBefore(due)) {
+    if (clocks.hasPassed(due) && isPast(due)) {
       if (signed == null || !signed.deadline().equals(deadline)) {
         signed =
             CloseSignature.sign(
@@ -202,6 +202,10 @@ final class DeadlineSigner {
       }
       post("/close/signatures", signed);
     }
+  }
+
+  private boolean isPast(Instant time) {
+    return !clock.instant().isBefore(time);
   }
 
   /** To every replica, since one worker must come to hold t of them. Replies are not trusted. */
