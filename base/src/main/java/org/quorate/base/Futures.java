@@ -3,10 +3,15 @@ package org.quorate.base;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -45,6 +50,78 @@ public final class Futures {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /**
+   * Gives a set of answers one deadline. The result completes once each has come or failed, or the
+   * time is up. Whoever has heard enough may complete or cancel it sooner. However it ends, the
+   * answers that are still open are cancelled.
+   */
+  public static CompletableFuture<Void> gather(
+      Collection<? extends CompletableFuture<?>> answers, Duration limit) {
+    CompletableFuture<?>[] all = answers.toArray(CompletableFuture<?>[]::new);
+    Runnable cancelTheRest = () -> List.of(all).forEach(answer -> answer.cancel(false));
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    CompletableFuture<Void> ended =
+        CompletableFuture.allOf(all).completeOnTimeout(null, limit.toNanos(), TimeUnit.NANOSECONDS);
+    then(
+        ended,
+        (_, _) -> {
+          cancelTheRest.run();
+          over.complete(null);
+        });
+    then(over, (_, _) -> cancelTheRest.run());
+    return over;
+  }
+
+  /** Waits for {@link #gather}. Afterwards each answer is done: see {@link #answer}. */
+  public static void awaitAll(Collection<? extends CompletableFuture<?>> answers, Duration limit)
+      throws InterruptedIOException {
+    awaitAll(answers, limit, new CompletableFuture<>());
+  }
+
+  /**
+   * As {@link #awaitAll(Collection, Duration)}, but no longer than until {@code enough} is done.
+   */
+  public static void awaitAll(
+      Collection<? extends CompletableFuture<?>> answers,
+      Duration limit,
+      CompletableFuture<?> enough)
+      throws InterruptedIOException {
+    CompletableFuture<Void> over = gather(answers, limit);
+    then(enough, (_, _) -> over.complete(null));
+    try {
+      await(over);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } finally {
+      answers.forEach(answer -> answer.cancel(false));
+    }
+  }
+
+  /** Waits for one answer, and cancels it if it is late. A failure is thrown as by awaitIo. */
+  public static <T> T awaitIo(CompletableFuture<T> answer, Duration limit) throws IOException {
+    awaitAll(List.of(answer), limit);
+    if (answer.isCancelled()) {
+      throw new IOException("no answer in " + limit.toMillis() + " ms");
+    }
+    return awaitIo(answer);
+  }
+
+  /** The value, if it has come. It never waits. */
+  public static <T> Optional<T> answer(CompletableFuture<T> future) {
+    return future.state() == Future.State.SUCCESS
+        ? Optional.ofNullable(future.resultNow())
+        : Optional.empty();
+  }
+
+  /**
+   * Gives {@code derived}, whose end now cancels {@code source}. Cancelling a later stage of a
+   * chain does not otherwise reach the request that began it.
+   */
+  public static <T> CompletableFuture<T> linked(Future<?> source, CompletableFuture<T> derived) {
+    then(derived, (_, _) -> source.cancel(false));
+    return derived;
   }
 
   /** Restores the thread's interrupt flag, and gives the exception to throw for it. */
