@@ -5,86 +5,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.Json;
-import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.net.Request;
-import org.quorate.net.Response;
-import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 
 /** When a whole authority signs the close, against a board whose clocks the test sets. */
-class DeadlineSignerTest {
-  private static final Instant OVER = Fixture.CLOSES.plus(Fixture.GRACE);
-  private static final Instant LATER = Fixture.CLOSES.plus(Duration.ofHours(2));
-
-  @TempDir Path folder;
-  private final MemoryNetwork network = new MemoryNetwork();
-  private final TestClock clock = new TestClock(Fixture.OPENS);
-  private Fixture fixture;
-  private MockBoard board;
-  private AuthorityNode node;
-
-  @BeforeEach
-  void startAuthority() throws IOException {
-    fixture = new Fixture(folder.resolve("set-up"), 5);
-    board = new MockBoard(fixture.election);
-    connect(4);
-    start();
-  }
-
-  @AfterEach
-  void stop() {
-    node.close();
-    network.close();
-  }
-
-  private void start() throws IOException {
-    node = AuthorityNode.start(fixture.config(1, folder.resolve("data"), clock), network, _ -> {});
-  }
-
-  private void connect(int replicas) {
-    for (int r = 1; r <= 4; r++) {
-      String address = fixture.definition.replica(r).workers().getFirst().address();
-      network.handlers.remove(address);
-      if (r <= replicas) {
-        network.handlers.put(address, board);
-      }
-    }
-  }
-
-  private Response ask(Request request) {
-    return network.handlers.get(fixture.definition.authority(1).counter()).handle(request).join();
-  }
-
-  private Outcome result() {
-    return Json.read(ask(Request.get("/result")).body(), Outcome.class);
-  }
-
-  private void assertSignsNoClose() {
-    int served = board.headsServed.get();
-    eventually("more rounds", () -> board.headsServed.get() > served + 6);
-    assertEquals(0, board.closeSignatures.size());
-  }
-
-  private Instant signedDeadline() {
-    eventually("it signs the close", () -> !board.closeSignatures.isEmpty());
-    return CloseSignature.decode(fixture.manifest, board.closeSignatures.getLast()).deadline();
-  }
-
+class DeadlineSignerTest extends OneAuthority {
   private List<ExtensionSignature> extensionBy(int from, int to) {
     return IntStream.rangeClosed(from, to)
         .mapToObj(j -> fixture.election.extension(j, LATER))

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.lab.fixture.PortBlock;
@@ -36,7 +37,7 @@ final class RebuildBench {
     try (Network others = HttpNetwork.client(4);
         Network own = HttpNetwork.node(fixture.election.authorityKeys(7).tls(), 2)) {
       for (int replica = 1; replica <= 4; replica++) {
-        String address = Endpoints.worker(fixture.definition, replica, 0).address();
+        String address = new AddressBook(fixture.definition).publicPort(replica, 0).address();
         others.listen(
             ListenOptions.open(address, fixture.election.replicaKeys(replica).tls(), 0), board);
       }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Outcome;
 import org.quorate.lab.fixture.PortBlock;
@@ -72,7 +73,7 @@ class SocketsTest {
     for (int member = 0; member < 14; member++) {
       int sealer = 1 + member % 7;
       // A server that started earlier has found the others silent, and this voter fetches nothing.
-      Endpoint hers = Endpoints.server(fixture.definition, sealer, member);
+      Endpoint hers = new AddressBook(fixture.definition).server(sealer, member);
       eventually(
           "links to every authority",
           () -> send(hers, Request.get("/line")).text().matches("(?s).*\"silent\": ?\\[\\s*].*"));
@@ -88,7 +89,7 @@ class SocketsTest {
     assertEquals(200, send(counter, Request.get("/health")).status());
     assertTrue(send(counter, Request.get("/metrics")).text().contains("counter_ballots 14"));
 
-    Endpoint server = Endpoints.server(fixture.definition, 7, 15);
+    Endpoint server = new AddressBook(fixture.definition).server(7, 15);
     eventually(
         "the server learning of the close",
         () -> send(server, Request.post("/open", attempt(15, 7).openRequest())).status() == 410);
@@ -104,7 +105,7 @@ class SocketsTest {
     System.setErr(new PrintStream(log, true, UTF_8));
     clock.now = Fixture.OPENS.minusSeconds(60);
     start(config(1, "data"));
-    Endpoint server = Endpoints.server(fixture.definition, 1, 0);
+    Endpoint server = new AddressBook(fixture.definition).server(1, 0);
     eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
 
     Hold hold = new Hold();
@@ -138,7 +139,7 @@ class SocketsTest {
   void aSecondProcessOnTheDataFolderAndAnOversizedRequestAreRefused() throws IOException {
     start(config(1, "data"));
     assertThrows(IOException.class, () -> start(config(1, "data")));
-    Endpoint server = Endpoints.server(fixture.definition, 1, 0);
+    Endpoint server = new AddressBook(fixture.definition).server(1, 0);
     assertEquals(413, send(server, Request.post("/mask", new byte[20_000])).status());
     assertEquals(200, send(server, Request.get("/hello/0")).status());
   }
@@ -146,7 +147,7 @@ class SocketsTest {
   private MockBoard serveBoard() {
     MockBoard board = new MockBoard(fixture.election);
     for (int replica = 1; replica <= 4; replica++) {
-      String address = Endpoints.worker(fixture.definition, replica, 0).address();
+      String address = new AddressBook(fixture.definition).publicPort(replica, 0).address();
       var tls = fixture.election.replicaKeys(replica).tls();
       keep(client.listen(ListenOptions.open(address, tls, 4096), board));
     }
@@ -161,7 +162,7 @@ class SocketsTest {
         request -> {
           // A session belongs to no connection, so each request gets a new one.
           try (Network own = client.withOwnConnections()) {
-            Endpoint server = Endpoints.server(fixture.definition, sealer, member);
+            Endpoint server = new AddressBook(fixture.definition).server(sealer, member);
             return own.send(server, request, TIMEOUT).join();
           }
         });

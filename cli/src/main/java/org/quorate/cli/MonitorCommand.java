@@ -16,9 +16,7 @@ import org.quorate.audit.PageWatch;
 import org.quorate.audit.PageWatch.Verdict;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
-import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
@@ -95,7 +93,7 @@ final class MonitorCommand implements Callable<Integer> {
           "note: you gave no --election-file. If the site was written with one that has"
               + " descriptions, links or a contact, every page will differ.");
     }
-    try (Network network = Directory.of(HttpNetwork.client(1), manifest);
+    try (Network network = RecordOptions.network(place, manifest, 1);
         Monitor monitor = new Monitor(manifest, network, out, log);
         PageWatch pages =
             page == null

@@ -84,8 +84,19 @@ final class RecordOptions {
     return id.get();
   }
 
-  private static int useReplicas(Manifest manifest, Use use) throws Exception {
-    try (Network network = Directory.of(HttpNetwork.client(NETWORK_THREADS), manifest);
+  /** Knows the notices beside the manifest, if that is in a folder, and those of the board. */
+  static Network network(String place, Manifest manifest, int threads) throws IOException {
+    Network sockets = HttpNetwork.client(threads);
+    Directory network =
+        place.contains("://")
+            ? Directory.of(sockets, manifest)
+            : Directory.open(sockets, manifest, Path.of(place));
+    network.askBoard();
+    return network;
+  }
+
+  private int useReplicas(Manifest manifest, Use use) throws Exception {
+    try (Network network = network(place, manifest, NETWORK_THREADS);
         PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
       return use.with(record, Optional.of(manifest.idHex()));
     }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.PortBlock;
@@ -109,7 +110,7 @@ class DeploymentTest {
       small.command(0, "roll", "issue", small.members, secret, SmallElection.SITE, "--out", codes);
       Definition definition = ElectionFolder.readManifest(small.election).definition();
       Endpoint authority = Endpoints.counter(definition, 1);
-      Endpoint worker = Endpoints.worker(definition, 1, 0);
+      Endpoint worker = new AddressBook(definition).publicPort(1, 0);
       // With a3 and r4 off, the ballot needs each node that is behind a proxy.
       small.start("r2", "r3");
       Node a1 = node(small, "a1", "haproxy", authority, "-Dio.netty.handler.ssl.noOpenSsl=true");

@@ -27,8 +27,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
@@ -262,7 +262,7 @@ class NoticeCommandTest {
     replica("replica-1", 1, ReplicaPart.WHOLE);
     replica("replica-2", 2, ReplicaPart.WHOLE);
     replica("replica-3", 3, ReplicaPart.WHOLE);
-    Endpoint second = Endpoints.worker(election.folder().definition(), 2, 0);
+    Endpoint second = new AddressBook(election.folder().definition()).publicPort(2, 0);
     assertTimeoutPreemptively(
         Duration.ofSeconds(30),
         () -> {
@@ -326,7 +326,7 @@ class NoticeCommandTest {
   }
 
   private int post(byte[] notice) {
-    Endpoint worker = Endpoints.worker(election.folder().definition(), 1, 0);
+    Endpoint worker = new AddressBook(election.folder().definition()).publicPort(1, 0);
     return ask(worker, Request.post(Directory.PATH, notice)).status();
   }
 

@@ -9,9 +9,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.SavedRecord;
@@ -33,6 +36,7 @@ public final class HeadComparer {
 
   private final Authority self;
   private final Network network;
+  private final Supplier<AddressBook> books;
   private final HeadTracker heads;
   private final Policy policy;
 
@@ -44,6 +48,7 @@ public final class HeadComparer {
   public HeadComparer(Authority self, Network network, HeadTracker heads) {
     this.self = self;
     this.network = network;
+    this.books = Directory.books(network, self.definition());
     this.heads = heads;
     this.policy = self.manifest().policy();
   }
@@ -69,7 +74,7 @@ public final class HeadComparer {
     return CompletableFuture.allOf(
         IntStream.rangeClosed(1, self.definition().replicas().size())
             .boxed()
-            .flatMap(replica -> Endpoints.workers(self.definition(), replica).stream())
+            .flatMap(replica -> books.get().publicPorts(replica).stream())
             .map(worker -> fetch(worker, "/" + SavedRecord.CHECKPOINT, this::takeHead))
             .toArray(CompletableFuture<?>[]::new));
   }

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.net.Endpoint;
@@ -42,6 +44,7 @@ public final class Opener {
   private final Authority self;
   private final Clock clock;
   private final Network network;
+  private final Supplier<AddressBook> books;
   private final HeadTracker heads;
   private final HeadComparer headComparer;
   private final CounterFiles counterFiles;
@@ -64,6 +67,7 @@ public final class Opener {
     this.self = self;
     this.clock = clock;
     this.network = network;
+    this.books = Directory.books(network, self.definition());
     this.heads = heads;
     this.headComparer = headComparer;
     this.counterFiles = counterFiles;
@@ -185,7 +189,7 @@ public final class Opener {
   private void post(byte[] entry) {
     int replicas = self.definition().replicas().size();
     int turn = self.number() + posts++;
-    Endpoint worker = Endpoints.worker(self.definition(), 1 + turn % replicas, turn / replicas);
+    Endpoint worker = books.get().publicPort(1 + turn % replicas, turn / replicas);
     Futures.then(
         network.send(worker, Request.post("/openings", entry), POST_TIMEOUT),
         (reply, failure) ->

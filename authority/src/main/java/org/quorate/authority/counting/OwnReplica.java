@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -31,13 +33,14 @@ final class OwnReplica {
   private static final int ENTRIES_PER_QUESTION = 8;
 
   private final Network network;
-  private final List<Endpoint> workers;
+  private final Supplier<AddressBook> books;
+  private final int replica;
   private final Map<Endpoint, Long> restsUntil = new ConcurrentHashMap<>();
 
   OwnReplica(Authority self, Network network) {
     this.network = network;
-    int replica = self.definition().ownReplica(self.number());
-    workers = replica == 0 ? List.of() : Endpoints.workers(self.definition(), replica);
+    this.books = Directory.books(network, self.definition());
+    this.replica = self.definition().ownReplica(self.number());
   }
 
   /** The leaf hashes, within a range of the log, that it vouches for. The future never fails. */
@@ -45,6 +48,7 @@ final class OwnReplica {
     Set<Hash> leaves = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<Void>> answers = new ArrayList<>();
     long now = System.nanoTime();
+    List<Endpoint> workers = replica == 0 ? List.of() : books.get().publicPorts(replica);
     for (Endpoint worker : workers) {
       if (to - from >= (long) ENTRIES_PER_QUESTION * workers.size()
           && now - restsUntil.getOrDefault(worker, now) >= 0) {

@@ -2,9 +2,11 @@ package org.quorate.authority.issuing;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -23,6 +25,7 @@ public final class CloseWatch {
 
   private final Authority self;
   private final Network network;
+  private final Supplier<AddressBook> books;
   private final VotingHours hours;
   private final BoardQuery board;
   private int turn;
@@ -30,6 +33,7 @@ public final class CloseWatch {
   public CloseWatch(Authority self, Network network, VotingHours hours) {
     this.self = self;
     this.network = network;
+    this.books = Directory.books(network, self.definition());
     this.hours = hours;
     this.board = new BoardQuery(self.manifest(), network);
     this.turn = self.number();
@@ -41,7 +45,7 @@ public final class CloseWatch {
       return;
     }
     int replicas = self.definition().replicas().size();
-    var worker = Endpoints.worker(self.definition(), 1 + turn % replicas, turn / replicas);
+    var worker = books.get().publicPort(1 + turn % replicas, turn / replicas);
     turn++;
     ask(worker, "/extension", reply -> hours.extendTo(board.readExtension(reply), reply.body()));
     ask(

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.authority.Attempt;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -46,7 +46,7 @@ class RelayTest extends ClusterFixture {
     MaskJob job = new MaskJob(3, 1, key.group(), key);
     Request frame =
         Request.post("/relay", new RelayFrame(1, Collections.nCopies(48, job)).encode());
-    Endpoint second = Endpoints.server(parties.manifest.definition(), 2, 0);
+    Endpoint second = new AddressBook(parties.manifest.definition()).server(2, 0);
     IntUnaryOperator status = from -> cluster.from(from).send(second, frame, LONG).join().status();
     assertEquals(403, status.applyAsInt(0));
     assertEquals(403, status.applyAsInt(3));

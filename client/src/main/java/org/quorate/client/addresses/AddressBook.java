@@ -123,6 +123,25 @@ public final class AddressBook {
     return publicPorts.get(replica - 1);
   }
 
+  /** One of a replica's workers, for a member's number or a count of tries. */
+  public Endpoint publicPort(int replica, long turn) {
+    return choose(publicPorts(replica), turn);
+  }
+
+  /** The server that holds a member's sessions. */
+  public Endpoint server(int authority, long member) {
+    return choose(servers(authority), member);
+  }
+
+  private static Endpoint choose(List<Endpoint> all, long turn) {
+    return all.get(Math.floorMod(turn, all.size()));
+  }
+
+  /** Only the definition's workers keep the record's bundles. They come first in the lists. */
+  public int keepers(int replica) {
+    return definition.replica(replica).workers().size();
+  }
+
   public List<Endpoint> peerPorts(int replica) {
     return peerPorts.get(replica - 1);
   }

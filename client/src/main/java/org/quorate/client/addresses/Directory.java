@@ -162,6 +162,16 @@ public final class Directory extends ForwardingNetwork {
     return () -> listed;
   }
 
+  /** Whether the answer names notices that the network has yet to get from that server. */
+  public static boolean lacksNotices(Network network, Endpoint server, Response answer) {
+    String tag = answer.headers().get(HEADER);
+    if (tag == null || !(network instanceof Directory known) || tag.equals(known.book().tag())) {
+      return false;
+    }
+    Asked last = known.asked.get(server);
+    return last == null || !last.tag().equals(tag);
+  }
+
   /** Another client, through other connections, which knows of no notice yet. */
   public Directory apart(Network own) {
     return of(own, manifest, book().listed());

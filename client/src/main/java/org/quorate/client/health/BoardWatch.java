@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
@@ -35,44 +37,60 @@ public final class BoardWatch implements AutoCloseable {
   private final String election;
   private final Definition definition;
   private final boolean constant;
-  private final Map<Endpoint, Answer> answers = new ConcurrentHashMap<>();
-  private final Set<Endpoint> agreeing = ConcurrentHashMap.newKeySet();
+  private final int self;
+  private final Place place;
+  private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
+  private final Set<Integer> agreeing = ConcurrentHashMap.newKeySet();
   private Health.State logged = Health.State.READY;
   private volatile boolean closed;
 
-  private BoardWatch(Manifest manifest, Network network, boolean constant, List<Endpoint> asked) {
+  /** Whom to ask for a replica, by the number of tries so far. */
+  private interface Place {
+    Endpoint of(int replica, long turn);
+  }
+
+  private BoardWatch(Manifest manifest, Network network, boolean constant, int self, Place place) {
     this.network = network;
     this.election = manifest.idHex();
     this.definition = manifest.definition();
     this.constant = constant;
+    this.self = self;
+    this.place = place;
+    List<Integer> asked =
+        IntStream.rangeClosed(1, definition.replicas().size())
+            .filter(r -> r != self)
+            .boxed()
+            .toList();
     asked.forEach(replica -> answers.put(replica, new Answer(System.nanoTime(), election)));
-    asked.forEach(replica -> network.after(Duration.ZERO, () -> ask(replica)));
+    asked.forEach(replica -> network.after(Duration.ZERO, () -> ask(replica, 0)));
   }
 
-  /** For a process of a replica, which needs a quorum of the sequencers for as long as it runs. */
-  public static BoardWatch ofSequencers(Manifest manifest, Network network) {
+  /**
+   * For a process of a replica, which needs a quorum of the sequencers for as long as it runs.
+   *
+   * @param self the replica whose sequencer is in this process, and counts with no call; or 0
+   */
+  public static BoardWatch ofSequencers(Manifest manifest, Network network, int self) {
     List<Endpoint> sequencers =
         manifest.definition().replicas().stream()
             .map(replica -> new Endpoint(replica.sequencer(), Pin.of(replica.pin())))
             .toList();
-    return new BoardWatch(manifest, network, true, sequencers);
+    return new BoardWatch(manifest, network, true, self, (r, _) -> sequencers.get(r - 1));
   }
 
   /** For an authority. It stops once a quorum has named its election. */
   public static BoardWatch ofElection(Manifest manifest, Network network) {
-    List<Endpoint> workers =
-        IntStream.rangeClosed(1, manifest.definition().replicas().size())
-            .mapToObj(replica -> Endpoints.worker(manifest.definition(), replica, 0))
-            .toList();
-    return new BoardWatch(manifest, network, false, workers);
+    Supplier<AddressBook> books = Directory.books(network, manifest.definition());
+    return new BoardWatch(
+        manifest, network, false, 0, (r, turn) -> books.get().publicPort(r, turn));
   }
 
-  private void ask(Endpoint replica) {
+  private void ask(int replica, long turn) {
     if (closed || (!constant && agreeing.size() >= definition.quorum())) {
       return;
     }
     Futures.then(
-        network.send(replica, Request.get("/health"), TIMEOUT),
+        network.send(place.of(replica, turn), Request.get("/health"), TIMEOUT),
         (response, _) -> {
           String named = response == null ? null : response.headers().get(Routes.ELECTION_HEADER);
           if (named != null) {
@@ -82,7 +100,9 @@ public final class BoardWatch implements AutoCloseable {
             agreeing.add(replica);
           }
           logChange();
-          network.after(named == null && constant ? WHILE_MISSING : EVERY, () -> ask(replica));
+          network.after(
+              named == null && constant ? WHILE_MISSING : EVERY,
+              () -> ask(replica, named == null ? turn + 1 : turn));
         });
   }
 
@@ -102,12 +122,13 @@ public final class BoardWatch implements AutoCloseable {
     long now = System.nanoTime();
     List<Answer> fresh =
         answers.values().stream().filter(answer -> now - answer.at < SILENCE.toNanos()).toList();
-    long reached = fresh.stream().filter(answer -> answer.election.equals(election)).count();
-    if (fresh.size() - reached > definition.faults()) {
+    long astray = fresh.stream().filter(answer -> !answer.election.equals(election)).count();
+    long reached = fresh.size() - astray + (self == 0 ? 0 : 1);
+    if (astray > definition.faults()) {
       return new Health(
           Health.State.WRONG_ELECTION,
           "%d replicas serve another election than %s. Check its --election folder."
-              .formatted(fresh.size() - reached, election));
+              .formatted(astray, election));
     }
     return constant && reached < definition.quorum()
         ? Health.cutOff(

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -58,7 +58,10 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
   private boolean isLoggedAtOnce(Definition definition, Request post) {
     int any = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     int replicas = definition.replicas().size();
-    Endpoint worker = Endpoints.worker(definition, 1 + any % replicas, any / replicas);
+    Endpoint worker =
+        Directory.books(board.network(), definition)
+            .get()
+            .publicPort(1 + any % replicas, any / replicas);
     try {
       return read(board.network().send(worker, post, FIRST_TRY).join()) == Answer.LOGGED;
     } catch (CompletionException | IllegalArgumentException e) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.quorate.base.RepeatedTask;
 import org.quorate.election.Column;
@@ -32,17 +33,16 @@ public final class ElectionRepair implements AutoCloseable {
 
   /** Starts at once. The network stays the caller's. */
   public ElectionRepair(ElectionFolder election, Network network, Consumer<Throwable> onFatal) {
-    this(election, PublicRecord.replicas(election.definition(), network).sources(), onFatal);
+    this(election, new WorkerSources(election.definition(), network), onFatal);
   }
 
-  ElectionRepair(ElectionFolder election, List<RecordSource> others, Consumer<Throwable> onFatal) {
+  ElectionRepair(
+      ElectionFolder election, Supplier<List<RecordSource>> others, Consumer<Throwable> onFatal) {
     this.election = election;
     this.columns = election.columns();
     // The folder itself is a source too, since an operator may have put a new file in its place.
-    copies =
-        PublicRecord.of(
-            Stream.concat(Stream.of(RecordSource.folder(election.dir())), others.stream())
-                .toList());
+    RecordSource own = RecordSource.folder(election.dir());
+    copies = new PublicRecord(() -> Stream.concat(Stream.of(own), others.get().stream()).toList());
     chores =
         List.of(
             RepeatedTask.scrub("scrub-election", this::scrub, onFatal),

@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -107,9 +109,23 @@ public final class HeadTracker {
       return refresh();
     }
     CountDownLatch all = new CountDownLatch(sources.size());
-    CountDownLatch most = new CountDownLatch(sources.size() - sources.size() / 3);
+    long owners = sources.stream().map(RecordSource::owner).distinct().count();
+    CountDownLatch most = new CountDownLatch((int) (owners - owners / 3));
+    Map<Object, AtomicInteger> open = new HashMap<>();
     for (RecordSource source : sources) {
-      compareInBackground(source, List.of(all, most));
+      open.computeIfAbsent(source.owner(), _ -> new AtomicInteger()).incrementAndGet();
+    }
+    for (RecordSource source : sources) {
+      AtomicInteger left = Objects.requireNonNull(open.get(source.owner()));
+      compareInBackground(
+          source,
+          answered -> {
+            all.countDown();
+            // An organisation counts once: at its first head, or at its last failure.
+            if (answered ? left.getAndSet(0) > 0 : left.decrementAndGet() == 0) {
+              most.countDown();
+            }
+          });
     }
     await(all, WAIT_FOR_ALL);
     await(most, WAIT_FOR_MOST);
@@ -120,7 +136,7 @@ public final class HeadTracker {
   /** Takes the heads of {@code sources}, which need serve nothing but {@code checkpoint}. */
   public void compareAll(List<RecordSource> sources, Duration wait) throws IOException {
     CountDownLatch all = new CountDownLatch(sources.size());
-    sources.forEach(source -> compareInBackground(source, List.of(all)));
+    sources.forEach(source -> compareInBackground(source, _ -> all.countDown()));
     await(all, wait);
   }
 
@@ -150,20 +166,22 @@ public final class HeadTracker {
       List<RecordSource> sources = record.sources();
       if (sources.size() > 1) {
         compareInBackground(
-            sources.get(Math.floorMod(probes.getAndIncrement(), sources.size())), List.of());
+            sources.get(Math.floorMod(probes.getAndIncrement(), sources.size())), _ -> {});
       }
     }
   }
 
-  private void compareInBackground(RecordSource source, List<CountDownLatch> waiting) {
+  private void compareInBackground(RecordSource source, Consumer<Boolean> done) {
     Thread.startVirtualThread(
         () -> {
+          boolean answered = false;
           try {
             compareWith(source);
+            answered = true;
           } catch (IOException | RuntimeException e) {
             LOG.debug("no head to compare from {}: {}", source, e.toString());
           } finally {
-            waiting.forEach(CountDownLatch::countDown);
+            done.accept(answered);
           }
         });
   }

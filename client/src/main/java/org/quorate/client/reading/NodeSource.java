@@ -51,6 +51,11 @@ public final class NodeSource implements RecordSource {
   }
 
   @Override
+  public Object owner() {
+    return endpoint.pin();
+  }
+
+  @Override
   public boolean stores(long bundle) {
     return stores.test(bundle);
   }

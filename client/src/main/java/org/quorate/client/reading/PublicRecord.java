@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,11 +25,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.RecentMedian;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.Tile;
@@ -62,21 +65,24 @@ public final class PublicRecord implements AutoCloseable {
     T ask(RecordSource source) throws IOException;
   }
 
-  private final List<SourceHealth> sources;
+  private final Supplier<List<RecordSource>> sources;
+  private final Map<RecordSource, SourceHealth> standings = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final DownloadWindow window = new DownloadWindow();
   private final RecentMedian usualNanos = new RecentMedian(15, 0);
 
-  private PublicRecord(List<? extends RecordSource> sources) {
-    if (sources.isEmpty()) {
-      throw new IllegalArgumentException("a record needs a source");
-    }
-    this.sources = sources.stream().map(SourceHealth::new).toList();
+  /** The list may grow. */
+  PublicRecord(Supplier<List<RecordSource>> sources) {
+    this.sources = sources;
   }
 
   public static PublicRecord of(List<? extends RecordSource> sources) {
-    return new PublicRecord(sources);
+    if (sources.isEmpty()) {
+      throw new IllegalArgumentException("a record needs a source");
+    }
+    List<RecordSource> fixed = List.copyOf(sources);
+    return new PublicRecord(() -> fixed);
   }
 
   public static PublicRecord folder(Path folder) {
@@ -98,37 +104,22 @@ public final class PublicRecord implements AutoCloseable {
    * The record on every worker of every replica, over pinned TLS. The network stays the caller's.
    */
   public static PublicRecord replicas(Definition definition, Network network) {
-    // Neighbours in the list belong to different replicas, so a fail-over leaves a bad one.
-    List<RecordSource> sources = new ArrayList<>();
-    int most = definition.replicas().stream().mapToInt(r -> r.workers().size()).max().orElse(0);
-    for (int worker = 0; worker < most; worker++) {
-      for (int replica = 1; replica <= definition.replicas().size(); replica++) {
-        List<Endpoint> workers = Endpoints.workers(definition, replica);
-        if (worker < workers.size()) {
-          sources.add(worker(replica, workers, worker, network));
-        }
-      }
-    }
-    return of(sources);
-  }
-
-  private static RecordSource worker(int replica, List<Endpoint> all, int index, Network network) {
-    return new NodeSource(
-        "replica " + replica,
-        all.get(index),
-        network,
-        bundle -> Endpoints.bundleOwner(replica, all.size(), bundle) == index);
+    return new PublicRecord(new WorkerSources(definition, network));
   }
 
   public List<RecordSource> sources() {
-    return sources.stream().map(standing -> standing.source).toList();
+    return sources.get();
   }
 
   /** The folder, if the record is a local one. */
   public Optional<Path> localFolder() {
-    return sources.size() == 1 && sources.getFirst().source instanceof FolderSource local
+    return hasOneSource() && sources().getFirst() instanceof FolderSource local
         ? Optional.of(local.folder())
         : Optional.empty();
+  }
+
+  private boolean hasOneSource() {
+    return sources().size() == 1;
   }
 
   /** A file from the first source that has it, unchecked. */
@@ -143,7 +134,7 @@ public final class PublicRecord implements AutoCloseable {
    *     gave a wrong answer
    */
   public <T> T ask(Question<T> question) throws IOException {
-    if (sources.size() == 1) {
+    if (hasOneSource()) {
       return askInTurn(question);
     }
     return hedged(
@@ -167,7 +158,7 @@ public final class PublicRecord implements AutoCloseable {
     List<Future<T>> asked = new ArrayList<>();
     try (DownloadWindow.Slot slot = window.enter(bundle)) {
       T answer =
-          sources.size() == 1
+          hasOneSource()
               ? askInTurn(question)
               : hedged(order, source -> judged(source, question), this::whileArriving, asked);
       if (entries >= Tile.WIDTH / 2) {
@@ -265,10 +256,31 @@ public final class PublicRecord implements AutoCloseable {
     return threads;
   }
 
+  /** Neighbours have different owners, so a fail-over leaves a bad one, however many it runs. */
   private List<SourceHealth> inTurn() {
-    List<SourceHealth> order = new ArrayList<>(sources);
-    Collections.rotate(order, -Math.floorMod(turn.getAndIncrement(), order.size()));
+    List<List<RecordSource>> owners = byOwner();
+    int now = turn.getAndIncrement();
+    Collections.rotate(owners, -Math.floorMod(now, owners.size()));
+    List<SourceHealth> order = new ArrayList<>();
+    int most = owners.stream().mapToInt(List::size).max().orElse(0);
+    for (int i = 0; i < most; i++) {
+      for (List<RecordSource> own : owners) {
+        if (i < own.size()) {
+          RecordSource next = own.get(Math.floorMod((long) now / owners.size() + i, own.size()));
+          order.add(standings.computeIfAbsent(next, SourceHealth::new));
+        }
+      }
+    }
     return order;
+  }
+
+  /** The sources of each organisation. */
+  List<List<RecordSource>> byOwner() {
+    return new ArrayList<>(
+        sources().stream()
+            .collect(
+                Collectors.groupingBy(RecordSource::owner, LinkedHashMap::new, Collectors.toList()))
+            .values());
   }
 
   /** Removes the first source that is not resting, or the first of all if they all are. */
@@ -317,11 +329,11 @@ public final class PublicRecord implements AutoCloseable {
   }
 
   private IOException allFailed(IOException failure) {
-    return sources.size() == 1 || failure instanceof BadRecordException
+    return hasOneSource() || failure instanceof BadRecordException
         ? failure
         : new IOException(
             "none of %d sources answered, for example: %s"
-                .formatted(sources.size(), failure.getMessage()),
+                .formatted(sources().size(), failure.getMessage()),
             failure);
   }
 
@@ -340,6 +352,6 @@ public final class PublicRecord implements AutoCloseable {
 
   @Override
   public String toString() {
-    return sources.size() == 1 ? sources.getFirst().source.toString() : "the replicas";
+    return hasOneSource() ? sources().getFirst().toString() : "the replicas";
   }
 }

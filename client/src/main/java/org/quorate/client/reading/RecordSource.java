@@ -54,6 +54,11 @@ public interface RecordSource {
     return true;
   }
 
+  /** Equal for the sources that one organisation runs. */
+  default Object owner() {
+    return this;
+  }
+
   /** The bytes, unless they are over the limit. */
   static byte[] bounded(String path, byte[] bytes, int maxBytes) throws BadRecordException {
     if (bytes.length > maxBytes) {

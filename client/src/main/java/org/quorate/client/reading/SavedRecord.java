@@ -13,7 +13,8 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
 
   /** The same replicas, each under its saved head. */
   public static PublicRecord of(PublicRecord replicas) {
-    return PublicRecord.of(replicas.sources().stream().map(SavedRecord::new).toList());
+    return new PublicRecord(
+        () -> replicas.sources().stream().<RecordSource>map(SavedRecord::new).toList());
   }
 
   @Override
@@ -29,6 +30,11 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
   @Override
   public long bytesReceived() {
     return replica.bytesReceived();
+  }
+
+  @Override
+  public Object owner() {
+    return replica.owner();
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.SafeText;
 import org.quorate.net.Endpoint;
@@ -130,13 +131,14 @@ public final class Site {
 
   /** Every server that a page may call. */
   public static List<Endpoint> nodes(Definition definition) {
+    AddressBook book = new AddressBook(definition);
     List<Endpoint> nodes = new ArrayList<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      nodes.addAll(Endpoints.servers(definition, j));
+      nodes.addAll(book.servers(j));
       nodes.add(Endpoints.counter(definition, j));
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
-      nodes.addAll(Endpoints.workers(definition, r));
+      nodes.addAll(book.publicPorts(r));
     }
     return nodes;
   }

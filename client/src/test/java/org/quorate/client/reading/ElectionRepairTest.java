@@ -82,11 +82,11 @@ class ElectionRepairTest {
 
     flip(copy(other).resolve("roll"), 32 + 32 * (MEMBER + 1));
     try (var repair =
-        new ElectionRepair(election, List.of(RecordSource.folder(other)), fatal::add)) {
+        new ElectionRepair(election, () -> List.of(RecordSource.folder(other)), fatal::add)) {
       assertEquals(Health.State.DAMAGED, repair.health().state());
     }
     var sources = List.of(RecordSource.folder(other), RecordSource.folder(good));
-    try (var repair = new ElectionRepair(election, sources, fatal::add)) {
+    try (var repair = new ElectionRepair(election, () -> sources, fatal::add)) {
       awaitSameAsGood("roll");
       assertArrayEquals(key, election.rollKey(MEMBER));
       assertEquals(Health.READY, repair.health());
@@ -117,7 +117,8 @@ class ElectionRepairTest {
         assertEquals("1", refusal.headers().get("retry-after"));
         assertFalse(new String(refusal.body(), UTF_8).contains(own.toString()));
       }
-      try (var _ = new ElectionRepair(election, List.of(RecordSource.folder(good)), fatal::add)) {
+      try (var _ =
+          new ElectionRepair(election, () -> List.of(RecordSource.folder(good)), fatal::add)) {
         awaitSameAsGood("roll", "tables/2");
       }
       for (String path : List.of("/roll", "/table")) {
@@ -133,7 +134,8 @@ class ElectionRepairTest {
     flip(own.resolve("tables/1"), 3);
     flip(own.resolve("manifest"), 100);
     flip(own.resolve("policy"), 10);
-    try (var _ = new ElectionRepair(election, List.of(RecordSource.folder(good)), fatal::add)) {
+    try (var _ =
+        new ElectionRepair(election, () -> List.of(RecordSource.folder(good)), fatal::add)) {
       awaitSameAsGood("tables/3", "tables/1", "manifest", "policy");
     }
   }
@@ -146,7 +148,8 @@ class ElectionRepairTest {
 
     ElectionFolder reopened = ElectionFolder.openToRepair(own);
     assertThrows(IllegalStateException.class, () -> reopened.rollKey(MEMBER));
-    try (var _ = new ElectionRepair(reopened, List.of(RecordSource.folder(good)), fatal::add)) {
+    try (var _ =
+        new ElectionRepair(reopened, () -> List.of(RecordSource.folder(good)), fatal::add)) {
       awaitSameAsGood("roll");
     }
   }

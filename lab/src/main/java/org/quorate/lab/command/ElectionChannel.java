@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.net.Network;
@@ -40,7 +40,10 @@ record ElectionChannel(ElectionFolder election, Network network, int member)
     try {
       Response reply =
           network
-              .send(Endpoints.server(election.definition(), authority, member), request, TIMEOUT)
+              .send(
+                  new AddressBook(election.definition()).server(authority, member),
+                  request,
+                  TIMEOUT)
               .join();
       return reply.status() == 200 ? reply.body() : new byte[0];
     } catch (CompletionException unreachable) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.audit.NodeElection;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
@@ -197,7 +198,7 @@ class LiveCommandsTest {
   }
 
   private static Endpoint worker(int replica) {
-    return Endpoints.worker(rig.manifest().definition(), replica, 0);
+    return new AddressBook(rig.manifest().definition()).publicPort(replica, 0);
   }
 
   private static Response get(Endpoint node, String path) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.audit.EvidenceFile;
 import org.quorate.audit.Monitor;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.drill.cluster.Layout;
@@ -131,7 +131,7 @@ class ForkTest {
   private void castAll(int replica, int firstMember, int count) throws InterruptedException {
     var secrets = IntStream.rangeClosed(1, 7).mapToObj(j -> election.authorityKeys(j).secrets());
     LocalCaster caster = new LocalCaster(manifest, election.folder(), secrets.toList());
-    Endpoint to = Endpoints.worker(manifest.definition(), replica, 0);
+    Endpoint to = new AddressBook(manifest.definition()).publicPort(replica, 0);
     for (int member = firstMember; member < firstMember + count; member++) {
       var key =
           MemberKey.derive(

@@ -115,7 +115,8 @@ public final class ReplicaNode implements AutoCloseable {
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, config.onFatal()));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
     Supplier<Health> storage = files::health;
-    BoardWatch board = own(BoardWatch.ofSequencers(replica.manifest(), network));
+    boolean hasSequencer = ReplicaPart.hasSequencerOf(config.part(), own);
+    BoardWatch board = own(BoardWatch.ofSequencers(manifest, network, hasSequencer ? self : 0));
     PeerContact contact = own(new PeerContact(replica.peers(), manifest.definition().quorum()));
     if (workers.isEmpty()) {
       Group.warmUpInBackground();
@@ -126,7 +127,7 @@ public final class ReplicaNode implements AutoCloseable {
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
     Ordering ordering = new RemoteSequencer(replica.peers());
-    if (ReplicaPart.hasSequencerOf(config.part(), own)) {
+    if (hasSequencer) {
       LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, SEQUENCER_FOLDER)));
       sequencer.route(
           peerPorts.computeIfAbsent(

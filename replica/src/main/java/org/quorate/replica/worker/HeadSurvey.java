@@ -3,6 +3,7 @@ package org.quorate.replica.worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
@@ -39,9 +42,6 @@ public final class HeadSurvey {
   private final Set<String> without;
   private final Duration patience;
 
-  /** Each process, with its node's name. */
-  private final Map<Endpoint, String> processes = new LinkedHashMap<>();
-
   /**
    * Checks the names, and asks nobody yet.
    *
@@ -56,16 +56,8 @@ public final class HeadSurvey {
     this.without = Set.copyOf(without);
     this.patience = patience;
     Definition definition = manifest.definition();
-    for (int j = 1; j <= definition.authorities().size(); j++) {
-      processes.put(Endpoints.counter(definition, j), "authority-" + j);
-    }
-    for (int r = 1; r <= definition.replicas().size(); r++) {
-      for (Endpoint worker : Endpoints.workers(definition, r)) {
-        processes.put(worker, "replica-" + r);
-      }
-    }
     for (String name : without) {
-      if (!processes.containsValue(name)) {
+      if (!processes().containsValue(name)) {
         throw new IllegalArgumentException(
             "\"%s\" is no node. Name authority-1 to authority-%d, or replica-1 to replica-%d."
                 .formatted(name, definition.authorities().size(), definition.replicas().size()));
@@ -73,17 +65,42 @@ public final class HeadSurvey {
     }
   }
 
+  /** Each process, with its node's name. Any answer may bring notices that add some. */
+  private Map<Endpoint, String> processes() {
+    Definition definition = manifest.definition();
+    AddressBook book = Directory.books(network, definition).get();
+    Map<Endpoint, String> all = new LinkedHashMap<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      all.put(Endpoints.counter(definition, j), "authority-" + j);
+    }
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      for (Endpoint worker : book.publicPorts(r)) {
+        all.put(worker, "replica-" + r);
+      }
+    }
+    return all;
+  }
+
   /** Shows the check every saved head. Throws IllegalStateException if a node is missing. */
   public void run(Check check) throws IOException {
     long giveUpAt = System.nanoTime() + patience.toNanos();
-    Map<Endpoint, String> silent = new LinkedHashMap<>(processes);
+    Set<Endpoint> heard = new HashSet<>();
+    Map<Endpoint, String> silent = processes();
     while (true) {
       Map<Endpoint, CompletableFuture<@Nullable Response>> replies = new LinkedHashMap<>();
       silent.keySet().forEach(process -> replies.put(process, ask(process)));
       for (var process : replies.entrySet()) {
-        if (take(process.getKey(), process.getValue().join(), check)) {
-          silent.remove(process.getKey());
+        Response reply = process.getValue().join();
+        if (reply != null
+            && take(process.getKey(), reply, check)
+            && !Directory.lacksNotices(network, process.getKey(), reply)) {
+          heard.add(process.getKey());
         }
+      }
+      silent = processes();
+      silent.keySet().removeAll(heard);
+      if (!replies.keySet().containsAll(silent.keySet())) {
+        continue;
       }
       if (without.containsAll(silent.values())) {
         return;
@@ -102,9 +119,9 @@ public final class HeadSurvey {
   }
 
   /** Whether the reply is a certified head, or says that the process has saved none. */
-  private boolean take(Endpoint process, @Nullable Response reply, Check check) throws IOException {
-    if (reply == null || reply.status() != 200) {
-      return reply != null && reply.status() == 404;
+  private boolean take(Endpoint process, Response reply, Check check) throws IOException {
+    if (reply.status() != 200) {
+      return reply.status() == 404;
     }
     SignedHead head;
     try {
@@ -112,7 +129,7 @@ public final class HeadSurvey {
     } catch (IllegalArgumentException notCertified) {
       return false;
     }
-    check.accept(processes.getOrDefault(process, process.address()), head);
+    check.accept(processes().getOrDefault(process, process.address()), head);
     return true;
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Endpoint;
 import org.quorate.replica.node.ReplicaNode;
@@ -57,7 +57,7 @@ final class SimProcess {
   }
 
   Endpoint publicPort() {
-    return Endpoints.worker(election.manifest().definition(), replica, worker - 1);
+    return new AddressBook(election.manifest().definition()).publicPort(replica, worker - 1);
   }
 
   boolean isUp() {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.reading.Proven;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Altered;
@@ -114,7 +114,7 @@ class CastingTest {
   void aFloodOfBadBallotsIsMostlyRefusedUnverifiedWhileVotersGetThrough() throws IOException {
     Request bad = Request.post("/ballots", spoiled(120));
     List<byte[]> honest = board.ballots(121, 141);
-    Endpoint target = Endpoints.workers(board.manifest.definition(), 1).getFirst();
+    Endpoint target = new AddressBook(board.manifest.definition()).publicPorts(1).getFirst();
     try (Network flooder = board.client.withOwnConnections()) {
       long began = System.nanoTime();
       var flood =
@@ -134,7 +134,7 @@ class CastingTest {
   void earlyClosesDoNotPayForBadBallots() throws IOException {
     Request bad = Request.post("/ballots", spoiled(145));
     Request early = Request.post("/close", board.election.scheduledClose());
-    Endpoint target = Endpoints.workers(board.manifest.definition(), 3).getFirst();
+    Endpoint target = new AddressBook(board.manifest.definition()).publicPorts(3).getFirst();
     try (Network flooder = board.client.withOwnConnections()) {
       for (int round = 0; round < 12; round++) {
         IntStream.range(0, 20)

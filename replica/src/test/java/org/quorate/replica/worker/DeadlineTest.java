@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
@@ -79,7 +80,11 @@ class DeadlineTest {
       if (version == 2) {
         signClose(board, closes, 202, 1, 2, 3, 4, 5, 6, 7);
       }
-      BoardClocks watcher = new BoardClocks(board.manifest.definition(), board.client::send);
+      BoardClocks watcher =
+          new BoardClocks(
+              board.manifest.definition(),
+              () -> new AddressBook(board.manifest.definition()),
+              board.client::send);
       AtomicInteger asked = new AtomicInteger();
       board.lost =
           request -> {
@@ -90,7 +95,7 @@ class DeadlineTest {
         clock.ahead = LATE;
         asked.set(0);
         TestBoard.eventually(
-            "the fast replica has polled all four, six times",
+            "the fast replica has polled the other three, eight times",
             () -> {
               watcher.poll(closes);
               return asked.get() >= 6 * 4;
@@ -171,6 +176,21 @@ class DeadlineTest {
       start(board);
       board.stop(4);
       assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 1));
+    }
+  }
+
+  @Test
+  void aBareQuorumClosesThoughOneOfItCannotCallItsOwnAddresses() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      board.noLoopBack.add(1);
+      board.stop(4);
+      // By then no answer from before the stop counts.
+      Thread.sleep(4000);
+      assertEquals(200, board.ask(1, 1, Request.get("/health")).status());
+      signClose(board, board.manifest.definition().closes(), 202, 1, 2, 3, 4);
+      clocks.forEach(clock -> clock.ahead = LATE);
+      TestBoard.eventually("it closes", () -> isClosed(board));
     }
   }
 

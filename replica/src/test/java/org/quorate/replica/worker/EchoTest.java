@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -42,7 +42,7 @@ class EchoTest {
     List<CompletableFuture<Response>> replies = new ArrayList<>();
     for (byte[] ballot : ballots) {
       for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
-        var to = Endpoints.worker(board.manifest.definition(), replica, 0);
+        var to = new AddressBook(board.manifest.definition()).publicPort(replica, 0);
         replies.add(network.send(to, Request.post("/ballots", ballot), TestBoard.PATIENCE));
       }
     }

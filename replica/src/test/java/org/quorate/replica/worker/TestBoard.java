@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
@@ -66,6 +66,9 @@ final class TestBoard implements AutoCloseable {
 
   /** Ports that no other replica can reach. */
   final Set<String> walledOff = ConcurrentHashMap.newKeySet();
+
+  /** Replicas whose processes cannot call their own addresses, as behind some routers. */
+  final Set<Integer> noLoopBack = ConcurrentHashMap.newKeySet();
 
   /** Requests between processes that fail. */
   volatile Predicate<Request> lost = _ -> false;
@@ -142,7 +145,9 @@ final class TestBoard implements AutoCloseable {
     var keys = election.replicaKeys(replica);
     WatchedNetwork network =
         new WatchedNetwork(
-            HttpNetwork.node(keys.tls(), 1), to -> isCut(replica, to), entriesSpread);
+            HttpNetwork.node(keys.tls(), 1),
+            to -> isCut(replica, to) || (noLoopBack.contains(replica) && isAt(replica, part, to)),
+            entriesSpread);
     network.lost = request -> lost.test(request);
     var config =
         new ReplicaNode.Config(
@@ -176,6 +181,14 @@ final class TestBoard implements AutoCloseable {
     try (Network own = HttpNetwork.node(election.replicaKeys(replica).tls(), 1)) {
       return new LateStart(manifest, replica, own).isNeeded();
     }
+  }
+
+  private boolean isAt(int replica, int part, Endpoint to) {
+    var own = manifest.definition().replica(replica);
+    return part == SEQUENCER
+        ? to.address().equals(own.sequencer())
+        : List.of(own.workers().get(part - 1).address(), own.workers().get(part - 1).peerAddress())
+            .contains(to.address());
   }
 
   private boolean isCut(int from, Endpoint to) {
@@ -230,7 +243,9 @@ final class TestBoard implements AutoCloseable {
 
   CompletableFuture<Response> send(int replica, int worker, Request request) {
     return client.send(
-        Endpoints.workers(manifest.definition(), replica).get(worker - 1), request, PATIENCE);
+        new AddressBook(manifest.definition()).publicPorts(replica).get(worker - 1),
+        request,
+        PATIENCE);
   }
 
   /** The first answer that is not "try again". */

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -26,7 +26,7 @@ class VerifiedEntriesTest {
 
   private static Response ask(TestBoard board, int authority, int replica) {
     try (Network own = HttpNetwork.node(board.election.authorityKeys(authority).tls(), 1)) {
-      Endpoint worker = Endpoints.worker(board.manifest.definition(), replica, 0);
+      Endpoint worker = new AddressBook(board.manifest.definition()).publicPort(replica, 0);
       return own.send(worker, Request.get("/verified/0/100"), TestBoard.PATIENCE).join();
     }
   }

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ReplicaStatus;
@@ -87,11 +88,11 @@ public final class Probe {
   public List<String> notReady() {
     Map<String, CompletableFuture<Optional<Boolean>>> asked = new TreeMap<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      Endpoints.servers(definition, j).forEach(to -> askHealth(asked, to));
+      new AddressBook(definition).servers(j).forEach(to -> askHealth(asked, to));
       askHealth(asked, Endpoints.counter(definition, j));
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
-      Endpoints.workers(definition, r).forEach(to -> askHealth(asked, to));
+      new AddressBook(definition).publicPorts(r).forEach(to -> askHealth(asked, to));
     }
     Map<String, Boolean> ready = answers(asked);
     return asked.keySet().stream().filter(address -> !ready.containsKey(address)).toList();
@@ -104,7 +105,10 @@ public final class Probe {
   private <T> Map<Integer, CompletableFuture<Optional<T>>> askReplicas(
       String path, Function<byte[], T> parser) {
     return askEach(
-        definition.replicas().size(), r -> Endpoints.worker(definition, r, 0), path, parser);
+        definition.replicas().size(),
+        r -> new AddressBook(definition).publicPort(r, 0),
+        path,
+        parser);
   }
 
   private <T> Map<Integer, CompletableFuture<Optional<T>>> askCounters(

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.group.Group;
@@ -90,10 +90,10 @@ public final class LoadGenerator implements AutoCloseable {
     Definition definition = manifest.definition();
     List<Endpoint> endpoints = new ArrayList<>();
     for (int j = 1; j <= Workload.AUTHORITIES; j++) {
-      endpoints.addAll(Endpoints.servers(definition, j));
+      endpoints.addAll(new AddressBook(definition).servers(j));
     }
     for (int r = 1; r <= workload.replicas(); r++) {
-      endpoints.addAll(Endpoints.workers(definition, r));
+      endpoints.addAll(new AddressBook(definition).publicPorts(r));
     }
     for (Network booth : booths) {
       CompletableFuture.allOf(
@@ -179,7 +179,7 @@ public final class LoadGenerator implements AutoCloseable {
     List<Duration> times = new ArrayList<>();
     try (Network own = network.withOwnConnections()) {
       for (int j = 1; j <= Workload.AUTHORITIES; j++) {
-        Endpoint server = Endpoints.servers(manifest.definition(), j).getFirst();
+        Endpoint server = new AddressBook(manifest.definition()).servers(j).getFirst();
         askHealth(own, server).join();
         long began = System.nanoTime();
         askHealth(own, server).join();

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Network;
@@ -21,6 +21,7 @@ final class Echo implements Meddler {
 
   private final Definition definition;
   private final int self;
+  private final AddressBook book;
 
   /** Each member is echoed once, or two such liars would echo each other for ever. */
   private final Set<Integer> echoed = ConcurrentHashMap.newKeySet();
@@ -30,6 +31,7 @@ final class Echo implements Meddler {
   Echo(Definition definition, int self) {
     this.definition = definition;
     this.self = self;
+    this.book = new AddressBook(definition);
   }
 
   @Override
@@ -50,9 +52,7 @@ final class Echo implements Meddler {
         Request copy = Request.post("/ballots", request.body());
         for (int other = 1; other <= definition.replicas().size(); other++) {
           if (other != self) {
-            Futures.then(
-                wire.send(Endpoints.worker(definition, other, member), copy, TIMEOUT),
-                (_, _) -> {});
+            Futures.then(wire.send(book.publicPort(other, member), copy, TIMEOUT), (_, _) -> {});
           }
         }
       }

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.audit.Mirror;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.NodeSource;
@@ -111,7 +111,7 @@ final class Steps implements AutoCloseable {
         (head = rig.probe().heads().get(replica)) == null || head.size() < size; ) {
       Thread.sleep(50);
     }
-    Endpoint worker = Endpoints.worker(rig.manifest().definition(), replica, 0);
+    Endpoint worker = new AddressBook(rig.manifest().definition()).publicPort(replica, 0);
     try (PublicRecord record =
         PublicRecord.of(List.of(new NodeSource("replica " + replica, worker, rig.network())))) {
       Mirror.copy(record, copy, Optional.of(rig.manifest().idHex()), Progress.NONE);

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.quorate.audit.Mirror;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.PublicRecord;
@@ -269,7 +270,8 @@ final class StoredBoard implements AutoCloseable {
     Queue<byte[]> left = new ConcurrentLinkedQueue<>(ballots);
     try (ExecutorService voters = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int replica : replicas) {
-        voters.execute(() -> castAll(left, Endpoints.worker(manifest.definition(), replica, 0)));
+        voters.execute(
+            () -> castAll(left, new AddressBook(manifest.definition()).publicPort(replica, 0)));
       }
     }
     size += ballots.size();
@@ -298,7 +300,7 @@ final class StoredBoard implements AutoCloseable {
 
   /** Asks until the answer is 200, and returns its body. */
   byte[] await(int replica, String path) throws InterruptedException {
-    return await(Endpoints.worker(manifest.definition(), replica, 0), path);
+    return await(new AddressBook(manifest.definition()).publicPort(replica, 0), path);
   }
 
   byte[] await(Endpoint node, String path) throws InterruptedException {

@@ -1,0 +1,77 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Outcome;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.entries.CloseSignature;
+
+/** One whole authority of a small election, against a board whose clocks the test sets. */
+abstract class OneAuthority {
+  static final Instant OVER = Fixture.CLOSES.plus(Fixture.GRACE);
+  static final Instant LATER = Fixture.CLOSES.plus(Duration.ofHours(2));
+
+  @TempDir Path folder;
+  final MemoryNetwork network = new MemoryNetwork();
+  final TestClock clock = new TestClock(Fixture.OPENS);
+  Fixture fixture;
+  MockBoard board;
+  AuthorityNode node;
+
+  @BeforeEach
+  void startAuthority() throws IOException {
+    fixture = new Fixture(folder.resolve("set-up"), 5);
+    board = new MockBoard(fixture.election);
+    connect(4);
+    start();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+    network.close();
+  }
+
+  void start() throws IOException {
+    node = AuthorityNode.start(fixture.config(1, folder.resolve("data"), clock), network, _ -> {});
+  }
+
+  void connect(int replicas) {
+    for (int r = 1; r <= 4; r++) {
+      String address = fixture.definition.replica(r).workers().getFirst().address();
+      network.handlers.remove(address);
+      if (r <= replicas) {
+        network.handlers.put(address, board);
+      }
+    }
+  }
+
+  Response ask(Request request) {
+    return network.handlers.get(fixture.definition.authority(1).counter()).handle(request).join();
+  }
+
+  Outcome result() {
+    return Json.read(ask(Request.get("/result")).body(), Outcome.class);
+  }
+
+  void assertSignsNoClose() {
+    int served = board.headsServed.get();
+    eventually("more rounds", () -> board.headsServed.get() > served + 6);
+    assertEquals(0, board.closeSignatures.size());
+  }
+
+  Instant signedDeadline() {
+    eventually("it signs the close", () -> !board.closeSignatures.isEmpty());
+    return CloseSignature.decode(fixture.manifest, board.closeSignatures.getLast()).deadline();
+  }
+}
