@@ -11,7 +11,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -222,7 +221,6 @@ public final class PageWatch implements AutoCloseable {
       StringBuilder head = new StringBuilder();
       head.append("%s%n%s%n%d%n".formatted(Instant.now(), response.uri(), response.statusCode()));
       response.headers().map().forEach((key, values) -> head.append(key + ": " + values + "\n"));
-      Files.createDirectories(folder);
       PendingFile.replace(copy, body);
       PendingFile.replace(folder.resolve(stem + ".headers"), head.toString().getBytes(UTF_8));
       kept.add(copy);

@@ -39,7 +39,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Creates the folder if need be, and locks it until closed or until the process ends. */
   public static DataFolder open(Path folder) throws IOException {
-    Files.createDirectories(folder, permissions("rwx------"));
+    PendingFile.createFolder(folder, permissions("rwx------"));
     Path path = folder.toRealPath();
     if (HELD.add(path)) {
       DataFolder opened = null;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
@@ -58,32 +59,57 @@ public final class PendingFile implements AutoCloseable {
     }
   }
 
-  /** As {@link #replace}, but a power cut may damage the file: for copies that get checked. */
-  public static void replaceUnsynced(Path target, byte[] content) throws IOException {
+  /** Writes a public file, or fails if a file has that name already. */
+  public static void create(Path target, byte[] content) throws IOException {
     try (PendingFile file = open(target)) {
       file.write(0, content);
-      rename(file.temporary, target);
+      file.commitNew();
     }
   }
 
-  /** Gives a whole file another name in its folder, in place of any file that has it. */
+  /** Syncs a whole file or folder, and gives it another name, in place of any file that has it. */
   public static void rename(Path file, Path target) throws IOException {
+    sync(file);
     Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+    syncFolder(folderOf(target));
   }
 
   /** Creates a folder and those above it, so that they outlast a power cut. */
-  public static Path createFolder(Path folder) throws IOException {
+  public static Path createFolder(Path folder, FileAttribute<?>... modes) throws IOException {
     if (!Files.isDirectory(folder)) {
-      Path parent = createFolder(folderOf(folder));
-      Files.createDirectories(folder);
+      Path parent = createFolder(folderOf(folder), modes);
+      Files.createDirectories(folder, modes);
       syncFolder(parent);
     }
     return folder;
   }
 
+  /** Deletes a file, if there is one, so that a power cut does not bring it back. */
+  public static void delete(Path file) throws IOException {
+    if (Files.deleteIfExists(file)) {
+      syncFolder(folderOf(file));
+    }
+  }
+
+  /** Makes durable what another writer has left at this path, and below it. */
+  public static void syncAll(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      try (DirectoryStream<Path> inside = Files.newDirectoryStream(path)) {
+        for (Path each : inside) {
+          syncAll(each);
+        }
+      }
+    }
+    sync(path);
+  }
+
   /** Makes a folder's list of files durable. */
   public static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
+    sync(folder);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }
@@ -112,7 +138,7 @@ public final class PendingFile implements AutoCloseable {
   /** Gives the file its name, in place of any file that has it. */
   public void commit() throws IOException {
     channel.force(true);
-    rename(temporary, target);
+    Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
     syncFolder(folderOf(target));
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.PendingFile;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Translation;
 import org.quorate.organiser.electionfile.ElectionFile;
@@ -103,14 +106,13 @@ final class PreviewCommand implements Callable<Integer> {
         }
       }
     }
-    Files.createDirectories(out.resolve("templates"));
-    Files.writeString(out.resolve(MARK), "");
+    PendingFile.replace(out.resolve(MARK), new byte[0]);
     PagePreview.write(file, translations, out.resolve("page.html"));
     for (var each : files.entrySet()) {
       // She may have changed a template where it lies.
       Path target = out.resolve(each.getKey());
       if (each.getKey().endsWith(".html") || !Files.exists(target)) {
-        Files.writeString(target, each.getValue());
+        PendingFile.replace(target, each.getValue().getBytes(UTF_8));
       }
     }
     System.out.printf("Open %s in a browser.%n", out.resolve("index.html"));

@@ -2,9 +2,9 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.quorate.base.PendingFile;
 import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.terminal.Pasted;
@@ -62,7 +62,7 @@ final class ReceiptCommand {
         return 0;
       } catch (ReceiptCheck.Forked forked) {
         Path evidence = file.resolveSibling(forked.evidence().fileName());
-        Files.write(evidence, forked.evidence().encode());
+        PendingFile.replace(evidence, forked.evidence().encode());
         throw new IllegalStateException(
             "the board shows two histories. Give the organiser this proof: " + evidence, forked);
       }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.SecretDraft;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
@@ -169,7 +170,7 @@ public final class VoteCommand implements Callable<Integer> {
   /** Her vote stands whether or not this works, so a failure does not change the exit status. */
   private void copy(Path saved, Path to) {
     try {
-      Files.copy(saved, to);
+      SecretDraft.create(to, Files.readAllBytes(saved));
     } catch (IOException e) {
       String why = Files.exists(to) ? "it exists already" : "it cannot be written";
       spec.commandLine()

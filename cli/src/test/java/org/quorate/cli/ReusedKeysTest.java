@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,9 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.HexFields;
+import org.quorate.election.SigningRecord;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.protocol.definition.Definition;
 
 /** An authority whose keys serve two elections must not ruin one by tidying up after the other. */
 @Timeout(60)
@@ -57,6 +61,27 @@ class ReusedKeysTest {
     assertTrue(refusal.contains(OTHER.substring(0, 16)), refusal);
     assertTrue(refusal.contains("0123456789abcdef"), refusal);
     assertFalse(erased());
+  }
+
+  @Test
+  void eraseKnowsOfAnElectionThatWasSignedThroughALink() throws IOException {
+    Path real = keys;
+    keys = Files.createSymbolicLink(dir.resolve("link.key"), real);
+    sign();
+    Definition another =
+        LocalElection.offline(2, 4).members(3).create(dir.resolve("other")).folder().definition();
+    assertEquals(1, SigningRecord.others(real, another).size());
+    assertTrue(erase(0, real).contains("Now destroy its backups"));
+  }
+
+  @Test
+  void eraseCanBeRepeatedForASecondDataFolder() throws IOException {
+    erase(0, keys);
+    data = Files.createDirectory(dir.resolve("counter"));
+    String id = ElectionFolder.readManifest(folder).idHex();
+    Path sums = Files.writeString(data.resolve("sums-" + id.substring(0, 16)), "sums");
+    erase(0, keys);
+    assertFalse(Files.exists(sums));
   }
 
   @Test

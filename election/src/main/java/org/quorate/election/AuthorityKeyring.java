@@ -2,6 +2,7 @@ package org.quorate.election;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.masking.AuthoritySecrets;
@@ -41,6 +42,16 @@ public record AuthorityKeyring(AuthoritySecrets secrets, TlsIdentity tls) implem
   /** This authority's number, from 1. Throws unless the definition lists exactly these keys. */
   public int numberIn(Definition definition) {
     return card().numberAmong(definition.authorities().stream().map(Card::of).toList());
+  }
+
+  /** As {@link #numberIn}, but erased keys are known too, by their TLS key. */
+  public int numberEvenIfErasedIn(Definition definition) {
+    for (int j = 1; secrets.isErased() && j <= definition.authorities().size(); j++) {
+      if (Arrays.equals(definition.authority(j).pin(), tls.pin().bytes())) {
+        return j;
+      }
+    }
+    return numberIn(definition);
   }
 
   @Override

@@ -77,8 +77,9 @@ public final class Card {
     return fields.encode();
   }
 
+  /** It never replaces a file. */
   public void write(Path file) throws IOException {
-    PendingFile.replace(file, fields.encode());
+    PendingFile.create(file, fields.encode());
   }
 
   /** "authority", "replica" or "officer". */

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.definition.Definition;
@@ -68,7 +68,7 @@ public final class CredentialSeed {
   /** Deletes a seed's file and overwrites its blocks. */
   public static void erase(Path file) throws IOException {
     Path real = file.toRealPath();
-    HexFields.scrub(real, () -> Files.delete(real));
+    HexFields.scrub(real, () -> PendingFile.delete(real));
   }
 
   /** Commits another file in place of a seed's, and overwrites the seed's blocks. */

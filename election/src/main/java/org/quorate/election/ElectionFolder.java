@@ -66,11 +66,26 @@ public final class ElectionFolder implements PublicFiles {
   }
 
   /** Refuses a place for secrets inside an election's folder, which is copied to other parties. */
-  public static void requireOutside(Path dir, Path secret) {
-    if (secret.toAbsolutePath().normalize().startsWith(dir.toAbsolutePath().normalize())) {
+  public static void requireOutside(Path dir, Path secret) throws IOException {
+    Path folder = realPath(dir.toAbsolutePath());
+    boolean inside = realPath(secret.toAbsolutePath()).startsWith(folder);
+    // A link that leads out of the folder is no way out, since a copy may follow it.
+    for (Path way = secret.toAbsolutePath().normalize(); way != null; way = way.getParent()) {
+      inside |= realPath(way).startsWith(folder);
+    }
+    if (inside) {
       throw new IllegalArgumentException(
           secret + " is secret, and the election's folder is public. Keep it outside " + dir + ".");
     }
+  }
+
+  /** Where an absolute path leads, or would lead once it is made. */
+  private static Path realPath(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent == null || Files.exists(path)) {
+      return path.toRealPath();
+    }
+    return realPath(parent).resolve(path.getFileName()).normalize();
   }
 
   /** Reads the manifest alone, and checks its signatures. */
@@ -253,7 +268,7 @@ public final class ElectionFolder implements PublicFiles {
       if (Files.exists(target) && Files.isSameFile(source, target)) {
         continue;
       }
-      Files.createDirectories(target.getParent());
+      PendingFile.createFolder(Objects.requireNonNull(target.getParent()));
       Files.deleteIfExists(target);
       try {
         Files.createLink(target, source);
@@ -261,6 +276,7 @@ public final class ElectionFolder implements PublicFiles {
         Files.copy(source, target);
       }
     }
+    PendingFile.syncAll(other);
   }
 
   /** Column 0 is the roll, and column j is authority j's table. */

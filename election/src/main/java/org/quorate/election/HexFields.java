@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.quorate.base.SecretDraft;
 import org.quorate.tlog.Sha256;
+import org.slf4j.LoggerFactory;
 
 /**
  * The text format of key files, cards and signatures: a line with the kind and version, a line of
@@ -118,9 +120,16 @@ public final class HexFields {
 
   /**
    * Overwrites a secret file's blocks with zeros, after {@code unlink} has removed or replaced its
-   * name. Solid-state disks, snapshots and backups may still hold the old bytes.
+   * name. Solid-state disks, snapshots and backups may still hold the old bytes. A hard link is
+   * such a backup, so blocks that have another name are left alone.
    */
   public static void scrub(Path file, Unlink unlink) throws IOException {
+    if ((int) Files.getAttribute(file, "unix:nlink") > 1) {
+      unlink.run();
+      LoggerFactory.getLogger(HexFields.class)
+          .warn("{} had a hard link, such as a backup, which still holds what it held", file);
+      return;
+    }
     try (FileChannel old = FileChannel.open(file, StandardOpenOption.WRITE)) {
       unlink.run();
       ByteBuffer zeros = ByteBuffer.allocate(1 << 16);

@@ -31,19 +31,26 @@ public final class SigningRecord {
    * Returns false if it was noted already.
    */
   public static boolean claim(Path keyFile, Manifest.Draft draft) throws IOException {
-    Path file = folder(keyFile).resolve(fingerprint(draft.definition()));
+    String name = fingerprint(draft.definition());
     byte[] hash = Sha256.of(draft.encode());
-    if (!Files.exists(file)) {
+    List<Path> noted =
+        folders(keyFile).stream()
+            .map(folder -> folder.resolve(name))
+            .filter(Files::exists)
+            .toList();
+    for (Path file : noted) {
+      if (!Arrays.equals(hash, HexFields.read(file, fields -> fields.expect(KIND).get("draft")))) {
+        throw new IllegalStateException(
+            "these keys have signed this definition with another roll or other tables. Ask the"
+                + " organiser to define the election again.");
+      }
+    }
+    Path file = folders(keyFile).getFirst().resolve(name);
+    if (!noted.contains(file)) {
       byte[] title = draft.definition().title().getBytes(StandardCharsets.UTF_8);
       new HexFields(KIND).put("draft", hash).put("title", title).writeSecret(file);
-      return true;
     }
-    if (!Arrays.equals(hash, HexFields.read(file, fields -> fields.expect(KIND).get("draft")))) {
-      throw new IllegalStateException(
-          "these keys have signed this definition with another roll or other tables. Ask the"
-              + " organiser to define the election again.");
-    }
-    return false;
+    return noted.isEmpty();
   }
 
   /** Whether the record shows this definition, as it does on the machine that signed it. */
@@ -61,8 +68,7 @@ public final class SigningRecord {
 
   private static SortedMap<String, String> all(Path keyFile) throws IOException {
     SortedMap<String, String> signed = new TreeMap<>();
-    // The keys may have signed under this name, or under the one that it links to.
-    for (Path folder : List.of(folder(keyFile), folder(keyFile.toRealPath()))) {
+    for (Path folder : folders(keyFile)) {
       try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
         for (Path file : files.toList()) {
           String name = file.getFileName().toString();
@@ -85,8 +91,12 @@ public final class SigningRecord {
     }
   }
 
-  private static Path folder(Path keyFile) {
-    return Path.of(keyFile + ".signed");
+  /**
+   * The record is beside the file itself, where every link to it leads. Releases up to 0.4.0 wrote
+   * it beside the name that they were given.
+   */
+  private static List<Path> folders(Path keyFile) throws IOException {
+    return List.of(Path.of(keyFile.toRealPath() + ".signed"), Path.of(keyFile + ".signed"));
   }
 
   private static String fingerprint(Definition definition) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,12 +88,12 @@ class KeyringTest {
   void erasingAlsoZeroesTheOldFilesBlocks() throws IOException {
     Path file = dir.resolve("keys");
     AuthorityKeyring.generate().write(file);
-    Path sameBlocks = Files.createLink(dir.resolve("link"), file);
     int length = (int) Files.size(file);
+    try (InputStream sameBlocks = Files.newInputStream(file)) {
+      AuthorityKeyring.erase(file);
 
-    AuthorityKeyring.erase(file);
-
-    assertTrue(AuthorityKeyring.read(file).secrets().isErased());
-    assertArrayEquals(new byte[length], Files.readAllBytes(sameBlocks));
+      assertTrue(AuthorityKeyring.read(file).secrets().isErased());
+      assertArrayEquals(new byte[length], sameBlocks.readAllBytes());
+    }
   }
 }

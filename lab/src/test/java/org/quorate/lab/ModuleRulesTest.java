@@ -1,7 +1,11 @@
 package org.quorate.lab;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -12,6 +16,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.GeneralCodingRules;
+import java.nio.file.Files;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Arrays;
@@ -134,6 +139,25 @@ class ModuleRulesTest {
         .dependOnClassesThat()
         .haveNameMatching("java\\.io\\.(File.*|RandomAccessFile|Console)")
         .orShould(GeneralCodingRules.ACCESS_STANDARD_STREAMS)
+        .check(CLASSES);
+  }
+
+  /** The others named here make links, stamps or scratch files, or end with a synced rename. */
+  @Test
+  void filesAndFoldersAreMadeByTheClassesThatSyncThem() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.quorate.lab..")
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(PendingFile|SecretDraft|ElectionFolder|FolderStamp|TrustStore|ElectionFiles.*)")
+        .should()
+        .accessTargetWhere(
+            targetOwner(type(Files.class))
+                .and(
+                    target(
+                        nameMatching(
+                            "write.*|create(?!Temp).*|move|copy|newOutputStream|newBufferedWriter"))))
         .check(CLASSES);
   }
 

@@ -38,7 +38,9 @@ public final class Erasure {
   public static void erase(
       ElectionFolder election, Path keyFile, Path data, boolean force, List<String> over)
       throws IOException {
-    Authority self = Authority.of(election, AuthorityKeyring.read(keyFile));
+    AuthorityKeyring keys = AuthorityKeyring.read(keyFile);
+    Authority self =
+        new Authority(election, keys, keys.numberEvenIfErasedIn(election.definition()));
     try (DataFolder folder = DataFolder.open(data)) {
       CounterFiles counterFiles = new CounterFiles(self, folder, Fatal::stop);
       if (!self.secrets().isErased()) {

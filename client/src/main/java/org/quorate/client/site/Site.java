@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.quorate.base.Json;
+import org.quorate.base.PendingFile;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.election.SafeText;
@@ -114,14 +115,14 @@ public final class Site {
 
   /** Writes the files into a folder, which must be new or empty. */
   public void writeTo(Path folder) throws IOException {
-    Files.createDirectories(folder);
+    PendingFile.createFolder(folder);
     try (var existing = Files.list(folder)) {
       if (existing.findAny().isPresent()) {
         throw new IOException(folder + " is not empty; choose a new folder");
       }
     }
     for (var file : files.entrySet()) {
-      Files.write(folder.resolve(file.getKey()), file.getValue());
+      PendingFile.create(folder.resolve(file.getKey()), file.getValue());
     }
   }
 

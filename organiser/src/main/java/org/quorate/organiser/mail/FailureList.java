@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.organiser.Csv;
@@ -73,7 +74,7 @@ final class FailureList {
     int kept = rows.size();
     rows.addAll(fresh);
     if (rows.isEmpty()) {
-      Files.deleteIfExists(file);
+      PendingFile.delete(file);
       return 0;
     }
     try (SecretDraft draft = SecretDraft.open(file)) {

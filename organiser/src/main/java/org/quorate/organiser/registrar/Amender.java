@@ -114,6 +114,9 @@ public final class Amender {
       }
       List<String> refusals = new ArrayList<>();
       boolean proposes = register.key().member() == manifest.definition().registrarIndex(1);
+      if (requestFile != null && proposes) {
+        AmendmentRequest.requirePlace(requestFile, desk.election());
+      }
       Map<String, AmendmentRequest> requests =
           requestFile == null || proposes
               ? null

@@ -3,19 +3,36 @@ package org.quorate.organiser.registrar;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.SmallFile;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 
 /** One amendment that the first of two registrars has signed, and asks the second to sign. */
 record AmendmentRequest(String id, Amendment amendment, byte[] signature) {
   private static final String KIND = "quorate-amendment-request/1";
+
+  /** Refuses a place that is public, or that holds anything but earlier requests. */
+  static void requirePlace(Path file, Path election) throws IOException {
+    ElectionFolder.requireOutside(election, file);
+    byte[] start = CheckedLines.body(KIND, List.of());
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+        && !(Files.isRegularFile(file)
+            && (Files.size(file) == 0
+                || Arrays.equals(SmallFile.read(file, start.length - 1), start)))) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+  }
 
   /** The file names members, so it is private. */
   static void write(Path file, List<AmendmentRequest> requests) throws IOException {

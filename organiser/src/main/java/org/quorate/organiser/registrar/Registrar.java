@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
@@ -155,8 +156,8 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
         CredentialSeed.erase(real);
       }
     }
-    Files.deleteIfExists(ids.file());
-    Files.deleteIfExists(RollHalves.noteBeside(secret));
+    PendingFile.delete(ids.file());
+    PendingFile.delete(RollHalves.noteBeside(secret));
     return checked;
   }
 

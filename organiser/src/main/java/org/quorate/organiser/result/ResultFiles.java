@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.quorate.audit.CountTable;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
@@ -18,22 +21,42 @@ import org.quorate.election.SafeText;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.QuestionCount;
+import tools.jackson.core.JacksonException;
 
 /** A result for programs, for spreadsheets, for print and for a terminal. */
 public final class ResultFiles {
+  private static final String JSON = "result.json";
+
   private ResultFiles() {}
 
+  /** It replaces only the files of this election's result. */
   public static List<Path> write(ElectionResult result, Path dir) throws IOException {
     String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result) + "\n";
-    List<Path> files = new ArrayList<>();
-    files.add(write(dir.resolve("result.json"), json.getBytes(UTF_8)));
-    files.add(write(dir.resolve("result.csv"), csv(result)));
-    files.add(write(dir.resolve("result.html"), page(result, result.language())));
+    Map<Path, byte[]> files = new LinkedHashMap<>();
+    files.put(dir.resolve(JSON), json.getBytes(UTF_8));
+    files.put(dir.resolve("result.csv"), csv(result));
+    files.put(dir.resolve("result.html"), page(result, result.language()));
     Map<String, String> others = Objects.requireNonNullElse(result.translations(), Map.of());
     for (String language : others.keySet()) {
-      files.add(write(dir.resolve("result." + language + ".html"), page(result, language)));
+      files.put(dir.resolve("result." + language + ".html"), page(result, language));
     }
-    return files;
+    Optional<Path> inTheWay = files.keySet().stream().filter(Files::exists).findFirst();
+    if (inTheWay.isPresent() && !isOf(result.election(), dir.resolve(JSON))) {
+      throw new IllegalArgumentException(
+          inTheWay.get() + " is not part of this election's result. Choose another folder.");
+    }
+    for (var file : files.entrySet()) {
+      PendingFile.replace(file.getKey(), file.getValue());
+    }
+    return List.copyOf(files.keySet());
+  }
+
+  private static boolean isOf(String election, Path json) {
+    try {
+      return Json.MAPPER.readTree(json).path("election").asString("").equals(election);
+    } catch (JacksonException absentOrAnotherKind) {
+      return false;
+    }
   }
 
   private static byte[] page(ElectionResult result, String language) throws IOException {
@@ -102,10 +125,5 @@ public final class ResultFiles {
     }
     csv.flush();
     return bytes.toByteArray();
-  }
-
-  private static Path write(Path file, byte[] content) throws IOException {
-    PendingFile.replace(file, content);
-    return file;
   }
 }

@@ -160,7 +160,7 @@ public final class Coordinator {
   private Manifest finish(CoordinatorFiles coordinatorFiles, Path scratch) throws IOException {
     Manifest manifest = SetUp.open(coordinatorFiles.dir(), operator.progress()).assemble();
     if (SetUpFiles.finished(election).filter(m -> m.idHex().equals(manifest.idHex())).isEmpty()) {
-      PathUtils.deleteDirectory(Files.createDirectories(scratch));
+      PathUtils.deleteDirectory(PendingFile.createFolder(scratch));
       ElectionFolder.open(coordinatorFiles.dir()).copyTo(scratch);
       SetUpFiles.install(scratch, election, operator::say);
     }

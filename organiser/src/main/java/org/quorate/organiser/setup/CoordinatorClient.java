@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,10 +86,9 @@ final class CoordinatorClient {
         if (out.size() + piece.length > maxBytes) {
           throw new IllegalArgumentException("the coordinator's " + name + " is too long.");
         }
-        Files.write(part, piece, APPEND);
+        Channels.newOutputStream(out).write(piece);
         task.advance(piece.length);
       } while (piece.length == SetUpApi.PIECE_BYTES);
-      out.force(true);
     }
     PendingFile.rename(part, file);
   }

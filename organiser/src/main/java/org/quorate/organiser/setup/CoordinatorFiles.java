@@ -61,7 +61,7 @@ record CoordinatorFiles(Path dir, Definition definition, String hash) {
       return true;
     }
     try (FileChannel part = openPart(name)) {
-      part.truncate(size).force(true);
+      part.truncate(size);
     }
     if (!Arrays.equals(SetUpFiles.hash(part(name)), sha256)) {
       return false;

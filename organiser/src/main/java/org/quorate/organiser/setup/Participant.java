@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
+import org.quorate.base.PendingFile;
 import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Keyring;
 import org.quorate.election.SetUp;
@@ -21,6 +23,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
+import org.quorate.organiser.registrar.RegisterLines;
 import org.quorate.organiser.registrar.Registrar;
 import org.quorate.organiser.setup.CoordinatorClient.Stale;
 import org.quorate.protocol.definition.Definition;
@@ -102,6 +105,9 @@ public final class Participant {
               SetUpFiles.finished(election)
                   .filter(m -> DefinitionSummary.fingerprint(m.definition()).equals(hash));
           manifest = held.isPresent() ? held.get() : takePart(client, hash, work.resolve(hash));
+          if (members != null) {
+            installSecret(hash, manifest.definition());
+          }
           client.reportDone(hash);
         } catch (Stale e) {
           operator.say(
@@ -136,11 +142,8 @@ public final class Participant {
       manifest = exchange(client, hash, dir, setUp, registrar);
     } catch (IllegalArgumentException e) {
       // A wrong file must not outlast the run, or a right one could never take its place.
-      PathUtils.deleteDirectory(Files.createDirectories(dir));
+      PathUtils.deleteDirectory(PendingFile.createFolder(dir));
       throw e;
-    }
-    if (members != null) {
-      installSecret(hash);
     }
     SetUpFiles.install(dir, election, operator::say);
     return manifest;
@@ -227,7 +230,7 @@ public final class Participant {
     return SetUpFiles.beside(secret, "." + hash.substring(0, 16));
   }
 
-  private void installSecret(String hash) throws IOException {
+  private void installSecret(String hash, Definition definition) throws IOException {
     String pending = pendingSecret(hash).toString();
     try (Stream<Path> siblings =
         Files.list(Objects.requireNonNull(pendingSecret(hash).getParent()))) {
@@ -237,6 +240,14 @@ public final class Participant {
             SetUpFiles.beside(secret, file.toString().substring(pending.length())),
             operator::say);
       }
+    }
+    if (!Files.exists(secret)) {
+      throw new IllegalStateException(
+          "the roll is signed, but %s does not exist. Give the --secret that you joined with."
+              .formatted(secret));
+    }
+    if (!RegisterLines.isRegister(secret)) {
+      var _ = CredentialSeed.read(secret, definition);
     }
   }
 }

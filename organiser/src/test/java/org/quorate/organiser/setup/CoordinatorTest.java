@@ -227,6 +227,38 @@ class CoordinatorTest {
   }
 
   @Test
+  void aRegistrarWhoSharesTheOrganisersFolderEndsWithHerSecret() throws Exception {
+    Run coordinator = coordinate(FILE);
+    joinAll(PARTIES.subList(1, 4));
+    Run north = join("authority North");
+    coordinator.awaitSaying("send the roll: registrar");
+    north.stop();
+    Run registrar = joinBesideTheOrganiser("secret");
+    while (!Files.exists(coordinatorFiles().resolve("roll"))) {
+      Thread.sleep(20);
+    }
+    registrar.stop();
+    join("authority North");
+    coordinator.awaitSaying("Election id");
+
+    joinBesideTheOrganiser("mistyped").assertFails("mistyped does not exist");
+    joinBesideTheOrganiser("secret").result.get();
+    Path codes = dir.resolve("codes.csv");
+    new Registrar(members, dir.resolve("election"), dir.resolve("secret"), Progress.NONE)
+        .issueCodes(URI.create("https://vote.example.org/"), codes);
+    assertEquals(4, Files.readAllLines(codes).size());
+  }
+
+  private Run joinBesideTheOrganiser(String secret) throws IOException {
+    Invitation invitation = invitation("registrar");
+    Run run = new Run();
+    return run.start(
+        () ->
+            Participant.joinAsRegistrar(
+                invitation, dir.resolve("election"), members, dir.resolve(secret), run));
+  }
+
+  @Test
   void nothingIsSignedWithoutConsentAndAWaitingPartyFollowsACorrection() throws Exception {
     Run coordinator = coordinate(FILE);
     List<Run> parties = joinAll(PARTIES.subList(1, 5));
