@@ -2,7 +2,7 @@
 # command, and work in the election's folder.
 export JAVA_OPTS="-Xmx512m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
 declare -A pids
-trap 'kill "${pids[@]}" 2>/dev/null || true; wait' EXIT
+trap 'kill $(jobs -pr) 2>/dev/null || true; wait' EXIT
 
 # start PROCESS...   A process is a party, as replica-1, or one part of it, as replica-1/worker=2.
 start() {

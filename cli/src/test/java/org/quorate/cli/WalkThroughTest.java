@@ -32,6 +32,9 @@ class WalkThroughTest {
    */
   private static final String WAIT = "+ 15 + SECONDS ))";
 
+  /** Stops the nodes if a step fails. The id of a job that has ended may be another's by then. */
+  private static final String STOP_JOBS = "trap 'kill $(jobs -pr) 2>/dev/null || true' EXIT\n";
+
   private static final int LIMIT_MINUTES = 12;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -62,6 +65,22 @@ class WalkThroughTest {
     assertEquals(List.of(), secretsOutsideTheirOwnersFolders(work));
   }
 
+  @Test
+  void onlyJobsThatStillRunAreStopped() throws Exception {
+    String script =
+        """
+        kill() { echo "signalled $*"; builtin kill "$1"; }
+        sleep 600 >/dev/null &
+        echo "signalled $!"
+        true &
+        while [[ -e /proc/$! ]]; do sleep 0.01; done
+        """;
+    Path file = Files.writeString(dir.resolve("script"), STOP_JOBS + script);
+    Process bash = new ProcessBuilder("bash", file.toString()).start();
+    List<String> lines = bash.inputReader().readAllLines();
+    assertEquals(List.of(lines.getFirst(), lines.getFirst()), lines);
+  }
+
   private static String blocks(String name) throws IOException {
     String page = Files.readString(Path.of("../docs", name));
     return BLOCK.matcher(page).results().map(block -> block.group(1)).collect(joining());
@@ -69,11 +88,11 @@ class WalkThroughTest {
 
   private String run(String script, Path work) throws IOException, InterruptedException {
     Path log = dir.resolve("output");
-    // The trap stops the nodes if a step fails.
-    String strict = "set -ex\ntrap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n";
     ProcessBuilder bash =
         new ProcessBuilder(
-                "bash", Files.writeString(dir.resolve("script"), strict + script).toString())
+                "bash",
+                Files.writeString(dir.resolve("script"), "set -ex\n" + STOP_JOBS + script)
+                    .toString())
             .directory(work.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());

@@ -100,7 +100,8 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
         set -eu
         quorate=$1 data=$2 plan=$(dirname "$0")/.. started=
         shift 2
-        trap 'kill $started' INT TERM
+        # The id of a part that has ended may be another process's by now.
+        trap 'for p in $started; do ! grep -qsx "PPid:.$$" /proc/$p/status || kill $p; done' INT TERM
         """
         + (host.nodes().isEmpty() ? "" : nodes + " &\nstarted=$!\n")
         + (host.loadShare() == 0
