@@ -11,6 +11,9 @@ public interface Application {
   /** While this holds, the replica's reports count towards no peer's readiness. */
   boolean isJoining();
 
+  /** The last condition on becoming ready. It is asked only once all the others hold. */
+  boolean mayGoOn();
+
   /** Returns a payload to follow the given uncommitted blocks; no bytes if there is nothing new. */
   byte[] propose(List<Block> uncommitted);
 

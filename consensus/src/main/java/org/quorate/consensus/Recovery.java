@@ -14,12 +14,14 @@ final class Recovery {
   private final Membership members;
   private final Timing timing;
   private final long incarnation;
+  private final Application application;
   private final long[] reportedRound;
   private final long[] reportedCommit;
   private long abstainsThrough = Long.MAX_VALUE;
   private long graceEndsAt = Timing.NEVER;
 
-  Recovery(Membership members, Timing timing, long incarnation) {
+  Recovery(Membership members, Timing timing, long incarnation, Application application) {
+    this.application = application;
     this.members = members;
     this.timing = timing;
     this.incarnation = incarnation;
@@ -57,7 +59,10 @@ final class Recovery {
         reached++;
       }
     }
-    if (!areEnough(reached, now, effects)) {
+    // On a board of one, nobody can show a joining replica the log.
+    if (!areEnough(reached, now, effects)
+        || (reached == 0 && application.isJoining())
+        || !application.mayGoOn()) {
       return false;
     }
     abstainsThrough = round + 1;

@@ -70,7 +70,7 @@ public final class Simplex {
     tree = new BlockTree(members, lastCommit);
     peers = new PeerStatuses(members, timing);
     pacemaker = new Pacemaker(self, members, timing, peers);
-    recovery = new Recovery(members, timing, config.incarnation());
+    recovery = new Recovery(members, timing, config.incarnation(), application);
     fetcher = new Fetcher(others, tree, peers, pacemaker);
     historyServer = new HistoryServer(members, tree, application);
     repair = new Repair(self, members, timing, tree, peers, recovery, application::isJoining);

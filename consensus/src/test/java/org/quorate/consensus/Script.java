@@ -163,6 +163,11 @@ final class Script implements Application, Signatures {
   }
 
   @Override
+  public boolean mayGoOn() {
+    return true;
+  }
+
+  @Override
   public byte[] propose(List<Block> uncommitted) {
     return blocks.containsKey(work) ? new byte[0] : work.getBytes(UTF_8);
   }

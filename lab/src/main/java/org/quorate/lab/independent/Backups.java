@@ -54,7 +54,8 @@ final class Backups {
 
   /**
    * After the result, every replica and five authorities are put back from disk snapshots, which no
-   * node can tell from its own disk. The officer closes that shorter log. Nobody may open it.
+   * node can tell from its own disk. The other two authorities keep the board from going on. With
+   * those out of reach it does, and the officer closes that shorter log. Nobody may open it.
    */
   static void secondClose(LiveElection e) throws Exception {
     List<Machine> back = putBackLater(e);
@@ -63,7 +64,16 @@ final class Backups {
     e.each(back, machine -> machine.takeDataFrom("snapshot"));
     e.each(e.replicas(), replica -> Files.delete(replica.data().resolve("sequencer/stamp")));
     e.start(back);
+    for (Machine replica : e.replicas()) {
+      e.await(
+          replica + " says that the board may need restoring",
+          () -> e.headPoller.get(replica, "/health").text().contains("restoring"));
+    }
+    e.kill(e.replicas());
+    e.each(e.authorities(6, 7), Machine::pause);
+    e.start(e.replicas());
     e.awaitHealthy(e.replicas());
+    e.each(e.authorities(6, 7), Machine::resume);
     e.require(Closings.ORDER);
     for (Machine authority : e.authorities(1, 2, 3, 4, 5)) {
       e.await(

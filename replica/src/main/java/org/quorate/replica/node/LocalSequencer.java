@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.Directory;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -14,12 +16,14 @@ import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.sequencer.StartPermit;
 import org.quorate.replica.sequencer.TlogHeads;
+import org.quorate.replica.sequencer.Witnesses;
 import org.quorate.replica.worker.LateStart;
 import org.quorate.replica.worker.Ordering;
 import org.quorate.replica.worker.PathNumbers;
@@ -42,6 +46,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final PeerPorts peers;
   private final List<Endpoint> others;
   private final StartPermit permit;
+  private final Witnesses witnesses = new Witnesses();
   private final Sequencer sequencer;
   private final SharedCall<Long> sizePoll;
 
@@ -58,6 +63,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             Merkle.leaf(replica.manifest().encode()).bytes(),
             LogRule.Limits.of(replica.election().definition()),
             permit,
+            witnesses,
             new TlogHeads(
                 replica.manifest().policy(),
                 peers.self(),
@@ -158,8 +164,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             : Response.text(403, "only this replica's own workers may ask that").now();
   }
 
-  boolean isDamaged() {
-    return sequencer.isDamaged();
+  /** The sequencer is not ready until this poll has run. */
+  WitnessPoll witnessPoll(Manifest manifest, Directory network, Map<Endpoint, Handler> local) {
+    return new WitnessPoll(manifest, network, local, witnesses, sequencer::isUnderWay);
+  }
+
+  /** What its workers cannot tell for themselves. */
+  Health trouble() {
+    Health health = health();
+    return health.state() == Health.State.STARTING ? Health.READY : health;
   }
 
   Health health() {
@@ -169,7 +182,16 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     if (sequencer.status().joining()) {
       return LateStart.JOINING;
     }
-    return sequencer.status().ready() ? Health.READY : Health.starting("it is catching up");
+    return sequencer
+        .lacking()
+        .map(LocalSequencer::lacks)
+        .orElse(sequencer.status().ready() ? Health.READY : Health.starting("it is catching up"));
+  }
+
+  private static Health lacks(Witnesses.Saved saved) {
+    return Health.joining(
+        "%s has saved a log of %d entries, which no quorum holds. The board may need restoring"
+            .formatted(saved.node(), saved.head().size()));
   }
 
   @Override

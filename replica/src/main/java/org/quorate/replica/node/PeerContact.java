@@ -2,6 +2,7 @@ package org.quorate.replica.node;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.quorate.base.Futures;
@@ -17,10 +18,15 @@ import org.quorate.replica.worker.PeerPorts;
  */
 final class PeerContact implements AutoCloseable {
   private static final Duration EVERY = Duration.ofSeconds(1);
+  private static final Duration WHILE_UNWELL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** A replica counts for this long after its call, and after the port has opened. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  /** The states of a sequencer that its workers cannot tell for themselves. */
+  private static final Set<Health.State> PASSED_ON =
+      Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.HALTED);
 
   private final PeerPorts peers;
   private final int quorum;
@@ -28,7 +34,7 @@ final class PeerContact implements AutoCloseable {
   /** For each port, when each replica last called. */
   private final Map<String, AtomicLongArray> calls = new ConcurrentHashMap<>();
 
-  /** What this replica's sequencer says of its contact, if it is in another process. */
+  /** What this replica's sequencer says of its contact and the log, if it is in another process. */
   private volatile Health sequencer = Health.READY;
 
   private volatile boolean closed;
@@ -76,8 +82,8 @@ final class PeerContact implements AutoCloseable {
         peers.greet(peers.sequencer(peers.self()), TIMEOUT),
         (response, _) -> {
           Health said = response == null ? Health.READY : Health.of(response);
-          sequencer = said.state() == Health.State.CUT_OFF ? said : Health.READY;
-          peers.after(EVERY, this::followSequencer);
+          sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;
+          peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -127,6 +130,8 @@ public final class ReplicaNode implements AutoCloseable {
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
     Ordering ordering = new RemoteSequencer(replica.peers());
+    Map<Endpoint, Handler> ownWorkers = new HashMap<>();
+    WitnessPoll witnesses = null;
     if (hasSequencer) {
       LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, SEQUENCER_FOLDER)));
       sequencer.route(
@@ -138,8 +143,9 @@ public final class ReplicaNode implements AutoCloseable {
                           replica.metrics(),
                           election,
                           () -> board.health().and(contact.health()).and(sequencer.health()))));
-      storage = () -> files.health().and(sequencer.isDamaged() ? sequencer.health() : Health.READY);
+      storage = () -> files.health().and(sequencer.trouble());
       ordering = sequencer;
+      witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
       contact.greetWorkers();
     } else {
       contact.followSequencer();
@@ -149,7 +155,17 @@ public final class ReplicaNode implements AutoCloseable {
       String published = network.place(addresses.address(), config.keys().tls());
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
-      own(worker).routePeers(peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes()));
+      Routes peerRoutes = peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes());
+      own(worker).routePeers(peerRoutes);
+      Routes publicRoutes =
+          worker.publicRoutes(
+              both(
+                  storage,
+                  both(
+                      HealthChecks.of(published, config.certificate(), board, replica.metrics()),
+                      contact::health)));
+      peerRoutes.get(WitnessPoll.PATH, publicRoutes);
+      ownWorkers.put(network.book().peerPorts(self).get(index), publicRoutes);
       // Sealers keep their links, and a crowd of members cannot push them out.
       Set<Pin> sealers =
           replica.manifest().definition().authorities().stream()
@@ -165,13 +181,7 @@ public final class ReplicaNode implements AutoCloseable {
                   // board.
                   .withCrowding(() -> true)
                   .withKnownPeers(sealers),
-              worker.publicRoutes(
-                  both(
-                      storage,
-                      both(
-                          HealthChecks.of(
-                              published, config.certificate(), board, replica.metrics()),
-                          contact::health)))));
+              publicRoutes));
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
@@ -188,6 +198,9 @@ public final class ReplicaNode implements AutoCloseable {
                         Sequencer.MAX_MESSAGE_BYTES,
                         replica.peers().pins()),
                     contact.watching(network.place(address, config.keys().tls()), routes))));
+    if (witnesses != null) {
+      witnesses.start();
+    }
   }
 
   /** When authorities fail, every voter needs their tables at once, so these are read ahead. */

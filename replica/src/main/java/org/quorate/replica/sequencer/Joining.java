@@ -39,9 +39,14 @@ final class Joining {
     return joining || (!started && !permit.isGranted());
   }
 
-  /** Call it before the first commit can be written, and after each sync of the chain. */
-  void update(boolean started, boolean ready) {
-    boolean now = !ready && (started ? joining : !permit.isGranted());
+  /**
+   * Call it before the first commit can be written, and after each sync of the chain.
+   *
+   * @param started whether the disk shows a first block, or this replica's vote for one
+   * @param empty whether it shows no entry, nor that it has lost any. A permit counts until then
+   */
+  void update(boolean started, boolean empty, boolean ready) {
+    boolean now = !ready && (joining || !started) && !(empty && permit.isGranted());
     if (now != joining) {
       disk.replace(NAME, now ? MARK : new byte[0]);
       joining = now;

@@ -7,6 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Block;
 import org.quorate.tlog.Frontier;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.TreeHead;
 
 /**
  * The entries that the ledger has kept, by position and grouped by batch: whole {@link Stretch}es
@@ -75,6 +77,27 @@ final class KeptEntries {
 
   private long openStart() {
     return ends.isEmpty() ? 1 : ends.getLast();
+  }
+
+  /** The head that the log had at a size up to its own, or null if a stretch is damaged. */
+  @Nullable TreeHead headAt(long at, Hash manifestLeaf) {
+    int whole;
+    synchronized (this) {
+      whole = (int) ends.stream().filter(end -> end <= at).count();
+    }
+    Frontier tree = new Frontier();
+    tree.append(manifestLeaf);
+    if (whole > 0) {
+      byte[] before = file.read(whole - 1);
+      if (before == null) {
+        return null;
+      }
+      tree = Stretch.decode(before).tree();
+    }
+    for (Item item : items(batches(tree.size(), at))) {
+      tree.append(Hash.of(item.leafHash()));
+    }
+    return tree.size() == at ? tree.head() : null;
   }
 
   /** Returns the entries from one position up to another, or up to a damaged stretch. */

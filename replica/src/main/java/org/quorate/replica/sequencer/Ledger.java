@@ -10,10 +10,16 @@ import org.quorate.tlog.TreeHead;
 final class Ledger {
   private Frontier tree = new Frontier();
   private final LogRule rule;
+  private final Hash manifestLeaf;
 
   Ledger(Hash manifestLeaf, LogRule.Limits limits) {
+    this.manifestLeaf = manifestLeaf;
     rule = new LogRule(limits);
     tree.append(manifestLeaf);
+  }
+
+  Hash manifestLeaf() {
+    return manifestLeaf;
   }
 
   long size() {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,7 @@ public final class Sequencer implements AutoCloseable {
       byte[] manifestLeafHash,
       LogRule.Limits limits,
       StartPermit permit,
+      Witnesses witnesses,
       Heads heads,
       Timing timing) {
     public Config {
@@ -64,6 +66,7 @@ public final class Sequencer implements AutoCloseable {
           Hash.of(manifestLeafHash),
           limits,
           permit,
+          witnesses,
           committee::verifiesAll,
           heads,
           JOURNAL_BYTES);
@@ -196,6 +199,17 @@ public final class Sequencer implements AutoCloseable {
     if (members.contains(fromReplica) && fromReplica != self) {
       stretchInbox.offer(fromReplica, message.length, new Inbox.FromPeer(fromReplica, message));
     }
+  }
+
+  /** The witness's head for want of which this replica does not go on, if there is one. */
+  public Optional<Witnesses.Saved> lacking() {
+    return Optional.ofNullable(core.lacking());
+  }
+
+  /** Tells whether it has become ready, and the chain has a first block. */
+  public boolean isUnderWay() {
+    SequencerCore.View view = feeds.view();
+    return view.ready() && view.started();
   }
 
   /** Tells whether the disk has lost history that has not yet come back from the peers. */

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Disk;
 import org.quorate.consensus.Application;
 import org.quorate.consensus.Block;
@@ -19,6 +20,7 @@ import org.quorate.consensus.Message;
 import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Timing;
+import org.quorate.consensus.Vote;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Hash;
 
@@ -38,6 +40,7 @@ final class SequencerCore implements AutoCloseable {
       Hash manifestLeaf,
       LogRule.Limits limits,
       StartPermit permit,
+      Witnesses witnesses,
       Predicate<List<Certificate>> checker,
       Heads heads,
       long journalBytes) {}
@@ -58,6 +61,7 @@ final class SequencerCore implements AutoCloseable {
   private final int self;
   private final Ledger ledger;
   private final StartPermit permit;
+  private final Witnesses witnesses;
   private final Joining joining;
   private final ChainStore chain;
   private final Journal journal;
@@ -67,6 +71,8 @@ final class SequencerCore implements AutoCloseable {
   private final HeadCertifier heads;
   private final Simplex simplex;
   private final long onceCommitted;
+  private final boolean onceVotedForABlock;
+  private volatile Witnesses.@Nullable Saved lacking;
   private boolean poolIsStale;
   private long now;
   private volatile long committedSize;
@@ -78,6 +84,7 @@ final class SequencerCore implements AutoCloseable {
     String owner = owner(setup.manifestLeaf(), self);
     ledger = new Ledger(setup.manifestLeaf(), setup.limits());
     permit = setup.permit();
+    witnesses = setup.witnesses();
     joining = new Joining(disk, permit);
     mark = new HighWaterMark(disk, owner);
     chain = new ChainStore(disk, owner, setup.journalBytes(), ledger);
@@ -104,7 +111,10 @@ final class SequencerCore implements AutoCloseable {
     simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
     simplex.skipTo(chain.committed(), chain.lastCommit());
     onceCommitted = onceReached.stream().mapToLong(QuorumCertificate::round).max().orElse(0);
-    joining.update(hasStarted(), false);
+    onceVotedForABlock =
+        journalled.stream()
+            .anyMatch(one -> one instanceof Vote vote && vote.kind() != Vote.Kind.NULLIFY);
+    updateJoining();
   }
 
   void submit(Certificate certificate, long time) {
@@ -140,7 +150,11 @@ final class SequencerCore implements AutoCloseable {
     }
     chain.sync();
     committedSize = ledger.size();
-    joining.update(hasStarted(), simplex.isReady());
+    updateJoining();
+    if (simplex.isReady() && (lacking != null || !simplex.hasCommitted())) {
+      // A board may wait for days to open, and witnesses come up meanwhile.
+      lacking = witnesses.beyond(chain::holds);
+    }
 
     EnvelopeBuilder mail = new EnvelopeBuilder();
     effects.sends().stream()
@@ -168,6 +182,11 @@ final class SequencerCore implements AutoCloseable {
   /** Any thread may ask. */
   long committedSize() {
     return committedSize;
+  }
+
+  /** The witness's head for want of which this replica does not go on. Any thread may ask. */
+  Witnesses.@Nullable Saved lacking() {
+    return lacking;
   }
 
   View view() {
@@ -233,8 +252,12 @@ final class SequencerCore implements AutoCloseable {
     return manifestLeaf.hex() + " " + replica;
   }
 
-  private boolean hasStarted() {
-    return simplex.hasCommitted() || onceCommitted > 0 || chain.awaitsOwnStretches();
+  private void updateJoining() {
+    boolean whole = !isDamaged() && !chain.awaitsOwnStretches();
+    joining.update(
+        simplex.hasCommitted() || onceVotedForABlock || !whole,
+        ledger.size() == 1 && whole,
+        simplex.isReady());
   }
 
   private void grewFrom(long size) {
@@ -256,13 +279,21 @@ final class SequencerCore implements AutoCloseable {
     @Override
     public boolean hasWork() {
       dropCommitted();
-      return !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue());
+      return !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue() && lacking == null);
     }
 
     @Override
     public boolean isJoining() {
       // A restored folder has no finalization to show how far it came, only its stretches.
       return joining.isJoining() || chain.awaitsOwnStretches();
+    }
+
+    @Override
+    public boolean mayGoOn() {
+      // Read first, since a witness is shown before the wait for it ends.
+      boolean awaited = witnesses.areAwaited();
+      lacking = witnesses.beyond(chain::holds);
+      return !awaited && lacking == null;
     }
 
     @Override
@@ -277,7 +308,7 @@ final class SequencerCore implements AutoCloseable {
 
     @Override
     public boolean accepts(Block block) {
-      if (block.parent().equals(BlockId.GENESIS) && !permit.isGranted()) {
+      if (lacking != null || (block.parent().equals(BlockId.GENESIS) && !permit.isGranted())) {
         return false;
       }
       if (Payload.isFirstVersion(block.payload())) {

@@ -150,7 +150,8 @@ class FrozenSequencerTest {
     assertFrozen("reached");
     assertEquals(BLOCK.id(), new HighWaterMark(disk, OWNER).mark().subject());
 
-    new Joining(disk, new StartPermit(Instant.EPOCH, InstantSource.system())).update(false, false);
+    new Joining(disk, new StartPermit(Instant.EPOCH, InstantSource.system()))
+        .update(false, true, false);
     assertFrozen("joining");
   }
 

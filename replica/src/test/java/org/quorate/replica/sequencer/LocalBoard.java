@@ -37,6 +37,8 @@ final class LocalBoard implements AutoCloseable {
   /** Made afresh at each start. By default voting never opens, so any process may begin the log. */
   Supplier<StartPermit> permits = LocalBoard::beforeOpening;
 
+  Supplier<Witnesses> witnesses = LocalBoard::noWitnesses;
+
   final Committee committee;
   final Policy policy;
   final List<SigningKey> keys;
@@ -67,6 +69,12 @@ final class LocalBoard implements AutoCloseable {
 
   static StartPermit beforeOpening() {
     return new StartPermit(Instant.MAX, InstantSource.fixed(Instant.EPOCH));
+  }
+
+  static Witnesses noWitnesses() {
+    Witnesses none = new Witnesses();
+    none.stopWaiting();
+    return none;
   }
 
   /** The payload as release 0.3.0 wrote it. */
@@ -102,6 +110,7 @@ final class LocalBoard implements AutoCloseable {
         MANIFEST.bytes(),
         LIMITS,
         permits.get(),
+        witnesses.get(),
         heads,
         timing);
   }

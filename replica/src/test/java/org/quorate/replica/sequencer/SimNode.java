@@ -103,6 +103,7 @@ final class SimNode {
             LocalBoard.MANIFEST,
             LocalBoard.LIMITS,
             LocalBoard.beforeOpening(),
+            LocalBoard.noWitnesses(),
             all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
             keys,
             JOURNAL_BYTES);

@@ -12,12 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.Vote;
 
 /** One log for each election: who may begin it, and who must wait. Time here is simulated. */
 class StartTest {
@@ -36,11 +40,16 @@ class StartTest {
   private final Queue<Letter> mail = new ArrayDeque<>();
   private final List<StartPermit> permits = new ArrayList<>();
   private Instant wallClock = OPENS.minusSeconds(60);
+  private BiPredicate<Integer, Message> arrives = (_, _) -> true;
   private long now;
 
   @BeforeEach
   void makeBoard() {
-    board = new LocalBoard(4, folder);
+    makeBoard(4);
+  }
+
+  private void makeBoard(int replicas) {
+    board = new LocalBoard(replicas, folder);
     board.permits =
         () -> {
           permits.add(new StartPermit(OPENS, () -> wallClock));
@@ -79,7 +88,12 @@ class StartTest {
       for (Letter letter; (letter = mail.poll()) != null; ) {
         SequencerCore peer = running.get(letter.to());
         if (peer != null) {
-          peer.receive(letter.from(), Envelope.decode(letter.message()), now);
+          Envelope sent = Envelope.decode(letter.message());
+          int to = letter.to();
+          List<Message> arrived =
+              sent.consensus().stream().filter(one -> arrives.test(to, one)).toList();
+          peer.receive(
+              letter.from(), new Envelope(sent.certificates(), arrived, sent.heads()), now);
         }
       }
       running.forEach((r, core) -> core.turn(now, (to, sent) -> mail.add(new Letter(r, to, sent))));
@@ -163,6 +177,58 @@ class StartTest {
     disks.put(4, whole);
     start(4);
     assertTrue(comeTo(view -> view.headSize() >= 7, 1, 2, 3, 4));
+  }
+
+  @Test
+  void aBoardOfOneOnACopiedFolderStaysUnready() {
+    makeBoard(1);
+    start(1);
+    wallClock = OPENS;
+    submit(1, 0, 3);
+    assertTrue(comeTo(view -> view.headSize() == 4, 1));
+    stop(1);
+    start(1);
+    assertTrue(comeTo(SequencerCore.View::ready, 1), "on its own folder");
+
+    stop(1);
+    Joining.begin(disks.get(1));
+    start(1);
+    assertAllStayUnready();
+  }
+
+  /** Cuts the power when replica 1 alone has committed the first block. */
+  private void cutPowerAsVotingOpens() {
+    start(1, 2, 3, 4);
+    assertTrue(comeTo(SequencerCore.View::ready, 1, 2, 3, 4));
+    arrives =
+        (to, message) ->
+            to == 1
+                || !((message instanceof Vote vote && vote.kind() == Vote.Kind.FINALIZE)
+                    || (message instanceof QuorumCertificate one
+                        && one.kind() == Vote.Kind.FINALIZE));
+    wallClock = OPENS;
+    assertTrue(comeTo(SequencerCore.View::started, 1));
+    stop(1, 2, 3, 4);
+    arrives = (_, _) -> true;
+  }
+
+  @Test
+  void aPowerCutDuringTheFirstBlockNeedsNoOperator() {
+    cutPowerAsVotingOpens();
+    start(1, 2, 3, 4);
+    submit(1, 0, 1);
+    assertTrue(comeTo(view -> view.headSize() == 2, 1, 2, 3, 4));
+  }
+
+  @Test
+  void aLateStartWorksUntilTheLogHasAnEntry() {
+    cutPowerAsVotingOpens();
+    wipe(2, 3, 4);
+    start(1, 2, 3, 4);
+    assertTrue(comeTo(SequencerCore.View::started, 2, 3, 4));
+    assertAllStayUnready();
+    permits.forEach(StartPermit::grant);
+    assertTrue(comeTo(view -> view.headSize() == 2, 1, 2, 3, 4));
   }
 
   @Test

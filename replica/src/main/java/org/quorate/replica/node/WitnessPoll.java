@@ -1,0 +1,115 @@
+package org.quorate.replica.node;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.replica.sequencer.Witnesses;
+
+/**
+ * Asks every counter and worker for its saved head, for a sequencer that has just started. It waits
+ * until each has answered, has refused the connection or has had its time. Those that gave no
+ * answer are asked again until the sequencer is under way.
+ */
+final class WitnessPoll implements AutoCloseable {
+  static final String PATH = "/" + SavedRecord.CHECKPOINT;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration RETRY = Duration.ofMillis(500);
+
+  private final Manifest manifest;
+  private final Directory network;
+  private final Map<Endpoint, Handler> local;
+  private final Witnesses witnesses;
+  private final BooleanSupplier underWay;
+  private final Set<Endpoint> awaited = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  /** {@code local} has this process's own peer ports, which it need not dial. */
+  WitnessPoll(
+      Manifest manifest,
+      Directory network,
+      Map<Endpoint, Handler> local,
+      Witnesses witnesses,
+      BooleanSupplier underWay) {
+    this.manifest = manifest;
+    this.network = network;
+    this.local = local;
+    this.witnesses = witnesses;
+    this.underWay = underWay;
+  }
+
+  void start() {
+    Definition definition = manifest.definition();
+    Map<Endpoint, String> all = new LinkedHashMap<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      all.put(Endpoints.counter(definition, j), "authority-" + j);
+    }
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      // A crowd of members cannot keep it from a peer port.
+      for (Endpoint worker : network.book().peerPorts(r)) {
+        all.put(worker, "replica-" + r);
+      }
+    }
+    awaited.addAll(all.keySet());
+    all.forEach(this::ask);
+    network.after(PATIENCE, witnesses::stopWaiting);
+  }
+
+  private void ask(Endpoint process, String node) {
+    if (closed || underWay.getAsBoolean()) {
+      return;
+    }
+    Request request = Request.get(PATH);
+    Handler here = local.get(process);
+    Futures.then(
+        here == null ? network.send(process, request, PATIENCE) : here.handle(request),
+        (reply, failure) -> {
+          boolean answered = reply != null && take(node, reply);
+          if ((answered || isRefusal(failure)) && awaited.remove(process) && awaited.isEmpty()) {
+            witnesses.stopWaiting();
+          }
+          if (!answered && !closed) {
+            network.after(RETRY, () -> ask(process, node));
+          }
+        });
+  }
+
+  /** Whether the reply is a certified head, or says that the process has saved none. */
+  private boolean take(String node, Response reply) {
+    if (reply.status() != 200) {
+      return reply.status() == 404;
+    }
+    try {
+      witnesses.show(node, manifest.policy().verify(reply.body()).head());
+      return true;
+    } catch (IllegalArgumentException notCertified) {
+      return false;
+    }
+  }
+
+  private static boolean isRefusal(@Nullable Throwable failure) {
+    return failure != null
+        && Futures.cause(failure) instanceof Unreachable why
+        && !(why.ignored() || why.dropped() || why.local());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

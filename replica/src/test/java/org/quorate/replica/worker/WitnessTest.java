@@ -1,0 +1,149 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+
+/** A whole board comes back with less than it once certified, and only a counter remembers. */
+class WitnessTest {
+  @TempDir Path folder;
+
+  /** Authority 1's counter, which has saved the head that the board shows now. */
+  private static Network counter(TestBoard board, byte[] head) {
+    var identity = board.election.authorityKeys(1).tls();
+    Network network = HttpNetwork.node(identity, 1);
+    network.listen(
+        ListenOptions.open(board.manifest.definition().authority(1).counter(), identity, 4096),
+        new Routes().get("/" + SavedRecord.CHECKPOINT, _ -> Response.ok(head).now()));
+    return network;
+  }
+
+  private static byte[] head(TestBoard board) {
+    return board.ask(1, 1, Request.get("/checkpoint")).body();
+  }
+
+  private static void stopAll(TestBoard board) {
+    IntStream.rangeClosed(1, 4).forEach(board::stop);
+  }
+
+  private static void startAll(TestBoard board, Clock clock) throws IOException {
+    for (int replica = 1; replica <= 4; replica++) {
+      board.start(replica, clock);
+    }
+  }
+
+  private static void wipeAll(TestBoard board) throws IOException {
+    stopAll(board);
+    for (int replica = 1; replica <= 4; replica++) {
+      board.wipe(replica);
+    }
+  }
+
+  /** With no stamp, a copy is what a disk snapshot is, and what a folder of 0.3.0 is. */
+  private static void copyWithoutStamp(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(one -> !one.endsWith("stamp")).toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private static void assertAllWaitToBeRestored(TestBoard board) throws IOException {
+    for (int r = 1; r <= 4; r++) {
+      int replica = r;
+      TestBoard.eventually(
+          "it names the witness",
+          () -> {
+            Response health = board.send(replica, 1, Request.get("/health")).join();
+            assertEquals(503, health.status(), "replica " + replica + " went on");
+            return health.text().contains("authority-1") && health.text().contains("restor");
+          });
+    }
+    assertEquals(503, board.send(1, 1, Request.post("/ballots", board.ballot(9))).join().status());
+  }
+
+  @Test
+  void aBoardOnSnapshotsDoesNotGoOn() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 3), 1, 1);
+      stopAll(board);
+      for (int r = 1; r <= 4; r++) {
+        for (int part = 0; part <= 1; part++) {
+          copyWithoutStamp(board.data(r, part), folder.resolve("snapshot-" + r + part));
+        }
+      }
+      board.startAll().cast(board.ballots(3, 4), 1, 1);
+      try (Network _ = counter(board, head(board))) {
+        wipeAll(board);
+        for (int r = 1; r <= 4; r++) {
+          for (int part = 0; part <= 1; part++) {
+            copyWithoutStamp(folder.resolve("snapshot-" + r + part), board.data(r, part));
+          }
+        }
+        startAll(board, Clock.systemUTC());
+        assertAllWaitToBeRestored(board);
+      }
+    }
+  }
+
+  @Test
+  void emptyFoldersBeginNoSecondLogWhileTheirClocksAreBeforeTheOpening() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      try (Network _ = counter(board, head(board))) {
+        wipeAll(board);
+        startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
+        assertAllWaitToBeRestored(board);
+      }
+    }
+  }
+
+  @Test
+  void aWitnessThatComesUpBeforeTheFirstBlockIsHeard() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      byte[] head = head(board);
+      wipeAll(board);
+      startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
+      board.awaitReady();
+      try (Network _ = counter(board, head)) {
+        for (int r = 1; r <= 4; r++) {
+          int replica = r;
+          TestBoard.eventually(
+              "it names the witness",
+              () ->
+                  board.send(replica, 1, Request.get("/health")).join().text().contains("restor"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void witnessesThatAreSilentOrShowOlderHeadsStopNoBoard() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      try (Network _ = counter(board, head(board))) {
+        board.cast(board.ballots(1, 3), 1, 1);
+        stopAll(board);
+        board.walledOff.add(board.manifest.definition().authority(2).counter());
+        assertEquals(List.of(4L), board.startAll().cast(board.ballots(3, 4), 1, 1));
+      }
+    }
+  }
+}
