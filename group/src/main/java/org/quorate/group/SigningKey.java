@@ -78,7 +78,13 @@ public final class SigningKey {
 
   /** As {@link #sign}, with no fresh randomness: one label and message give one signature. */
   public byte[] signRepeatably(String label, byte[] message) {
-    Scalar nonce = nonce(new byte[NONCE_ENTROPY_BYTES], label, message);
+    return signRepeatably(label, message, new byte[NONCE_ENTROPY_BYTES]);
+  }
+
+  /** The same, with one signature for each 32-byte mark. Only the key's holder can tell which. */
+  public byte[] signRepeatably(String label, byte[] message, byte[] mark) {
+    Lengths.same(NONCE_ENTROPY_BYTES, mark.length);
+    Scalar nonce = nonce(mark, label, message);
     return signature(nonce, encodedMultiplesOfBase(new Scalar[] {nonce})[0], label, message);
   }
 

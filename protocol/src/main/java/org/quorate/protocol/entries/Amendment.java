@@ -83,6 +83,19 @@ public record Amendment(int revoke, int activate) {
     return registrar.signing().signRepeatably(Label.AMENDMENT.text(), statement(manifest));
   }
 
+  /** The same, for a 32-byte mark by which she can tell her entry from another of these indexes. */
+  public byte[] sign(Manifest manifest, MemberKey registrar, byte[] mark) {
+    return registrar.signing().signRepeatably(Label.AMENDMENT.text(), statement(manifest), mark);
+  }
+
+  /** The signature of registrar k, from 1, in an entry that the board has certified. */
+  public static byte[] signatureIn(byte[] entry, int k) {
+    ByteReader in = Format.AMENDMENT.reader(entry);
+    read(in);
+    byte[] signature = FieldCodec.signature(in);
+    return k == 1 ? signature : FieldCodec.signature(in);
+  }
+
   /** Throws IllegalArgumentException unless this is the signature of registrar k, from 1. */
   public void verify(Manifest manifest, PublicFiles files, int k, byte[] signature) {
     VerifyingKey key = VerifyingKey.decode(files.rollKey(manifest.definition().registrarIndex(k)));

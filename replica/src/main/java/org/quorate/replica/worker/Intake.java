@@ -184,6 +184,14 @@ final class Intake implements AutoCloseable {
         () -> Response.ok(log.states().encode(replica.election().definition())).now());
   }
 
+  /** Its "not activated" may be stale. */
+  CompletableFuture<Response> activation(int spare) {
+    long position = log.activationOf(spare);
+    return position == LogIndex.UNDECIDED
+        ? Response.text(404, "this spare has not been activated").now()
+        : waiters.await(() -> position).thenCompose(covered -> prove(200, covered));
+  }
+
   CompletableFuture<Response> latestExtension() {
     long position = log.extensionPosition();
     return position == LogIndex.UNDECIDED

@@ -42,6 +42,9 @@ final class LogIndex implements Closeable {
   /** The positions of the entries that are not ballots, by leaf hash. */
   private final Map<Hash, Long> others = new ConcurrentHashMap<>();
 
+  /** The positions of the amendments that activated spares, by roll index. */
+  private final Map<Integer, Long> activations = new ConcurrentHashMap<>();
+
   private final Set<Integer> opened = new ConcurrentSkipListSet<>();
   private volatile long extension = UNDECIDED;
   private volatile long close = UNDECIDED;
@@ -73,7 +76,10 @@ final class LogIndex implements Closeable {
     }
     switch (event) {
       case LogEvent.Cast(int member) -> positions.set(member, position);
-      case LogEvent.Amended(int revoke, int _) -> {
+      case LogEvent.Amended(int revoke, int activate) -> {
+        if (activate != Amendment.NONE) {
+          activations.put(activate, (long) position);
+        }
         if (revoke != Amendment.NONE) {
           positions.set(revoke, position);
         }
@@ -119,6 +125,11 @@ final class LogIndex implements Closeable {
   /** The position of the latest extension, or {@link #UNDECIDED}. */
   long extensionPosition() {
     return extension;
+  }
+
+  /** The position of the amendment that activated this spare, or {@link #UNDECIDED}. */
+  long activationOf(int spare) {
+    return activations.getOrDefault(spare, UNDECIDED);
   }
 
   /** Serves this head from now on. Throws if it is not a head of this tree. */
