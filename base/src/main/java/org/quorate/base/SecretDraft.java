@@ -71,6 +71,15 @@ public final class SecretDraft implements AutoCloseable {
     copyAnd(this::rename);
   }
 
+  /** The same, and runs a step once the bytes are on the disk, just before they get the name. */
+  public void commitNewAfter(Step last) throws IOException {
+    copyAnd(
+        () -> {
+          last.run();
+          rename();
+        });
+  }
+
   /** As {@link #commitNew}, but content with a file of the very same bytes from an earlier run. */
   public void commitAgain() throws IOException {
     copyAnd(
@@ -82,7 +91,7 @@ public final class SecretDraft implements AutoCloseable {
         });
   }
 
-  private interface Naming {
+  public interface Step {
     void run() throws IOException;
   }
 
@@ -91,7 +100,7 @@ public final class SecretDraft implements AutoCloseable {
     PendingFile.syncFolder(folder);
   }
 
-  private void copyAnd(Naming naming) throws IOException {
+  private void copyAnd(Step naming) throws IOException {
     Thread onInterrupt = new Thread(this::abandon);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try (FileChannel out = createCopy()) {

@@ -92,9 +92,15 @@ final class HelpDeskCommands {
       return list != null;
     }
 
-    List<Holder> members(String name, String email, Map<String, String> cells) throws IOException {
+    Amender.Report amend(
+        Amender amender,
+        String name,
+        String email,
+        Map<String, String> cells,
+        Amender.Delivery delivery)
+        throws IOException {
       if (id != null && list == null) {
-        return List.of(Holder.named(id, name, email).with(cells));
+        return amender.run(List.of(Holder.named(id, name, email).with(cells)), delivery);
       }
       if (id != null || list == null) {
         throw new IllegalArgumentException("give either a member's id or --list FILE.");
@@ -103,12 +109,14 @@ final class HelpDeskCommands {
         throw new IllegalArgumentException(
             "--name, --email and --column are for one member. Put them in the list.");
       }
-      return Holder.allIn(format.of(list));
+      return amender.run(format.of(list), delivery);
     }
 
     int report(String done, Amender.Report report) {
       report.refusals().forEach(refusal -> System.err.println("quorate: " + refusal));
-      if (report.requested() > 0) {
+      report.done().forEach(System.err::println);
+      if (!report.requested().isEmpty()) {
+        report.requested().forEach(System.err::println);
         System.err.printf(
             "Nothing has changed yet. Give %s to the second registrar, who runs this command with it."
                 + " Then run it again.%n",
@@ -116,7 +124,7 @@ final class HelpDeskCommands {
         return AWAITS_SECOND;
       }
       System.err.printf(
-          "%s: %d. Spare codes left: %d.%n", done, report.done(), report.sparesLeft());
+          "%s: %d. Spare codes left: %d.%n", done, report.done().size(), report.sparesLeft());
       return report.refusals().isEmpty() ? 0 : 1;
     }
   }
@@ -151,12 +159,12 @@ final class HelpDeskCommands {
       Links links = new Links(site, desk.board().manifest().definition().wordings());
       if (out != null) {
         ElectionFolder.requireOutside(folder.dir, out);
-        return amender.run(members(name, email, cells), NewCodesFile.at(out, links));
+        return amend(amender, name, email, cells, NewCodesFile.at(out, links));
       }
       if (isList()) {
         throw new IllegalArgumentException("with --list, name the file for the codes with --out.");
       }
-      return amender.run(members(name, email, cells), codes -> print(codes, links));
+      return amend(amender, name, email, cells, codes -> print(codes, links));
     }
 
     private static void print(List<Amender.NewCode> codes, Links links) throws IOException {
@@ -219,7 +227,7 @@ final class HelpDeskCommands {
     @Override
     int run(HelpDesk desk) throws IOException {
       Amender amender = amender(desk, Action.REVOKE, false);
-      return report("Codes revoked", amender.run(members("", "", Map.of()), _ -> {}));
+      return report("Codes revoked", amend(amender, "", "", Map.of(), _ -> {}));
     }
   }
 

@@ -73,6 +73,12 @@ final class MailCommand {
     private @Nullable Path only;
 
     @Option(
+        names = "--only-column",
+        paramLabel = "HEADING",
+        description = "The heading of the ids in that list. Default: member_id or the like.")
+    private String onlyColumn = "";
+
+    @Option(
         names = "--member",
         paramLabel = "ID",
         description = "Only for this member. Repeat it for more.")
@@ -101,16 +107,14 @@ final class MailCommand {
       try (Network network = Directory.open(manifest, folder.dir);
           VotingWatch watch =
               VotingWatch.start(new BoardQuery(manifest, network), MailCommand::warn)) {
-        MailMerge merge = new MailMerge(members.list(), manifest, messages, watch);
-        if (isForSome()) {
-          List<String> wanted = new ArrayList<>(ids);
-          if (only != null) {
-            MemberList.of(only).forEach("", Progress.NONE, member -> wanted.add(member.id()));
-          }
-          if (wanted.isEmpty()) {
-            throw new IllegalArgumentException(only + " names no member.");
-          }
-          merge.restrictTo(wanted);
+        MemberList list = members.list();
+        MailMerge merge = new MailMerge(list, manifest, messages, watch);
+        if (only != null) {
+          MemberList some =
+              new MemberList(only, list.encoding(), onlyColumn, "", list.sheet(), list.keptLines());
+          merge.restrictTo(ids, some, text -> System.err.println("note: " + text));
+        } else if (isForSome()) {
+          merge.restrictTo(ids);
         }
         if (registrar != null) {
           merge.useRegistrar(registrar);

@@ -73,7 +73,8 @@ final class RollCommand {
         names = "--keep-line",
         split = ",",
         paramLabel = "N",
-        description = "Count these lines as members, though they look like footers or repeats.")
+        description =
+            "Count these lines as members, though they look like footers or repeats. In a list of some members, also though they are hidden or have another name.")
     private Set<Long> keptLines = new HashSet<>();
 
     MemberList of(Path file) {

@@ -96,10 +96,11 @@ final class AmendmentRaces {
     posts.subList(posts.size() - SURE, posts.size()).forEach(e.voters::visit);
 
     Map<String, Holder> fresh = newCodes();
+    String refusals = said.replaceAll("(?m)^(?!quorate: ).*", "");
     int done = 0;
     for (Holder her : racers) {
       Holder now = fresh.get(her.person());
-      boolean amended = action.equals("revoke") ? !said.contains(her.person()) : now != null;
+      boolean amended = action.equals("revoke") ? !refusals.contains(her.person()) : now != null;
       int given = now == null ? -1 : now.code().member();
       e.seen.amendments.add(new Amended(her.code().member(), given, amended));
       if (mayReplaceTwice) {

@@ -7,16 +7,22 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
+import org.quorate.organiser.members.Header;
+import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.RollColumns;
 import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -67,7 +73,24 @@ public final class MailMerge {
 
   /** Leaves out everyone else. Fails if an id names nobody. */
   public void restrictTo(List<String> ids) throws IOException {
-    only = Selection.in(list, ids);
+    choose(Selection.in(list, ids));
+  }
+
+  /** The same, for those of a list too. Fails on any doubt about whom the list means. */
+  public void restrictTo(List<String> ids, MemberList some, Consumer<String> tell)
+      throws IOException {
+    Header header = list.header();
+    RollColumns roll = new RollColumns(header.idHeading(), "", header.otherHeadings());
+    LaterList later = new LaterList(some, roll, "--only-column", tell);
+    List<String> all = new ArrayList<>(ids);
+    later.list.forEach("", Progress.NONE, member -> all.add(member.id()));
+    Map<String, Member> chosen = Selection.in(list, all);
+    later.requireSameMembers(id -> Objects.requireNonNull(chosen.get(id)).name());
+    choose(chosen);
+  }
+
+  private void choose(Map<String, Member> chosen) {
+    only = chosen.values().stream().map(Member::id).collect(Collectors.toSet());
   }
 
   /** The voting page, for a list with no links. */

@@ -3,12 +3,11 @@ package org.quorate.organiser.mail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.Problems;
@@ -17,25 +16,26 @@ import org.quorate.organiser.members.Problems;
 final class Selection {
   private Selection() {}
 
-  /** Returns their ids as the list spells them. Fails unless each id names one member. */
-  static Set<String> in(MemberList list, List<String> ids) throws IOException {
-    Map<String, List<String>> alike = new HashMap<>();
+  /** The member of the list for each id. Fails unless each names one. */
+  static Map<String, Member> in(MemberList list, List<String> ids) throws IOException {
+    Map<String, List<Member>> alike = new HashMap<>();
     ids.forEach(id -> alike.put(MemberIds.likeness(id), new ArrayList<>(1)));
     list.forEach(
         "Finding the members",
         Progress.NONE,
         member -> {
-          List<String> found = alike.get(MemberIds.likeness(member.id()));
+          List<Member> found = alike.get(MemberIds.likeness(member.id()));
           if (found != null) {
-            found.add(member.id());
+            found.add(member);
           }
         });
-    Set<String> chosen = new HashSet<>();
+    Map<String, Member> chosen = new HashMap<>();
     Problems problems = new Problems();
     for (String id : ids) {
-      List<String> found = alike.getOrDefault(MemberIds.likeness(id), List.of());
+      List<Member> members = alike.getOrDefault(MemberIds.likeness(id), List.of());
+      List<String> found = members.stream().map(Member::id).toList();
       if (found.contains(id) || found.size() == 1) {
-        chosen.add(found.contains(id) ? id : found.getFirst());
+        chosen.put(id, members.get(Math.max(0, found.indexOf(id))));
       } else {
         problems.add(
             found.isEmpty()

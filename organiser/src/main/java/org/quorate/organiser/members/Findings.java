@@ -15,10 +15,25 @@ final class Findings {
   final Problems addressWarnings = new Problems();
 
   private final LongPredicate kept;
+  private final boolean later;
   private boolean doubted;
 
-  Findings(LongPredicate kept) {
+  /** {@code later} is for a {@link LaterList}. */
+  Findings(LongPredicate kept, boolean later) {
     this.kept = kept;
+    this.later = later;
+  }
+
+  /**
+   * A row that may not be meant. A first list can be corrected after the warning. A later one is
+   * acted on at once, so there it is a {@link #doubt}.
+   */
+  void caution(long line, String what) {
+    if (later && !kept.test(line)) {
+      doubt(line, what);
+    } else {
+      warnings.add(what);
+    }
   }
 
   /** A row that is very likely no further member. It is refused, unless its line is to be kept. */

@@ -11,6 +11,10 @@ import org.quorate.organiser.members.RowSource.Cells;
 
 /** The header row of a member list, and what its columns hold. An absent column is -1. */
 public final class Header {
+  /** The headings of Quorate's own lists: who is waiting, whom mail did not reach, and codes. */
+  private static final Pattern OWN_FILE =
+      Pattern.compile("(?s)member_id\tname\temail\t(language|reason|code\tlink(\t.*)?)");
+
   final RowSource source;
   public final Cells row;
   final int id;
@@ -23,22 +27,24 @@ public final class Header {
   /** The columns that might hold the members' own addresses, when no heading settles it. */
   final List<String> addressCandidates;
 
-  private Header(RowSource source, Cells row, Pattern idHeading, String emailHeading) {
+  private Header(RowSource source, Cells row, Pattern idHeading, ColumnChoice choice) {
     this.source = source;
     this.row = row;
-    id = only(columns(idHeading), "--id-column");
+    id = isOwnFile() && choice.id().isEmpty() ? 0 : only(columns(idHeading), "--id-column");
     name = first(Headings.NAME);
     firstName = first(Headings.FIRST_NAME);
     lastName = first(Headings.LAST_NAME);
     language = first(Headings.LANGUAGE);
+    String emailHeading = choice.email();
     List<Integer> headed =
-        best(emailHeading.isEmpty() ? Headings.EMAIL : Headings.exactly(emailHeading));
+        isOwnFile() && emailHeading.isEmpty() ? List.of(2) : best(choice.emailPatterns());
     if (headed.isEmpty() && !emailHeading.isEmpty()) {
       throw new IllegalArgumentException(
           "no column is headed %s. The headings are %s."
               .formatted(DisplayText.quoted(emailHeading), DisplayText.quoted(row.texts())));
     }
-    List<Integer> found = headed.isEmpty() ? columnsOfAddresses(0.5) : List.of();
+    List<Integer> found =
+        headed.isEmpty() && choice.roll() == null ? columnsOfAddresses(0.5) : List.of();
     email = found.size() == 1 ? found.getFirst() : only(headed, "--email-column");
     addressCandidates =
         email < 0 ? columnsOfAddresses(0).stream().map(row::get).toList() : List.of();
@@ -48,27 +54,23 @@ public final class Header {
    * The first row with the surest heading for the ids, in the reading of the file that gives that
    * row the most columns.
    */
-  static Header find(List<? extends RowSource> readings, String idHeading, String emailHeading) {
+  static Header find(List<? extends RowSource> readings, ColumnChoice choice) {
     record Found(RowSource source, Cells row) {}
-    for (Pattern pattern : idPatterns(idHeading)) {
+    for (Pattern pattern : choice.idPatterns()) {
       Optional<Found> found =
           readings.stream()
               .flatMap(
                   source -> headerRow(source, pattern).map(row -> new Found(source, row)).stream())
               .max(Comparator.comparingInt(f -> f.row.texts().size()));
       if (found.isPresent()) {
-        return new Header(found.get().source, found.get().row, pattern, emailHeading);
+        return new Header(found.get().source, found.get().row, pattern, choice);
       }
     }
-    throw notFound(readings, idHeading);
+    throw notFound(readings, choice.id());
   }
 
-  static boolean isIn(RowSource source, String idHeading) {
-    return idPatterns(idHeading).stream().anyMatch(p -> headerRow(source, p).isPresent());
-  }
-
-  private static List<Pattern> idPatterns(String idHeading) {
-    return idHeading.isEmpty() ? Headings.ID : Headings.exactly(idHeading);
+  static boolean isIn(RowSource source, ColumnChoice choice) {
+    return choice.idPatterns().stream().anyMatch(p -> headerRow(source, p).isPresent());
   }
 
   private static Optional<Cells> headerRow(RowSource source, Pattern idHeading) {
@@ -93,6 +95,19 @@ public final class Header {
                     ? "a heading for the ids, such as member_id or Member No"
                     : "the heading " + DisplayText.quoted(idHeading),
                 seen));
+  }
+
+  boolean isOwnFile() {
+    return OWN_FILE.matcher(String.join("\t", row.texts())).matches();
+  }
+
+  public String idHeading() {
+    return row.get(id);
+  }
+
+  /** Empty if there is no such column. */
+  public String emailHeading() {
+    return row.get(email);
   }
 
   int width() {
@@ -120,12 +135,16 @@ public final class Header {
         .filter(column -> column != id && column != email && (column != name || nameIsPart));
   }
 
+  public List<String> otherHeadings() {
+    return otherColumns().mapToObj(row::get).toList();
+  }
+
   /** Says which columns were read, and as what. */
   String describe() {
     List<String> names =
         Stream.of(firstName, name, lastName).filter(c -> c >= 0).map(row::get).toList();
     List<String> others =
-        otherColumns().mapToObj(row::get).filter(h -> !h.isEmpty() && !names.contains(h)).toList();
+        otherHeadings().stream().filter(h -> !h.isEmpty() && !names.contains(h)).toList();
     return "Ids from %s, %s, %s%s."
         .formatted(
             DisplayText.quoted(row.get(id)),

@@ -5,20 +5,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the headings of a member list usually mean. Each list of patterns has the surest first, and
  * applies to a heading's {@link #key}.
  */
 public final class Headings {
-  static final List<Pattern> ID =
+  static final List<Pattern> MEMBER_ID =
       patterns(
           "memberid",
           "(member|members|membership)(id|no|nr|num|number|ref|reference)|mitglieds?(nummer|nr|id)"
               + "|(numero|no|n|num)(de|d|di)?(membre|adherent|socio|societaire)|lidnummer"
-              + "|medlems(nummer|nr)|rhifaelod",
-          "id|(voter|user|customer|account|employee|contact)(id|no|number)",
-          "member");
+              + "|medlems(nummer|nr)|rhifaelod");
+  static final List<Pattern> ID =
+      Stream.concat(
+              MEMBER_ID.stream(),
+              patterns("id|(voter|user|customer|account|employee|contact)(id|no|number)", "member")
+                  .stream())
+          .toList();
   static final List<Pattern> NAME =
       patterns("name|fullname|membername", "displayname|nom|nomcomplet|nombre|nome|naam|namn|enw");
   static final List<Pattern> FIRST_NAME =

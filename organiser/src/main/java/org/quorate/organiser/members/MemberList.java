@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.xlsx.Workbook;
 import org.quorate.tlog.Sha256;
@@ -24,6 +25,7 @@ import org.quorate.tlog.Sha256;
  * @param emailHeading the same for the addresses
  * @param sheet the sheet to read, or empty for the only one with members
  * @param keptLines rows that look like no member or like a repeat, and are members all the same
+ * @param roll the columns that the roll was read by, for a {@link LaterList}
  */
 public record MemberList(
     Path file,
@@ -31,7 +33,18 @@ public record MemberList(
     String idHeading,
     String emailHeading,
     String sheet,
-    Set<Long> keptLines) {
+    Set<Long> keptLines,
+    @Nullable RollColumns roll) {
+
+  public MemberList(
+      Path file,
+      Charset encoding,
+      String idHeading,
+      String emailHeading,
+      String sheet,
+      Set<Long> keptLines) {
+    this(file, encoding, idHeading, emailHeading, sheet, keptLines, null);
+  }
 
   /**
    * A list with no problem.
@@ -51,14 +64,18 @@ public record MemberList(
     return new MemberList(file, UTF_8, "", "", "", Set.of());
   }
 
+  MemberList after(RollColumns made) {
+    return new MemberList(file, encoding, idHeading, emailHeading, sheet, keptLines, made);
+  }
+
   /** Reads the whole list and changes nothing. Throws with the problems and their lines. */
   public Checked check(Progress progress) throws IOException {
-    return check(new Findings(keptLines::contains), progress);
+    return check(new Findings(keptLines::contains, roll != null), progress);
   }
 
   /** The same once the roll is made: who counts as a member is settled, so doubts only warn. */
   public Checked checkAgain(Progress progress) throws IOException {
-    return check(new Findings(_ -> true), progress);
+    return check(new Findings(_ -> true, false), progress);
   }
 
   private Checked check(Findings findings, Progress progress) throws IOException {
@@ -118,10 +135,11 @@ public record MemberList(
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException(file + " is not a file. Save the list as CSV or .xlsx.");
     }
+    ColumnChoice choice = new ColumnChoice(idHeading, emailHeading, roll);
     try {
       return Workbook.isOne(file)
-          ? SheetRows.header(file, sheet, idHeading, emailHeading)
-          : Header.find(CsvRows.readings(file, encoding), idHeading, emailHeading);
+          ? SheetRows.header(file, sheet, choice)
+          : Header.find(CsvRows.readings(file, encoding), choice);
     } catch (IllegalArgumentException e) {
       throw naming(e);
     }

@@ -59,7 +59,7 @@ final class RowChecks {
       if (row.address().isPresent()) {
         findings.problems.add(row.about(what + ". Move the header to the top"));
       } else if (row.id().chars().anyMatch(Character::isDigit) || !row.name().isEmpty()) {
-        findings.warnings.add(row.about(what + ", so it is not counted"));
+        findings.caution(row.line(), row.about(what + ", so it is not counted"));
       }
     }
   }
@@ -153,16 +153,19 @@ final class RowChecks {
 
   private void warnOfId(Member row) {
     if (row.id().contains("E+") && EXPONENT.matcher(row.id()).matches()) {
-      findings.warnings.add(row.about("looks like a long number that a spreadsheet has rounded"));
+      findings.caution(
+          row.line(), row.about("looks like a long number that a spreadsheet has rounded"));
     } else if (row.cells.hidden()) {
-      findings.warnings.add(row.about("is in a hidden row, and counts as a member"));
+      findings.caution(row.line(), row.about("is in a hidden row, and counts as a member"));
     } else if (row.cells.filledFrom(0) == 1 && header.row.filledFrom(0) > 1) {
       findings.warnings.add(row.about("counts as a member, but the rest of its row is empty"));
     } else if (row.name().startsWith("#") && NO_VALUE.matcher(row.name()).matches()) {
-      findings.warnings.add(
+      findings.caution(
+          row.line(),
           row.about("counts as a member, but its name is " + DisplayText.quoted(row.name())));
     } else if (swallowsRows(row)) {
-      findings.warnings.add(
+      findings.caution(
+          row.line(),
           row.about(
               "has a cell of several lines. If those are other members, remove a stray quote"));
     }

@@ -27,8 +27,7 @@ record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sh
    * The header on the sheet of this name. With no name it is on a visible sheet, and no other sheet
    * may look as if it held more members.
    */
-  static Header header(Path file, String name, String idHeading, String emailHeading)
-      throws IOException {
+  static Header header(Path file, String name, ColumnChoice choice) throws IOException {
     List<SheetRows> all = sheets(file);
     List<SheetRows> allowed =
         all.stream()
@@ -39,14 +38,14 @@ record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sh
           "the workbook has the sheets %s. Name the one with the members with --sheet."
               .formatted(names(all.getFirst().all)));
     }
-    Header header = Header.find(allowed, idHeading, emailHeading);
+    Header header = Header.find(allowed, choice);
     Predicate<Cells> isMember = likeAMember(header);
     for (SheetRows other : all) {
       // A hidden sheet under other headings is a working table, and not the rest of the list.
       List<Cells> rows = other.sheet.hidden() ? other.top.subList(0, 1) : other.top;
       if (name.isEmpty()
           && !other.equals(header.source)
-          && (Header.isIn(other, idHeading) || rows.stream().anyMatch(isMember))) {
+          && (Header.isIn(other, choice) || rows.stream().anyMatch(isMember))) {
         throw new IllegalArgumentException(
             "more than one of the sheets %s seems to hold members. Put all the members on one, and name it with --sheet."
                 .formatted(names(other.all)));

@@ -10,18 +10,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.Problems;
+import org.quorate.organiser.members.LaterList;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.ChangePlan.Requests;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
-import org.quorate.protocol.roll.MemberKey;
 
 /**
  * Replaces, adds or revokes members' codes. What a crash at each step leaves, for the same command
@@ -66,6 +66,12 @@ public final class Amender {
 
     void deliver(List<NewCode> codes) throws IOException;
 
+    /** Runs {@code leaving} as late as it can, but before anyone could see a code. */
+    default void deliver(List<NewCode> codes, SecretDraft.Step leaving) throws IOException {
+      leaving.run();
+      deliver(codes);
+    }
+
     default Optional<Earlier> earlier() throws IOException {
       return Optional.empty();
     }
@@ -74,10 +80,13 @@ public final class Amender {
   /**
    * What became of the members.
    *
-   * @param requested how many wait for the second registrar; then no code was handed out
+   * @param done a line for each one who has a new code, or has none any more
+   * @param requested a line for each one who waits for the second registrar; then no code was
+   *     handed out
    * @param refusals a sentence for each one whom the board would not amend
    */
-  public record Report(int done, int requested, List<String> refusals, long sparesLeft) {}
+  public record Report(
+      List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {}
 
   private final HelpDesk desk;
   private final Manifest manifest;
@@ -107,51 +116,88 @@ public final class Amender {
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
     try (Register register = desk.openFor(members)) {
-      CredentialStates states = desk.catchUp(register);
-      Optional<Delivery.Earlier> earlier = delivery.earlier();
-      if (earlier.isPresent()) {
-        return finish(register, states, members, earlier.get());
-      }
-      List<String> refusals = new ArrayList<>();
-      boolean proposes = register.key().member() == manifest.definition().registrarIndex(1);
-      if (requestFile != null && proposes) {
-        AmendmentRequest.requirePlace(requestFile, desk.election());
-      }
-      Map<String, AmendmentRequest> requests =
-          requestFile == null || proposes
-              ? null
-              : AmendmentRequest.read(requestFile, ElectionFolder.open(desk.election()));
-      register.begin(plan(register, states, members, requests, refusals));
-      Map<String, Change> pending = register.pending();
-      List<Change> changes =
-          members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
-      MemberKey key = MemberKey.derive(manifest, List.of(register.key())).getFirst();
-      if (requestFile != null && proposes && !changes.isEmpty()) {
-        AmendmentRequest.write(
-            requestFile, changes.stream().map(change -> request(change, key)).toList());
-        return new Report(0, changes.size(), refusals, sparesLeft(register, states));
-      }
-      int barred = refusals.size();
-      new ChangePoster(desk)
-          .post(register, changes, change -> entry(change, key, requests), refusals);
-
-      List<NewCode> codes = new ArrayList<>();
-      int registrar = requestFile == null ? 0 : proposes ? 1 : 2;
-      for (Holder asked : members) {
-        Holder holder = register.find(asked.id()).orElse(asked);
-        if (action != Action.REVOKE && !replacesAgain(register, holder, requests)) {
-          register
-              .unsent(holder.index())
-              .ifPresent(spare -> codes.add(new NewCode(holder, spare.code(manifest), registrar)));
-        }
-      }
-      warnOfEmptyColumns(codes);
-      register.handing(codes.stream().map(NewCode::holder).toList());
-      delivery.deliver(codes);
-      register.erase(codes.stream().map(code -> code.holder().index()).toList());
-      int tried = action == Action.REVOKE ? changes.size() + barred : members.size();
-      return new Report(tried - refusals.size(), 0, refusals, sparesLeft(register, states));
+      return run(register, members, delivery);
     }
+  }
+
+  /** The same for a list, which is read by the columns that the roll was read by. */
+  public Report run(MemberList list, Delivery delivery) throws IOException {
+    try (Register register = desk.open(_ -> false)) {
+      LaterList later = new LaterList(list, register.columns(), "--id-column", desk.warn());
+      List<Holder> members = Holder.allIn(later);
+      register.remember(new Likeness(members.stream())::resembles);
+      if (action != Action.ADD) {
+        later.requireSameMembers(id -> register.find(id).map(Holder::name).orElse(""));
+      }
+      if (action != Action.REVOKE) {
+        later.requireSureAddresses();
+      }
+      return run(register, members, delivery);
+    }
+  }
+
+  private Report run(Register register, List<Holder> members, Delivery delivery)
+      throws IOException {
+    CredentialStates states = desk.catchUp(register);
+    Optional<Delivery.Earlier> earlier = delivery.earlier();
+    if (earlier.isPresent()) {
+      return finish(register, states, members, earlier.get());
+    }
+    boolean proposes = requestFile != null && register.number() == 1;
+    Requests requests = null;
+    if (requestFile != null && proposes) {
+      AmendmentRequest.requirePlace(requestFile, desk.election());
+    } else if (requestFile != null) {
+      ElectionFolder election = ElectionFolder.open(desk.election());
+      requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
+    }
+    ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
+    List<String> refusals = plan.begin(members);
+    Map<String, Change> pending = register.pending();
+    List<Change> changes =
+        members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
+    if (requestFile != null && proposes && !changes.isEmpty()) {
+      AmendmentRequest.write(
+          requestFile, changes.stream().map(change -> request(register, change)).toList());
+      List<Holder> named = changes.stream().map(Change::holder).toList();
+      return new Report(List.of(), described(named), refusals, sparesLeft(register, states));
+    }
+    int barred = refusals.size();
+    new ChangePoster(desk).post(register, changes, plan::entry, refusals);
+    if (refusals.size() > barred) {
+      states = CredentialStates.ask(desk.board(), desk.patience());
+    }
+    List<Holder> done =
+        action == Action.REVOKE
+            ? changes.stream()
+                .map(Change::holder)
+                .filter(holder -> !HelpDesk.require(register, holder.id()).hasCode())
+                .toList()
+            : handOut(register, states, plan.withNewCodes(members), delivery);
+    return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+  }
+
+  private List<Holder> handOut(
+      Register register, CredentialStates states, List<Holder> members, Delivery delivery)
+      throws IOException {
+    // Two copies at work both take the lowest free spare, so one of them at least gets here.
+    if (action == Action.ADD && !anotherPerson && !members.isEmpty()) {
+      ChangePlan.requireNewestCopy(register, states, "no code was handed out");
+    }
+    int registrar = requestFile == null ? 0 : register.number();
+    List<NewCode> codes = new ArrayList<>();
+    for (Holder holder : members) {
+      Credential spare = register.unsent(holder.index()).orElseThrow();
+      codes.add(new NewCode(holder, spare.code(manifest), registrar));
+    }
+    warnOfEmptyColumns(codes);
+    delivery.deliver(codes, () -> register.handing(members));
+    register.erase(members.stream().map(Holder::index).toList());
+    return members;
+  }
+
+  private static List<String> described(List<Holder> members) {
+    return members.stream().map(Holder::describe).toList();
   }
 
   private void warnOfEmptyColumns(List<NewCode> codes) {
@@ -185,12 +231,12 @@ public final class Amender {
         throw new FileAlreadyExistsException(earlier.file().toString());
       }
     }
-    List<Integer> done = new ArrayList<>();
+    List<Holder> done = new ArrayList<>();
     List<String> refusals = new ArrayList<>();
     for (Holder asked : members) {
       Holder holder = register.find(asked.id()).orElse(asked);
       if (written.contains(holder.index())) {
-        done.add(holder.index());
+        done.add(holder);
       } else {
         refusals.add(
             ChangePoster.bar(holder, states)
@@ -199,182 +245,30 @@ public final class Amender {
                         .formatted(DisplayText.quoted(asked.id()), earlier.file())));
       }
     }
-    if (done.size() < written.size() || done.stream().allMatch(i -> register.unsent(i).isEmpty())) {
+    if (done.size() < written.size()
+        || done.stream().allMatch(holder -> register.unsent(holder.index()).isEmpty())) {
       throw new FileAlreadyExistsException(earlier.file().toString());
     }
-    register.erase(done);
+    for (Holder asked : members) {
+      register
+          .find(asked.id())
+          .filter(holder -> written.contains(holder.index()))
+          .ifPresent(holder -> ChangePlan.requireSameDetails(asked.over(holder), holder));
+    }
+    register.erase(done.stream().map(Holder::index).toList());
     desk.warn()
         .accept(
             "this only finishes the command that wrote %s, and the codes in it stay good. To revoke them, run it with another file."
                 .formatted(earlier.file()));
-    return new Report(done.size(), 0, refusals, sparesLeft(register, states));
-  }
-
-  /**
-   * Whether her unerased code must give way to another, since it may have left. The second
-   * registrar knows from the request whether the change is a new one.
-   */
-  private boolean replacesAgain(
-      Register register, Holder holder, @Nullable Map<String, AmendmentRequest> requests) {
-    AmendmentRequest request = requests == null ? null : requests.get(holder.id());
-    return action == Action.REPLACE
-        && (request != null
-            ? request.amendment().activate() != holder.index()
-            : !register.isHeld(holder.index()));
+    return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
   }
 
   private static long sparesLeft(Register register, CredentialStates states) {
     return register.freeSpares().filter(index -> !states.activated().get(index)).count();
   }
 
-  private AmendmentRequest request(Change change, MemberKey key) {
-    Amendment amendment = change.amendment();
-    return new AmendmentRequest(change.holder().id(), amendment, amendment.sign(manifest, key));
-  }
-
-  private byte[] entry(
-      Change change, MemberKey key, @Nullable Map<String, AmendmentRequest> requests) {
-    byte[] own = change.amendment().sign(manifest, key);
-    return change
-        .amendment()
-        .encode(
-            requests == null
-                ? List.of(own)
-                : List.of(requested(requests, change.holder()).signature(), own));
-  }
-
-  /**
-   * The second registrar signs only what her own register shows to be this change for this member.
-   */
-  private AmendmentRequest requested(Map<String, AmendmentRequest> requests, Holder holder) {
-    AmendmentRequest request = requests.get(holder.id());
-    if (request == null
-        || request.amendment().revoke() != holder.index()
-        || Action.of(new Change(holder, request.amendment().activate())) != action) {
-      throw new IllegalArgumentException(
-          "%s holds no request for %s of %s."
-              .formatted(requestFile, action.command(), DisplayText.quoted(holder.id())));
-    }
-    return request;
-  }
-
-  private List<Change> plan(
-      Register register,
-      CredentialStates states,
-      List<Holder> members,
-      @Nullable Map<String, AmendmentRequest> requests,
-      List<String> refusals) {
-    Map<String, Change> pending = register.pending();
-    Likeness like = register.likeness();
-    SortedSet<Integer> spares =
-        new TreeSet<>(
-            register.freeSpares().filter(index -> !states.activated().get(index)).toList());
-    Problems mistakes = new Problems();
-    List<Change> changes = new ArrayList<>();
-    for (Holder asked : members) {
-      try {
-        Optional<Holder> holder = toChange(register, asked, pending, like, requests);
-        if (holder.isEmpty()) {
-          continue;
-        }
-        Optional<String> bar = ChangePoster.bar(holder.get(), states);
-        if (bar.isPresent()) {
-          refusals.add(bar.get());
-        } else if (states.closed()) {
-          throw new IllegalStateException(
-              "the election has closed, so its roll cannot be amended.");
-        } else {
-          changes.add(new Change(holder.get(), takeSpare(holder.get(), spares, requests)));
-        }
-      } catch (IllegalArgumentException e) {
-        mistakes.add(String.valueOf(e.getMessage()));
-      }
-    }
-    if (!mistakes.isEmpty()) {
-      throw new IllegalArgumentException(
-          String.join("\n", mistakes.lines()) + "\nNothing was changed.");
-    }
-    long room = Amendment.revocationLimit(manifest.definition()) - register.revocations();
-    if (action == Action.REVOKE && !changes.isEmpty() && changes.size() > room) {
-      throw new IllegalStateException(
-          "%s There is room for %d more, and this would take %d, so nothing was changed."
-              .formatted(
-                  ChangePoster.limit(manifest.definition()), Math.max(0, room), changes.size()));
-    }
-    if (action == Action.ADD
-        && !anotherPerson
-        && !changes.isEmpty()
-        && HelpDesk.missedCodes(register, states) > 0) {
-      throw new IllegalStateException(
-          "this old copy of the secret cannot tell who has been added already, and nothing was"
-              + " changed. Use the newest. If it is lost, and you know that nobody named has a code,"
-              + " add --another-person.");
-    }
-    return changes;
-  }
-
-  private int takeSpare(
-      Holder holder, SortedSet<Integer> spares, @Nullable Map<String, AmendmentRequest> requests) {
-    int spare =
-        requests != null
-            ? requested(requests, holder).amendment().activate()
-            : spares.isEmpty() ? Amendment.NONE : spares.first();
-    if (action == Action.REVOKE) {
-      return Amendment.NONE;
-    }
-    if (!spares.remove(spare)) {
-      throw new IllegalArgumentException(
-          (requests == null
-                  ? "there are no spare codes left for %s."
-                  : "the request for %s names a spare that is taken.")
-              .formatted(DisplayText.quoted(holder.id())));
-    }
-    return spare;
-  }
-
-  /** The member as she stands, or empty if an earlier run has begun or done this for her. */
-  private Optional<Holder> toChange(
-      Register register,
-      Holder asked,
-      Map<String, Change> pending,
-      Likeness like,
-      @Nullable Map<String, AmendmentRequest> requests) {
-    String who = DisplayText.quoted(asked.checked().id());
-    Change begun = pending.get(asked.id());
-    if (begun != null) {
-      if (Action.of(begun) != action) {
-        throw new IllegalArgumentException(
-            "%s for %s was interrupted. Run that again first."
-                .formatted(Action.of(begun).command(), who));
-      }
-      return Optional.empty();
-    }
-    Holder holder =
-        action == Action.ADD
-            ? asked.over(register.find(asked.id()).orElse(register.newcomer(asked.id())))
-            : asked.over(HelpDesk.require(register, asked.id()));
-    if (action != Action.REVOKE
-        && register.unsent(holder.index()).isPresent()
-        && !replacesAgain(register, holder, requests)) {
-      desk.warn().accept("this finishes an earlier command for " + who + ", with the same code.");
-      return Optional.empty();
-    }
-    if (action == Action.ADD) {
-      if (holder.hasCode()) {
-        throw new IllegalArgumentException(
-            who + " is a member already. For a new code, use `quorate roll replace`.");
-      } else if (!anotherPerson) {
-        like.requireNobodyLike(holder);
-      }
-      like.add(holder);
-    } else if (!holder.hasCode()) {
-      if (action == Action.REVOKE) {
-        desk.warn().accept("the code of " + who + " was revoked already.");
-        return Optional.empty();
-      }
-      throw new IllegalArgumentException(
-          "the code of " + who + " was revoked. To give her one again, use `quorate roll add`.");
-    }
-    return Optional.of(holder);
+  private static AmendmentRequest request(Register register, Change change) {
+    return new AmendmentRequest(
+        change.holder().id(), change.amendment(), register.signature(change));
   }
 }

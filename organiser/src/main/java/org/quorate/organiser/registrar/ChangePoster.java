@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -45,36 +46,66 @@ record ChangePoster(HelpDesk desk) {
     return Optional.empty();
   }
 
+  /** Records what the board shows of the changes that were interrupted, or left to another. */
+  void settle(Register register, CredentialStates states) throws IOException {
+    List<Change> logged = new ArrayList<>();
+    List<Change> refused = new ArrayList<>();
+    List<Change> spareTaken = new ArrayList<>();
+    for (Change change : register.pending().values()) {
+      int revoke = change.holder().index();
+      if (change.activate() != Amendment.NONE && states.activated().get(change.activate())) {
+        spareTaken.add(change);
+      } else if (change.activate() == Amendment.NONE && states.revoked().get(revoke)) {
+        logged.add(change);
+      } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
+        refused.add(change);
+      }
+    }
+    Iterator<Change> each = spareTaken.iterator();
+    for (Future<Boolean> answer :
+        askAll(spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
+      if (answer.state() != Future.State.SUCCESS) {
+        throw new IOException(
+            "the board did not show an earlier change in time. Run the same command again.",
+            answer.exceptionNow());
+      }
+      (answer.resultNow() ? logged : refused).add(each.next());
+    }
+    register.logged(logged);
+    register.refused(refused);
+  }
+
+  private Callable<Boolean> isOwn(Register register, Change change) {
+    return () ->
+        Arrays.equals(
+            register.signature(change),
+            Amendment.signatureIn(
+                desk.board().activation(change.activate(), desk.patience()), register.number()));
+  }
+
   void post(
       Register register,
       List<Change> changes,
       Function<Change, byte[]> entry,
       List<String> refusals)
       throws IOException {
-    AtomicBoolean boardIsDown = new AtomicBoolean();
     List<Callable<Boolean>> posts = new ArrayList<>();
     for (Change change : changes) {
       byte[] signed = entry.apply(change);
-      posts.add(() -> send(signed, boardIsDown));
+      posts.add(() -> new AmendmentPost(desk.board(), signed).send(desk.patience()));
     }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
     List<Change> overLimit = new ArrayList<>();
 
-    try (ExecutorService pool =
-        Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
-      Iterator<Change> each = changes.iterator();
-      for (Future<Boolean> answer : pool.invokeAll(posts)) {
-        Change change = each.next();
-        if (answer.state() == Future.State.SUCCESS) {
-          (answer.resultNow() ? logged : refused).add(change);
-        } else if (answer.exceptionNow() instanceof AmendmentPost.LimitReached) {
-          overLimit.add(change);
-        }
+    Iterator<Change> each = changes.iterator();
+    for (Future<Boolean> answer : askAll(posts)) {
+      Change change = each.next();
+      if (answer.state() == Future.State.SUCCESS) {
+        (answer.resultNow() ? logged : refused).add(change);
+      } else if (answer.exceptionNow() instanceof AmendmentPost.LimitReached) {
+        overLimit.add(change);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted. Run the same command again.");
     }
     register.logged(logged);
     register.erase(logged.stream().map(change -> change.holder().index()).toList());
@@ -101,17 +132,36 @@ record ChangePoster(HelpDesk desk) {
                     "the board refused the change for %s: %s."
                         .formatted(
                             DisplayText.quoted(change.holder().id()),
-                            now.closed() ? "the election has closed" : "the roll changed first")));
+                            now.closed()
+                                ? "the election has closed"
+                                : "a copy of this secret changed the roll first")));
       }
     }
   }
 
-  private boolean send(byte[] entry, AtomicBoolean boardIsDown) throws IOException {
+  /** Asks several questions at a time, and no more once one has gone unanswered. */
+  private static List<Future<Boolean>> askAll(List<Callable<Boolean>> questions)
+      throws InterruptedIOException {
+    AtomicBoolean boardIsDown = new AtomicBoolean();
+    try (ExecutorService pool =
+        Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
+      return pool.invokeAll(
+          questions.stream()
+              .<Callable<Boolean>>map(question -> () -> ask(question, boardIsDown))
+              .toList());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted. Run the same command again.");
+    }
+  }
+
+  private static boolean ask(Callable<Boolean> question, AtomicBoolean boardIsDown)
+      throws Exception {
     if (boardIsDown.get()) {
-      throw new IOException("an earlier post got no answer");
+      throw new IOException("an earlier question got no answer");
     }
     try {
-      return new AmendmentPost(desk.board(), entry).send(desk.patience());
+      return question.call();
     } catch (IOException e) {
       boardIsDown.set(true);
       throw e;

@@ -33,6 +33,10 @@ final class CheckedLines {
     return text.toString().getBytes(UTF_8);
   }
 
+  static boolean areStoredAlike(List<String> fields, List<String> others) {
+    return Arrays.equals(body("", fields), body("", others));
+  }
+
   /** For a field that must keep its line breaks, as a postal address must. */
   static String escape(String field) {
     return field.replace("%", "%25").replace("\n", "%0A");

@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
@@ -17,9 +15,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
-import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.entries.Amendment;
 
 /**
  * What a registrar can find out while voting is open, from her {@link Register} and the board.
@@ -101,12 +97,8 @@ public record HelpDesk(
   }
 
   private String standing(Holder holder, Register register, CredentialStates states) {
-    List<String> known =
-        Stream.of(holder.id(), holder.name(), holder.email(), holder.details().street())
-            .filter(text -> !text.isEmpty())
-            .map(text -> DisplayText.quoted(text.replace("\r", "").replace("\n", ", ")))
-            .toList();
-    String who = String.join(", ", known) + (known.size() > 1 ? "," : "");
+    String who = holder.describe();
+    who += who.equals(DisplayText.quoted(holder.id())) ? "" : ",";
     if (!holder.hasCode() || states.revoked().get(holder.index())) {
       return who + " has no code: it was revoked.";
     }
@@ -127,17 +119,13 @@ public record HelpDesk(
         + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
   }
 
-  private Register open(Predicate<Holder> wanted) throws IOException {
+  Register open(Predicate<Holder> wanted) throws IOException {
     return Register.open(secret, board.manifest(), wanted);
   }
 
   /** Opens the register with these members in memory, and all who resemble them. */
   Register openFor(List<Holder> members) throws IOException {
-    Likeness asked = new Likeness(members.stream());
-    return open(
-        other ->
-            asked.withLikeId(other.id()).isPresent()
-                || asked.withNameAndAddressOf(other).isPresent());
+    return open(new Likeness(members.stream())::resembles);
   }
 
   static Holder require(Register register, String id) {
@@ -159,19 +147,7 @@ public record HelpDesk(
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   CredentialStates catchUp(Register register) throws IOException {
     CredentialStates states = CredentialStates.ask(board, patience);
-    List<Change> logged = new ArrayList<>();
-    List<Change> refused = new ArrayList<>();
-    for (Change change : register.pending().values()) {
-      int revoke = change.holder().index();
-      if ((revoke == Amendment.NONE || states.revoked().get(revoke))
-          && (change.activate() == Amendment.NONE || states.activated().get(change.activate()))) {
-        logged.add(change);
-      } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
-        refused.add(change);
-      }
-    }
-    register.logged(logged);
-    register.refused(refused);
+    new ChangePoster(this).settle(register, states);
     long missed = missedCodes(register, states);
     if (missed > 0) {
       warn.accept(

@@ -5,9 +5,12 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.entries.Amendment;
@@ -44,15 +47,14 @@ public record Holder(
     return new Holder(index, id, name, email, spoken, given.over(details));
   }
 
-  /** Everyone in a list that has no problem. If it is a file of codes, those are left out. */
-  public static List<Holder> allIn(MemberList list) throws IOException {
+  /** Everyone in a list. If it is a file of codes, those are left out. */
+  static List<Holder> allIn(LaterList later) throws IOException {
+    MemberList list = later.list;
     boolean codes =
         list.headings().stream().map(Headings::key).toList().containsAll(List.of("code", "link"));
     Details.Columns columns =
         Details.Columns.of(
-            list.header(),
-            list.check(Progress.NONE).filledColumns(),
-            codes ? CodesFile.OWN_KEYS : List.of());
+            list.header(), later.checked.filledColumns(), codes ? CodesFile.OWN_KEYS : List.of());
     List<Holder> members = new ArrayList<>();
     list.forEach("Reading the list", Progress.NONE, row -> members.add(of(row, columns)));
     return members;
@@ -87,6 +89,34 @@ public record Holder(
         email.isEmpty() ? earlier.email : email,
         language.isEmpty() ? earlier.language : language,
         details.over(earlier.details));
+  }
+
+  /** Her id, name and addresses, for a message. */
+  String describe() {
+    return Stream.of(id, name, email, details.street())
+        .filter(text -> !text.isEmpty())
+        .map(Holder::shown)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String shown(String text) {
+    return DisplayText.quoted(text.replace("\r", "").replace("\n", ", "));
+  }
+
+  /** A sentence for each of her name and her two addresses that was otherwise before. */
+  List<String> changesFrom(Holder earlier) {
+    List<String> changes = new ArrayList<>();
+    List<String> parts = List.of("name", "e-mail address", "street");
+    List<String> before = List.of(earlier.name, earlier.email, earlier.details.street());
+    List<String> now = List.of(name, email, details.street());
+    for (int i = 0; i < parts.size(); i++) {
+      if (!CheckedLines.areStoredAlike(before.subList(i, i + 1), now.subList(i, i + 1))) {
+        changes.add(
+            "the %s of %s changes from %s to %s."
+                .formatted(parts.get(i), shown(id), shown(before.get(i)), shown(now.get(i))));
+      }
+    }
+    return changes;
   }
 
   boolean hasCode() {

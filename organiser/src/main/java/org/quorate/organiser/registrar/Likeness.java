@@ -8,10 +8,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Repeats;
+import org.quorate.organiser.members.Words;
 
 /**
  * Finds the member whom a newcomer may be: one with a like id, or with her name and her e-mail or
@@ -48,9 +50,14 @@ final class Likeness {
     return Optional.empty();
   }
 
+  boolean resembles(Holder other) {
+    return withLikeId(other.id()).isPresent() || withNameAndAddressOf(other).isPresent();
+  }
+
   void requireNobodyLike(Holder newcomer) {
-    Optional<Holder> likeId = withLikeId(newcomer.id());
-    Optional<Holder> twin = likeId.or(() -> withNameAndAddressOf(newcomer));
+    Predicate<Holder> another = member -> !member.id().equals(newcomer.id());
+    Optional<Holder> likeId = withLikeId(newcomer.id()).filter(another);
+    Optional<Holder> twin = likeId.or(() -> withNameAndAddressOf(newcomer).filter(another));
     if (twin.isPresent()) {
       throw new IllegalArgumentException(
           "%s %s the member %s. If she is someone else, add --another-person."
@@ -63,13 +70,13 @@ final class Likeness {
 
   private static List<String> addressesOf(Holder member) {
     String email = MailAddress.in(member.email()).orElse("").toLowerCase(Locale.ROOT);
-    String street = String.join("", MemberSearch.words(member.details().street()));
+    String street = String.join("", Words.of(member.details().street()));
     return Stream.of(email, street).filter(address -> !address.isEmpty()).toList();
   }
 
   /** A name's words may come in any order. */
   private static String person(Holder member, String address) {
-    String[] words = MemberSearch.words(member.name()).toArray(String[]::new);
+    String[] words = Words.of(member.name()).toArray(String[]::new);
     Arrays.sort(words);
     return address + "\n" + String.join(" ", words);
   }

@@ -41,6 +41,11 @@ public record NewCodesFile(Path out, Links links) implements Amender.Delivery {
 
   @Override
   public void deliver(List<Amender.NewCode> codes) throws IOException {
+    deliver(codes, () -> {});
+  }
+
+  @Override
+  public void deliver(List<Amender.NewCode> codes, SecretDraft.Step leaving) throws IOException {
     if (codes.isEmpty()) {
       return;
     }
@@ -66,7 +71,7 @@ public record NewCodesFile(Path out, Links links) implements Amender.Delivery {
         csv.add(holder, fresh.code(), cells);
       }
       csv.flush();
-      file.commitNew();
+      file.commitNewAfter(leaving);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -7,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -21,10 +24,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.RollColumns;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.tlog.Sha256;
 
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
@@ -32,9 +38,12 @@ import org.quorate.protocol.roll.Credential;
  * is locked while open, and every change is on disk when its method returns.
  */
 final class Register implements AutoCloseable {
-  private static final String KIND = RegisterLines.PLAIN + "2";
+  private static final String KIND = RegisterLines.PLAIN + "3";
 
-  /** The same, with none of the list's other columns. */
+  /** The same, without the headings of the ids and the addresses. */
+  private static final String KIND_2 = RegisterLines.PLAIN + "2";
+
+  /** As format 2, with none of the list's other columns. */
   private static final String KIND_1 = RegisterLines.PLAIN + "1";
 
   private static final HexFormat HEX = HexFormat.of();
@@ -70,8 +79,12 @@ final class Register implements AutoCloseable {
   /** The members that were asked for, and all that the journal names. */
   private final Map<String, Holder> known = new LinkedHashMap<>();
 
+  /** By member id, what makes the signature on her pending change unlike that on another's. */
+  private final Map<String, byte[]> marks = new HashMap<>();
+
   private @Nullable Credential key;
-  private List<String> headings = List.of();
+  private @Nullable MemberKey signer;
+  private RollColumns columns = RollColumns.UNKNOWN;
   private int revocations;
   private long lines;
   private int members;
@@ -92,14 +105,15 @@ final class Register implements AutoCloseable {
       Manifest manifest,
       CredentialSeed seed,
       int registrar,
-      List<String> headings)
+      RollColumns columns)
       throws IOException {
     Definition definition = manifest.definition();
     Credential key = seed.credential(definition.registrarIndex(registrar));
     List<String> head =
         new ArrayList<>(
             List.of(manifest.idHex(), String.valueOf(key.member()), HEX.formatHex(key.secret())));
-    headings.forEach(heading -> head.add(CheckedLines.escape(heading)));
+    Stream.concat(Stream.of(columns.id(), columns.email()), columns.others().stream())
+        .forEach(heading -> head.add(CheckedLines.escape(heading)));
     out.write(stored.encode(KIND, head));
     int first = definition.members();
     for (Credential spare :
@@ -147,12 +161,17 @@ final class Register implements AutoCloseable {
     }
     List<String> fields = line.subList(1, line.size());
     switch (line.getFirst()) {
-      case KIND, KIND_1 -> {
+      case KIND, KIND_2, KIND_1 -> {
         if (!fields.getFirst().equals(manifest.idHex())) {
           throw new IllegalArgumentException(path + " belongs to another election.");
         }
         key = Credential.of(manifest, Integer.parseInt(fields.get(1)), HEX.parseHex(fields.get(2)));
-        headings = CheckedLines.unescape(fields.subList(3, fields.size()));
+        signer = MemberKey.derive(manifest, List.of(key)).getFirst();
+        List<String> all = CheckedLines.unescape(fields.subList(3, fields.size()));
+        columns =
+            line.getFirst().equals(KIND)
+                ? new RollColumns(all.get(0), all.get(1), all.subList(2, all.size()))
+                : new RollColumns("", "", all);
       }
       case "spare" -> {
         if (!fields.get(1).equals(SENT)) {
@@ -162,7 +181,7 @@ final class Register implements AutoCloseable {
       }
       case "member" -> {
         members++;
-        Holder holder = Holder.read(fields, headings);
+        Holder holder = Holder.read(fields, columns.others());
         if (wanted.test(holder)) {
           known.put(holder.id(), holder);
         }
@@ -181,9 +200,17 @@ final class Register implements AutoCloseable {
             Holder.read(fields.subList(0, fields.size() - 1)), Integer.parseInt(fields.getLast()));
     String id = change.holder().id();
     switch (kind) {
-      case "begun" -> {
+      // Formats 1 and 2 have "begun", whose signature has no mark.
+      case "promised", "begun" -> {
         pending.put(id, change);
         promised.add(change.activate());
+        marks.put(
+            id, kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
+      }
+      case "corrected" -> {
+        if (pending.replace(id, change) == null) {
+          known.put(id, change.holder());
+        }
       }
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
@@ -217,6 +244,35 @@ final class Register implements AutoCloseable {
     return key;
   }
 
+  /** Which of two registrars keeps this file, or 1 for the only one. */
+  int number() {
+    return key().member() == manifest.definition().registrarIndex(1) ? 1 : 2;
+  }
+
+  /**
+   * Her signature on a pending change. An amendment does not name the member, but this differs for
+   * each, so the log shows whether it was this file that got a spare or a copy of it.
+   */
+  byte[] signature(Change change) {
+    return change
+        .amendment()
+        .sign(manifest, requireNonNull(signer), requireNonNull(marks.get(change.holder().id())));
+  }
+
+  RollColumns columns() {
+    return columns;
+  }
+
+  /** Reads the file again, and keeps these members in memory too. */
+  void remember(Predicate<Holder> more) throws IOException {
+    forEachMember(
+        holder -> {
+          if (more.test(holder)) {
+            known.putIfAbsent(holder.id(), holder);
+          }
+        });
+  }
+
   /** The member with exactly this id, if it was one of those asked for. */
   Optional<Holder> find(String id) {
     return Optional.ofNullable(known.get(id));
@@ -232,7 +288,7 @@ final class Register implements AutoCloseable {
 
   /** Someone who is not in the file, with an empty cell for each of the list's columns. */
   Holder newcomer(String id) {
-    return new Holder(Amendment.NONE, id, "", "", "", Details.blank(headings));
+    return new Holder(Amendment.NONE, id, "", "", "", Details.blank(columns.others()));
   }
 
   /** By member id, the changes that were begun and whose fate has not been recorded. */
@@ -253,7 +309,17 @@ final class Register implements AutoCloseable {
 
   /** Call it before the amendments are signed, so that no spare is ever promised twice. */
   void begin(List<Change> changes) throws IOException {
-    append("begun", changes);
+    append("promised", changes);
+  }
+
+  /** New details for members whose change is pending, or whose new code is not yet erased. */
+  void correct(List<Holder> members) throws IOException {
+    List<Change> changes = new ArrayList<>();
+    for (Holder member : members) {
+      Change begun = pending.get(member.id());
+      changes.add(new Change(member, begun == null ? member.index() : begun.activate()));
+    }
+    append("corrected", changes);
   }
 
   void logged(List<Change> changes) throws IOException {
@@ -321,7 +387,9 @@ final class Register implements AutoCloseable {
           if (!line.isEmpty() && line.getFirst().equals("member")) {
             Holder changed = left.remove(line.get(2));
             visitor.visit(
-                changed != null ? changed : Holder.read(line.subList(1, line.size()), headings));
+                changed != null
+                    ? changed
+                    : Holder.read(line.subList(1, line.size()), columns.others()));
           }
         });
     for (Holder added : left.values()) {

@@ -20,7 +20,9 @@ import org.quorate.election.KeyFile;
 import org.quorate.election.Progress;
 import org.quorate.election.RollHalves;
 import org.quorate.election.SetUp;
+import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.RollColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.Sha256;
@@ -126,14 +128,16 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     try (SecretDraft file = SecretDraft.open(out);
         SecretDraft successor = SecretDraft.open(real)) {
       Links links = new Links(site, manifest.definition().wordings());
-      Details.Columns columns =
-          Details.Columns.of(list.header(), checked.filledColumns(), List.of());
+      Header header = list.header();
+      Details.Columns columns = Details.Columns.of(header, checked.filledColumns(), List.of());
       boolean two = manifest.definition().registrars() == 2;
       CodesFile codes = new CodesFile(file.stream(), columns.headings(), links, two ? number : 0);
       OutputStream register = new BufferedOutputStream(successor.stream());
       RegisterLines stored = RegisterLines.begin(secret, register, KeyFile.passphraseOf(secret));
       if (amendable) {
-        Register.writeHead(register, stored, manifest, seed, number, columns.headings());
+        RollColumns read =
+            new RollColumns(header.idHeading(), header.emailHeading(), columns.headings());
+        Register.writeHead(register, stored, manifest, seed, number, read);
       }
       Issue issue =
           new Issue(

@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.ByteArrayOutputStream;
@@ -87,6 +88,7 @@ class FrozenRegistrarTest {
             "election/roll"),
         () -> first().publishRoll(1));
     SetUp setUp = SetUp.open(election, Progress.NONE);
+    Files.createFile(folder.resolve("keys"));
     assertWrites(
         List.of("keys.signed/" + HexFormat.of().formatHex(setUp.definition().hash())),
         () -> SigningRecord.claim(folder.resolve("keys"), setUp.check()));
@@ -102,6 +104,7 @@ class FrozenRegistrarTest {
       var replace = new Register.Change(register.find("007").orElseThrow(), 3);
       var revoke = new Register.Change(register.find("3").orElseThrow(), Amendment.NONE);
       register.begin(List.of(replace, revoke));
+      register.correct(List.of(replace.holder()));
       register.logged(List.of(replace));
       register.refused(List.of(revoke));
       register.handing(List.of(register.find("007").orElseThrow()));
@@ -115,9 +118,22 @@ class FrozenRegistrarTest {
     }
     assertFrozen("register", first().secret());
     assertEquals(3, indexOf("007", "register", manifest));
+    assertEquals(3, indexOf("007", "register-of-format-2", manifest));
     assertEquals(2, indexOf("007", "register-of-format-1", manifest));
     var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
     assertEquals(new Amendment(2, 3), requests.get("007").amendment());
+  }
+
+  @Test
+  void aChangeThatAnEarlierFormatBeganKeepsItsSignature() throws IOException {
+    Path file = folder.resolve("register-of-format-2");
+    Files.write(file, Files.readAllLines(file).subList(0, 7));
+    Manifest manifest = ElectionFolder.readManifest(election);
+    var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
+    try (Register register = Register.open(file, manifest, _ -> true)) {
+      assertArrayEquals(
+          requests.get("007").signature(), register.signature(register.pending().get("007")));
+    }
   }
 
   private int indexOf(String id, String file, Manifest manifest) throws IOException {

@@ -1,0 +1,170 @@
+package org.quorate.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quorate.election.ElectionFolder;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.Amender.Action;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
+import org.quorate.organiser.registrar.Links;
+import org.quorate.organiser.registrar.NewCodesFile;
+
+/** One person has one live code, one code has one person, and it goes to her latest address. */
+@Timeout(240)
+class OneCodeEachTest extends DeskFixture {
+  private static final Holder UNA = Holder.named("101", "Una", "una@example.org");
+  private static final Holder VIC = Holder.named("201", "Vic", "vic@example.org");
+
+  private Amender.Report amend(Action action, Amender.Delivery delivery, Holder... members)
+      throws IOException {
+    try (Network network = HttpNetwork.client(1)) {
+      HelpDesk desk =
+          HelpDesk.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {});
+      return new Amender(desk, action, false, null).run(List.of(members), delivery);
+    }
+  }
+
+  private NewCodesFile codesFile(Path out) throws IOException {
+    var wordings = ElectionFolder.readManifest(small.election).definition().wordings();
+    return new NewCodesFile(out, new Links(URI.create("https://vote.example.org/"), wordings));
+  }
+
+  /** Once this clerk has asked the board what is free, one with a copy of her file adds Una. */
+  private final class Overtaken implements Amender.Delivery {
+    final List<Amender.NewCode> handed = new ArrayList<>();
+
+    Overtaken() throws IOException {
+      Files.copy(secret(1), secret(2));
+    }
+
+    @Override
+    public Optional<Earlier> earlier() {
+      roll(0, 2, "add", "101", "--name=Una", "--email=una@example.org", SITE);
+      return Optional.empty();
+    }
+
+    @Override
+    public void deliver(List<Amender.NewCode> codes) {
+      handed.addAll(codes);
+    }
+  }
+
+  @Test
+  void twoClerksNeverGiveOutOneSpare() throws Exception {
+    open(1, 10, "");
+    Overtaken clerk = new Overtaken();
+    assertEquals(1, amend(Action.ADD, clerk, VIC).refusals().size());
+    assertEquals(List.of(), clerk.handed);
+  }
+
+  @Test
+  void twoClerksNeverGiveOnePersonTwoSpares() throws Exception {
+    open(1, 10, "");
+    Overtaken clerk = new Overtaken();
+    assertHolds(
+        "old copy",
+        assertThrows(IllegalStateException.class, () -> amend(Action.ADD, clerk, VIC, UNA))
+            .getMessage());
+    assertEquals(List.of(), clerk.handed);
+    refused("old copy", "add", "101", SITE);
+  }
+
+  @Test
+  void anOldCopyDoesNotTakeAnotherMembersEntryForItsOwn() throws Exception {
+    open(2, 10, "");
+    Object[] una = {"add", "101", SITE, "--request", dir.resolve("una")};
+    Object[] vic = {"add", "201", SITE, "--request", dir.resolve("vic")};
+    Path backup = Files.copy(secret(1), dir.resolve("backup"));
+    roll(3, 1, una);
+    Files.copy(backup, secret(1), REPLACE_EXISTING);
+    roll(3, 1, vic);
+    Path withVic = Files.copy(secret(1), dir.resolve("with-vic"));
+    Files.copy(backup, secret(1), REPLACE_EXISTING);
+    roll(3, 1, "add", "101", SITE, "--request", dir.resolve("unsent"));
+    String theirs = codesIn(roll(0, 2, una)).getFirst();
+    // A copy that asked for the same member again knows the entry for its own.
+    small.vote(0, theirs + "\n" + codesIn(roll(0, 1, una)).getFirst());
+
+    Files.copy(withVic, secret(1), REPLACE_EXISTING);
+    assertHolds("old copy", roll(1, 1, vic));
+    assertHolds("no member", roll(1, 1, "lookup", "201"));
+  }
+
+  @Test
+  void theCodeGoesToTheAddressThatWasGivenLast() throws Exception {
+    open(2, 10, "");
+    Object[] replace = {"replace", "02", SITE, "--request", dir.resolve("request"), "--out"};
+    roll(3, 1, with(new Object[] {dir.resolve("1"), "--email=stranger@example.org"}, replace));
+    roll(3, 1, with(new Object[] {dir.resolve("1"), "--email=second@example.org"}, replace));
+    roll(0, 2, with(new Object[] {dir.resolve("2")}, replace));
+    assertHolds("second@", roll(0, 1, "lookup", "02"));
+    roll(0, 1, with(new Object[] {dir.resolve("1"), "--email=last@example.org"}, replace));
+    assertHolds("last@example.org", Files.readString(dir.resolve("1")));
+    small.vote(
+        0,
+        codesIn(Files.readString(dir.resolve("1"))).getFirst()
+            + "\n"
+            + codesIn(Files.readString(dir.resolve("2"))).getFirst());
+  }
+
+  @Test
+  void aCodeThatMayHaveGoneToOneAddressIsNotSentToAnother() throws Exception {
+    open(1, 10, "");
+    Path out = dir.resolve("new.csv");
+    Amender.Delivery dying =
+        codes -> {
+          codesFile(out).deliver(codes);
+          throw new IOException("killed");
+        };
+    assertThrows(IOException.class, () -> amend(Action.ADD, dying, UNA));
+    refused("roll replace", "add", "101", "--email=right@example.org", SITE, "--out", out);
+    refused("roll replace", "add", "101", "--email=right@example.org", SITE);
+  }
+
+  @Test
+  void addingARevokedIdAgainLooksForHerTwin() throws Exception {
+    String twice = "id,name,email\n1,Ada,a@example.org\n2,Bo,\n3,Cy,\n4,Di,d@example.org\n";
+    open(1, 10, twice + "5,Ada,a@example.org\n");
+    roll(0, 1, "revoke", "5");
+    refused("has the name and address of the member \"1\"", "add", "5", SITE);
+  }
+
+  @Test
+  void aNewPersonUnderARevokedIdDoesNotGetTheEarlierOnesAddress() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "02");
+    roll(0, 1, "add", "02", "--name=Flo", SITE, "--out", dir.resolve("new.csv"));
+    assertFalse(Files.readString(dir.resolve("new.csv")).contains("bo@example.org"));
+  }
+
+  @Test
+  void aFileThatCouldNotBeWrittenCostsNoSecondSpare() throws Exception {
+    open(1, 1, "");
+    Path out = dir.resolve("new.csv");
+    Path obstacle = Files.createDirectories(dir.resolve("new.csv.partial/in the way"));
+    assertThrows(
+        IOException.class, () -> amend(Action.REPLACE, codesFile(out), Holder.named("01", "", "")));
+    Files.delete(obstacle);
+    roll(0, 1, "replace", "01", SITE, "--out", out);
+    small.vote(0, codesIn(Files.readString(out)).getFirst());
+  }
+}

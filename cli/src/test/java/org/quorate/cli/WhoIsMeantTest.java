@@ -1,0 +1,110 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quorate.lab.fixture.Cli;
+
+/** A list for {@code --list} or {@code --only} names the members who were meant, or is refused. */
+@Timeout(240)
+class WhoIsMeantTest extends DeskFixture {
+  /** One member's row number is another's card number. */
+  private static final String EXPORT =
+      """
+      ID,Card no,Name,Work,Partner
+      1,3,Ada Ash,ada@example.org,p1@example.org
+      2,4,Bo Birch,bo@example.org,p2@example.org
+      3,1,Cy Cedar,cy@example.org,p3@example.org
+      4,2,Di Dogwood,di@example.org,p4@example.org
+      5,5,Ed Elm,ed@example.org,p5@example.org
+      """;
+
+  private static final String ADAS_ROW = EXPORT.substring(0, EXPORT.indexOf("2,4,Bo"));
+
+  private void openByCard() throws Exception {
+    open(1, 10, EXPORT, "--id-column=Card no", "--email-column=Work");
+  }
+
+  private Object[] replace(String list, Object... more) throws IOException {
+    return with(more, "replace", "--list", file(list), SITE, "--out", dir.resolve("new.csv"));
+  }
+
+  private String newCodes() throws IOException {
+    String text = Files.readString(dir.resolve("new.csv"));
+    Files.delete(dir.resolve("new.csv"));
+    return text;
+  }
+
+  @Test
+  void aListIsReadByTheColumnsOfTheRoll() throws Exception {
+    openByCard();
+    Object[] adas = replace(ADAS_ROW);
+    String notes = Cli.notesOf(() -> roll(0, 1, adas));
+    assertHolds("\"3\",\"Ada Ash\",\"ada@example.org\"", newCodes());
+    assertHolds("Ids from \"Card no\"", notes);
+    assertHolds("\"3\", \"Ada Ash\", \"ada@example.org\"", notes);
+    assertHolds("\"Cy Cedar\", \"cy@example.org\", has not voted.\n", roll(0, 1, "lookup", "1"));
+
+    refused("--id-column", replace("ID\n1\n"));
+    refused("--id-column", replace("Customer no,Called on\n1,Monday\n"));
+    refused("\"Cy Cedar\"", replace("Member No,Name\n1,Ada Ash\n"));
+    refused("\"Cy Cedar\"", replace(ADAS_ROW, "--id-column=ID"));
+
+    roll(0, 1, replace("Card no,Partner\n4,p2@example.org\n"));
+    assertHolds("\"4\",\"Bo Birch\",\"bo@example.org\"", newCodes());
+    roll(0, 1, replace("Card no,Name\n2,Di Fir\n", "--keep-line=2"));
+    assertHolds("\"2\",\"Di Fir\",\"di@example.org\"", newCodes());
+  }
+
+  @Test
+  void anAddressIsNeverGuessedAndEachChangeIsShown() throws Exception {
+    open(1, 10, "");
+    String calls = "Member No,Taken by\n01,clerk@example.org\n02,clerk@example.org\n";
+    refused("--email-column", replace(calls));
+
+    Object[] moved = replace("Member No,Now at\n01,ada@example.net\n", "--email-column=Now at");
+    assertHolds("\"ada@example.org\" to \"ada@example.net\"", Cli.notesOf(() -> roll(0, 1, moved)));
+
+    roll(0, 1, "revoke", "--list", file(calls.replace("Taken by", "E-mail")));
+    assertHolds("\"bo@example.org\"", roll(0, 1, "lookup", "02"));
+  }
+
+  @Test
+  void aHiddenRowStopsTheCommandAndOtherWarningsAreShown() throws Exception {
+    open(1, 10, "");
+    Path book = filteredWorkbook("member_id", "01", "02");
+    refused("hidden", "revoke", "--list", book);
+    assertHolds("hidden", letters(1, "--only", book));
+    assertFalse(Files.exists(dir.resolve("letters")));
+    assertHolds("hidden", Cli.notesOf(() -> roll(0, 1, "revoke", "--list", book, "--keep-line=2")));
+
+    Object[] typo = replace("member_id,email\n03,cy@@example.org\n");
+    assertHolds("not one e-mail address", Cli.notesOf(() -> roll(0, 1, typo)));
+  }
+
+  @Test
+  void onlyGivesNobodyAnotherMembersLetter() throws Exception {
+    openByCard();
+    assertHolds("--only-column", letters(1, "--only", file(ADAS_ROW)));
+    assertHolds("\"Cy Cedar\"", letters(1, "--only", file("Member No,Name\n1,Ada Ash\n")));
+    letters(0, "--only", file(ADAS_ROW), "--only-column=Card no");
+    assertEquals(
+        List.of(codesIn(Files.readString(dir.resolve("codes-1"))).getFirst()),
+        codesIn(Files.readString(dir.resolve("letters/letters-0001.html"))));
+  }
+
+  private String letters(int status, Object... more) {
+    return small.command(
+        status,
+        with(more, "mail", "letters", dir.resolve("codes-1"), "--out", dir.resolve("letters")));
+  }
+}

@@ -1,0 +1,110 @@
+package org.quorate.organiser.members;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.quorate.election.Progress;
+import org.quorate.organiser.DisplayText;
+
+/**
+ * A list of some members, once the roll is made. What is done with it cannot be undone, so a doubt
+ * about who is meant refuses it.
+ */
+public final class LaterList {
+  public final MemberList list;
+  public final MemberList.Checked checked;
+  private final Header header;
+  private final RollColumns roll;
+  private final String idOption;
+
+  /**
+   * Checks it as a first list is checked, and tells its columns and its warnings.
+   *
+   * @param idOption the option that names the ids' column
+   */
+  public LaterList(MemberList given, RollColumns roll, String idOption, Consumer<String> tell)
+      throws IOException {
+    this.list = given.after(roll);
+    this.roll = roll;
+    this.idOption = idOption;
+    header = list.header();
+    if (isGuess(list.idHeading(), header.id) && roll.hasOther(header.idHeading())) {
+      throw doubt(
+          "%s did not hold the ids in the list that the roll was made from. Name the ids' column with %s."
+              .formatted(DisplayText.quoted(header.idHeading()), idOption));
+    }
+    checked = list.check(Progress.NONE);
+    tell.accept(list.file() + ": " + checked.columns());
+    checked.warnings().forEach(warning -> tell.accept(list.file() + ": " + warning));
+  }
+
+  private boolean isGuess(String given, int column) {
+    return given.isEmpty() && column >= 0 && !header.isOwnFile();
+  }
+
+  /** For a list whose addresses will get codes. */
+  public void requireSureAddresses() {
+    List<String> unsure =
+        header.addressCandidates.stream().filter(heading -> !roll.hasOther(heading)).toList();
+    if (isGuess(list.emailHeading(), header.email) && roll.hasOther(header.emailHeading())) {
+      unsure = List.of(header.emailHeading());
+    }
+    if (!unsure.isEmpty()) {
+      throw doubt(
+          "%s may not hold the members' own e-mail addresses. If it does, name it with --email-column. If not, delete that column."
+              .formatted(DisplayText.quoted(unsure)));
+    }
+  }
+
+  /**
+   * For a list of people who are on the roll.
+   *
+   * @param nameOf gives the name that the roll has for an id, or empty
+   */
+  public void requireSameMembers(UnaryOperator<String> nameOf) throws IOException {
+    Problems strangers = new Problems();
+    boolean[] confirmed = {false};
+    list.forEach(
+        "Comparing the names",
+        Progress.NONE,
+        row -> {
+          String hers = nameOf.apply(row.id());
+          if (!Words.mayBeOneName(row.name(), hers) && !list.keptLines().contains(row.line())) {
+            strangers.add(
+                row.about(
+                    "is %s on the roll, and not %s"
+                        .formatted(DisplayText.quoted(hers), DisplayText.quoted(row.name()))));
+          }
+          confirmed[0] |= !hers.isEmpty() && !row.name().isEmpty();
+        });
+    if (!strangers.isEmpty()) {
+      throw doubt(
+          "the ids in %s seem to be other members':\n  %s\nName the ids' column with %s. If a member's name has changed, give --keep-line with her line."
+              .formatted(
+                  DisplayText.quoted(header.idHeading()),
+                  String.join("\n  ", strangers.lines()),
+                  idOption));
+    }
+    if (!confirmed[0] && mayNumberSomethingElse()) {
+      throw doubt(
+          "%s may not hold the members' ids. If it does, name it with %s."
+              .formatted(DisplayText.quoted(header.idHeading()), idOption));
+    }
+  }
+
+  /** A vague heading, such as ID, beside a column that could as well hold the ids. */
+  private boolean mayNumberSomethingElse() {
+    return isGuess(list.idHeading(), header.id)
+        && !Headings.key(header.idHeading()).equals(Headings.key(roll.id()))
+        && !Headings.means(Headings.MEMBER_ID, header.idHeading())
+        && header
+            .otherColumns()
+            .filter(column -> column != header.language && checked.filledColumns().get(column))
+            .anyMatch(column -> !roll.hasOther(header.row.get(column)));
+  }
+
+  private IllegalArgumentException doubt(String what) {
+    return new IllegalArgumentException(list.file() + ": " + what + "\nNothing was done.");
+  }
+}

@@ -1,0 +1,285 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Problems;
+import org.quorate.organiser.members.Words;
+import org.quorate.organiser.registrar.Amender.Action;
+import org.quorate.organiser.registrar.Register.Change;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Amendment;
+
+/** Decides what one run of an {@link Amender} changes for each member, or refuses them all. */
+final class ChangePlan {
+  /** What the first of two registrars asks of the second, by member id. */
+  record Requests(Path file, Map<String, AmendmentRequest> byId) {}
+
+  private final HelpDesk desk;
+  private final Register register;
+  private final CredentialStates states;
+  private final Action action;
+  private final boolean anotherPerson;
+  private final @Nullable Requests requests;
+  private final Map<String, Change> pending;
+  private final List<Holder> corrected = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+
+  /** Only the second of two registrars has {@code requests}. */
+  ChangePlan(
+      HelpDesk desk,
+      Register register,
+      CredentialStates states,
+      Action action,
+      boolean anotherPerson,
+      @Nullable Requests requests) {
+    this.desk = desk;
+    this.register = register;
+    this.states = states;
+    this.action = action;
+    this.anotherPerson = anotherPerson;
+    this.requests = requests;
+    pending = register.pending();
+  }
+
+  /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
+  List<String> begin(List<Holder> members) throws IOException {
+    Likeness like = likenessFor(members);
+    SortedSet<Integer> spares =
+        new TreeSet<>(
+            register.freeSpares().filter(index -> !states.activated().get(index)).toList());
+    Problems mistakes = new Problems();
+    List<String> refusals = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    for (Holder asked : members) {
+      try {
+        Optional<Holder> holder = toChange(asked.checked(), like);
+        if (holder.isEmpty()) {
+          continue;
+        }
+        Optional<String> bar = ChangePoster.bar(holder.get(), states);
+        if (bar.isPresent()) {
+          refusals.add(bar.get());
+        } else if (states.closed()) {
+          throw new IllegalStateException(
+              "the election has closed, so its roll cannot be amended.");
+        } else {
+          changes.add(new Change(holder.get(), takeSpare(holder.get(), spares)));
+          register
+              .find(asked.id())
+              .ifPresent(earlier -> notes.addAll(holder.get().changesFrom(earlier)));
+        }
+      } catch (IllegalArgumentException e) {
+        mistakes.add(String.valueOf(e.getMessage()));
+      }
+    }
+    if (!mistakes.isEmpty()) {
+      throw new IllegalArgumentException(
+          String.join("\n", mistakes.lines()) + "\nNothing was changed.");
+    }
+    if (action == Action.REVOKE && !changes.isEmpty()) {
+      requireRoomFor(changes.size());
+    }
+    if (action == Action.ADD && !anotherPerson && !changes.isEmpty()) {
+      requireNewestCopy(register, states, "nothing was changed");
+    }
+    notes.forEach(desk.warn());
+    register.correct(corrected);
+    register.begin(changes);
+    return refusals;
+  }
+
+  /** What was typed found her twins. The details that the register has of her may find more. */
+  private Likeness likenessFor(List<Holder> members) throws IOException {
+    if (action == Action.ADD && !anotherPerson) {
+      List<Holder> met =
+          members.stream()
+              .filter(
+                  asked -> pending.containsKey(asked.id()) || register.find(asked.id()).isPresent())
+              .map(asked -> asked.over(standing(asked)))
+              .toList();
+      if (!met.isEmpty()) {
+        register.remember(new Likeness(met.stream())::resembles);
+      }
+    }
+    return register.likeness();
+  }
+
+  /** Her record, before what was typed. A new person under a revoked id inherits nothing. */
+  private Holder standing(Holder asked) {
+    Change begun = pending.get(asked.id());
+    if (begun != null) {
+      return begun.holder();
+    }
+    if (action != Action.ADD) {
+      return HelpDesk.require(register, asked.id());
+    }
+    return register
+        .find(asked.id())
+        .filter(earlier -> earlier.hasCode() || Words.mayBeOneName(asked.name(), earlier.name()))
+        .orElse(register.newcomer(asked.id()));
+  }
+
+  /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
+  private Optional<Holder> toChange(Holder asked, Likeness like) {
+    String who = DisplayText.quoted(asked.id());
+    Holder earlier = standing(asked);
+    Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier);
+    Change begun = pending.get(asked.id());
+    if (begun != null) {
+      if (Action.of(begun) != action) {
+        throw new IllegalArgumentException(
+            "%s for %s was interrupted. Run that again first."
+                .formatted(Action.of(begun).command(), who));
+      }
+      correct(holder, earlier, like);
+      return Optional.empty();
+    }
+    if (hasNewCode(earlier)) {
+      if (!register.isHeld(earlier.index())) {
+        requireSameDetails(holder, earlier);
+      }
+      correct(holder, earlier, like);
+      notes.add("this finishes an earlier command for " + who + ", with the same code.");
+      return Optional.empty();
+    }
+    if (action == Action.ADD) {
+      if (holder.hasCode()) {
+        throw new IllegalArgumentException(
+            who + " is a member already. For a new code, use `quorate roll replace`.");
+      }
+      admit(holder, like);
+    } else if (!holder.hasCode()) {
+      if (action == Action.REVOKE) {
+        notes.add("the code of " + who + " was revoked already.");
+        return Optional.empty();
+      }
+      throw new IllegalArgumentException(
+          "the code of " + who + " was revoked. To give her one again, use `quorate roll add`.");
+    }
+    return Optional.of(holder);
+  }
+
+  private void admit(Holder newcomer, Likeness like) {
+    if (!anotherPerson) {
+      like.requireNobodyLike(newcomer);
+    }
+    like.add(newcomer);
+  }
+
+  private void correct(Holder holder, Holder earlier, Likeness like) {
+    if (!CheckedLines.areStoredAlike(holder.fields(true), earlier.fields(true))) {
+      if (action == Action.ADD) {
+        admit(holder, like);
+      }
+      corrected.add(holder);
+      notes.addAll(holder.changesFrom(earlier));
+    }
+  }
+
+  /** A code that may have gone to one person must not go to another too. */
+  static void requireSameDetails(Holder holder, Holder earlier) {
+    if (!holder.changesFrom(earlier).isEmpty()) {
+      throw new IllegalArgumentException(
+          "the new code may have gone out already, to %s. To revoke it and send another, run `quorate roll replace` with the new details and a new file."
+              .formatted(earlier.describe()));
+    }
+  }
+
+  static void requireNewestCopy(Register register, CredentialStates states, String upshot) {
+    if (HelpDesk.missedCodes(register, states) > 0) {
+      throw new IllegalStateException(
+          "this old copy of the secret cannot tell who has been added already, and %s. Use the newest. If it is lost, and you know that nobody named has a code, add --another-person."
+              .formatted(upshot));
+    }
+  }
+
+  private void requireRoomFor(int revocations) {
+    Definition definition = desk.board().manifest().definition();
+    long room = Amendment.revocationLimit(definition) - register.revocations();
+    if (revocations > room) {
+      throw new IllegalStateException(
+          "%s There is room for %d more, and this would take %d, so nothing was changed."
+              .formatted(ChangePoster.limit(definition), Math.max(0, room), revocations));
+    }
+  }
+
+  private int takeSpare(Holder holder, SortedSet<Integer> spares) {
+    int spare =
+        requests != null
+            ? requested(requests, holder).amendment().activate()
+            : spares.isEmpty() ? Amendment.NONE : spares.first();
+    if (action == Action.REVOKE) {
+      return Amendment.NONE;
+    }
+    if (!spares.remove(spare)) {
+      String who = DisplayText.quoted(holder.id());
+      if (requests != null) {
+        throw new IllegalArgumentException(
+            "the request for " + who + " names a spare that is taken.");
+      }
+      throw new IllegalArgumentException(
+          "there are no spare codes left for "
+              + who
+              + (register.unsent(holder.index()).isPresent()
+                  ? ". If nobody has seen her last new code, `quorate roll add` hands it out."
+                  : "."));
+    }
+    return spare;
+  }
+
+  /** The second registrar signs only what her own register shows to be this change for her. */
+  private AmendmentRequest requested(Requests all, Holder holder) {
+    AmendmentRequest request = all.byId.get(holder.id());
+    if (request == null
+        || request.amendment().revoke() != holder.index()
+        || Action.of(new Change(holder, request.amendment().activate())) != action) {
+      throw new IllegalArgumentException(
+          "%s holds no request for %s of %s."
+              .formatted(all.file, action.command(), DisplayText.quoted(holder.id())));
+    }
+    return request;
+  }
+
+  /** The log's entry for a pending change. */
+  byte[] entry(Change change) {
+    byte[] own = register.signature(change);
+    return change
+        .amendment()
+        .encode(
+            requests == null
+                ? List.of(own)
+                : List.of(requested(requests, change.holder()).signature(), own));
+  }
+
+  /** Those of the members who have a code to be handed out, as they stand now. */
+  List<Holder> withNewCodes(List<Holder> members) {
+    return members.stream()
+        .flatMap(asked -> register.find(asked.id()).stream())
+        .filter(this::hasNewCode)
+        .toList();
+  }
+
+  /**
+   * An unerased code that may have left must give way to another, if hers is being replaced. The
+   * second registrar knows from the request whether the change is a new one.
+   */
+  private boolean hasNewCode(Holder holder) {
+    if (action == Action.REVOKE || register.unsent(holder.index()).isEmpty()) {
+      return false;
+    }
+    AmendmentRequest request = requests == null ? null : requests.byId.get(holder.id());
+    return action == Action.ADD
+        || (request != null
+            ? request.amendment().activate() == holder.index()
+            : register.isHeld(holder.index()));
+  }
+}
