@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -25,6 +26,8 @@ import org.quorate.election.Progress;
 
 /** A CSV file, read with one separator. */
 final class CsvRows implements RowSource {
+  static final String SEPARATORS = ",;\t|";
+
   /** The header must start within this many characters, which is room for any title. */
   private static final int TOP_CHARS = 64 * 1024;
 
@@ -69,10 +72,15 @@ final class CsvRows implements RowSource {
           "this is not " + encoding + " text. Save the list as CSV UTF-8 or as .xlsx.");
     }
     List<RowSource> readings = new ArrayList<>();
-    for (char separator : new char[] {',', ';', '\t', '|'}) {
+    for (char separator : SEPARATORS.toCharArray()) {
       readings.add(new CsvRows(file, encoding, separator, text));
     }
     return readings;
+  }
+
+  @Override
+  public Optional<Character> separator() {
+    return Optional.of(format.getDelimiterString().charAt(0));
   }
 
   @Override

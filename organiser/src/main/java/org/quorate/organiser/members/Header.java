@@ -3,7 +3,9 @@ package org.quorate.organiser.members;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
@@ -77,7 +79,26 @@ public final class Header {
     return source.top().stream()
         .filter(
             row -> row.texts().stream().map(Headings::key).anyMatch(idHeading.asMatchPredicate()))
+        .filter(row -> !isAMembers(row, source))
         .findFirst();
+  }
+
+  /** A member's cell may say "Member" too. Her row has an address, or another row is a header. */
+  private static boolean isAMembers(Cells row, RowSource source) {
+    return row.texts().stream().anyMatch(cell -> MailAddress.in(cell).isPresent())
+        || (Headings.known(row.texts()) == 1
+            && source.top().stream()
+                .filter(other -> other.filledFrom(0) >= Math.max(2, row.filledFrom(0)))
+                .anyMatch(
+                    other -> Headings.known(other.texts()) > (other.line() < row.line() ? 0 : 1)));
+  }
+
+  /** Those of the ids near the top. */
+  Set<String> idShapes() {
+    return source.top().stream()
+        .filter(below -> below.line() > row.line() && !below.get(id).isEmpty())
+        .map(below -> MemberIds.shape(below.get(id)))
+        .collect(Collectors.toSet());
   }
 
   private static IllegalArgumentException notFound(
@@ -122,10 +143,18 @@ public final class Header {
     if (firstName >= 0 && lastName >= 0 && !whole.isEmpty()) {
       return whole;
     }
-    return (whole.contains(first) ? "" : first + " ")
+    return (holds(whole, first) ? "" : first + " ")
         .concat(whole)
-        .concat(whole.contains(last) ? "" : whole.isEmpty() ? last : " " + last)
+        .concat(holds(whole, last) ? "" : whole.isEmpty() ? last : " " + last)
         .strip();
+  }
+
+  /** Peter Petersen and Martin Martin have first names too. */
+  private static boolean holds(String whole, String part) {
+    return part.isEmpty()
+        || (whole.contains(part)
+            && Words.of(whole).size() > Words.of(part).size()
+            && Words.of(whole).containsAll(Words.of(part)));
   }
 
   /** The columns that are not copied into the id, the name or the address as they stand. */

@@ -37,6 +37,8 @@ public final class Headings {
               + "|(adresse)?(courriel|email|mail)|correo(electronico)?");
   public static final List<Pattern> LANGUAGE =
       patterns("(preferred)?language|lang|locale|langue|sprache|idioma|lingua|taal|iaith");
+  private static final List<Pattern> ALL =
+      Stream.of(ID, NAME, FIRST_NAME, LAST_NAME, EMAIL, LANGUAGE).flatMap(List::stream).toList();
 
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{N}]");
 
@@ -55,6 +57,11 @@ public final class Headings {
   static boolean means(List<Pattern> meaning, String text) {
     String key = key(text);
     return meaning.stream().anyMatch(pattern -> pattern.matcher(key).matches());
+  }
+
+  /** How many of a row's cells read like headings that are known here. */
+  static long known(List<String> cells) {
+    return cells.stream().filter(cell -> means(ALL, cell)).count();
   }
 
   /** The first of these headings that has the surest pattern of this meaning, or -1. */

@@ -1,5 +1,7 @@
 package org.quorate.organiser.members;
 
+import org.quorate.organiser.DisplayText;
+
 /** Compares members' ids across files that a spreadsheet may have saved. */
 public final class MemberIds {
   private MemberIds() {}
@@ -7,5 +9,10 @@ public final class MemberIds {
   /** The same for ids that differ only in leading zeros, case or punctuation. */
   public static String likeness(String id) {
     return Repeats.idKey(id);
+  }
+
+  /** An id with a digit is like any other with one and as many words, whatever its format. */
+  static String shape(String id) {
+    return id.replaceAll("\\S+", "a") + DisplayText.has(id, Character::isDigit);
   }
 }

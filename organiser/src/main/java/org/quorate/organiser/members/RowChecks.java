@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.RowSource.Cells;
+import org.quorate.organiser.xlsx.Workbook;
 
 /** Notes what is wrong or odd in each row of a member list, taken by itself. */
 final class RowChecks {
@@ -28,6 +28,7 @@ final class RowChecks {
   private final Header header;
   private final Findings findings;
   private final OddIds oddIds;
+  private final LostRows lostRows;
   private final BitSet filledColumns = new BitSet();
   private int count;
   private int swapped;
@@ -39,28 +40,12 @@ final class RowChecks {
     this.findings = findings;
     oddIds = new OddIds(findings);
     header.source.warn(findings.warnings::add);
-    header.source.top().stream()
-        .filter(row -> row.line() < header.row.line())
-        .forEach(this::inspectTitle);
+    lostRows = new LostRows(header, findings);
+    lostRows.inspectTitles();
     if (!header.addressCandidates.isEmpty()) {
       findings.addressWarnings.add(
           "there are e-mail addresses under %s. Name the column of the members' own with --email-column"
               .formatted(DisplayText.quoted(header.addressCandidates)));
-    }
-  }
-
-  /** A sort that took in the header leaves members above it. */
-  private void inspectTitle(Cells cells) {
-    Member row = new Member(header, cells);
-    if (!row.id().isEmpty()
-        && !row.id().contains(" ")
-        && cells.filledFrom(0) >= Math.min(2, header.width())) {
-      String what = "is above the header on line " + header.row.line();
-      if (row.address().isPresent()) {
-        findings.problems.add(row.about(what + ". Move the header to the top"));
-      } else if (row.id().chars().anyMatch(Character::isDigit) || !row.name().isEmpty()) {
-        findings.caution(row.line(), row.about(what + ", so it is not counted"));
-      }
     }
   }
 
@@ -88,6 +73,7 @@ final class RowChecks {
     if (isWellFormed(row) && looksLikeAMember(row, addressed)) {
       oddIds.add(row, addressed);
       warnOfId(row);
+      lostRows.inspectCells(row);
       warnOfDetails(row, addressed);
     }
     return true;
@@ -99,6 +85,9 @@ final class RowChecks {
       fault =
           "has bytes that are not text in this encoding. Save the list as CSV UTF-8, or give its"
               + " encoding, as in --encoding windows-1252";
+    } else if (row.cells.texts().contains(Workbook.NO_RESULT)) {
+      fault =
+          "has a formula with no stored result. Open the workbook in a spreadsheet, and save it";
     } else if (DisplayText.has(row.id(), Character::isISOControl)) {
       fault = "holds a line break or another control character";
     } else if (!Character.isLetterOrDigit(row.id().charAt(0))
@@ -163,22 +152,7 @@ final class RowChecks {
       findings.caution(
           row.line(),
           row.about("counts as a member, but its name is " + DisplayText.quoted(row.name())));
-    } else if (swallowsRows(row)) {
-      findings.caution(
-          row.line(),
-          row.about(
-              "has a cell of several lines. If those are other members, remove a stray quote"));
     }
-  }
-
-  private static boolean swallowsRows(Member row) {
-    for (String cell : row.cells.texts()) {
-      if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
-          && (cell.indexOf('@') >= 0 || row.name().contains(cell))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void warnOfDetails(Member row, boolean addressed) {
@@ -197,6 +171,7 @@ final class RowChecks {
   }
 
   void finish() {
+    header.source.warnOfBlankRows(findings.warnings::add);
     oddIds.finish();
     if (last != null && isCount(last)) {
       findings.doubt(last.line(), last.about("looks like the number of members above it"));

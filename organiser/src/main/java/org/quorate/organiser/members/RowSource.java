@@ -2,6 +2,7 @@ package org.quorate.organiser.members;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.election.Progress;
 
@@ -49,6 +50,14 @@ interface RowSource {
 
   /** Tells of any part of the file that is not read. */
   default void warn(Consumer<String> warnings) {}
+
+  /** Tells of rows that the last reading took for blank, and that may not be. */
+  default void warnOfBlankRows(Consumer<String> warnings) {}
+
+  /** What parts the cells in the file's text, if it is text. */
+  default Optional<Character> separator() {
+    return Optional.empty();
+  }
 
   /** Also removes no-break spaces, zero-width marks and the byte-order marks of joined files. */
   private static String trimmed(String text) {

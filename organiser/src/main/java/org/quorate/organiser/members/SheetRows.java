@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.quorate.election.Progress;
@@ -18,8 +21,15 @@ import org.quorate.organiser.xlsx.Workbook.Sheet;
  * One sheet of an .xlsx workbook.
  *
  * @param all the workbook's sheets that are not empty
+ * @param emptyFormulas the rows that hold nothing but formulas which gave empty text
  */
-record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sheet> all)
+record SheetRows(
+    Path file,
+    Workbook book,
+    Sheet sheet,
+    List<Cells> top,
+    List<Sheet> all,
+    SortedSet<Long> emptyFormulas)
     implements RowSource {
   private static final int TOP_ROWS = 1000;
 
@@ -56,24 +66,16 @@ record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sh
 
   /** A row with an address, or with something like an id where a member's row would have one. */
   private static Predicate<Cells> likeAMember(Header header) {
-    Set<String> shapes =
-        header.source.top().stream()
-            .filter(row -> row.line() > header.row.line() && !row.get(header.id).isEmpty())
-            .map(row -> shape(row.get(header.id)))
-            .collect(Collectors.toSet());
+    Set<String> shapes = header.idShapes();
     int filled = header.row.filledFrom(0);
     return row ->
-        shapes.contains(shape(row.get(header.id)))
+        shapes.contains(MemberIds.shape(row.get(header.id)))
             || row.texts().stream()
                 .anyMatch(
                     cell ->
                         MailAddress.in(cell).isPresent()
-                            || (row.filledFrom(0) >= filled && shapes.contains(shape(cell))));
-  }
-
-  /** An id with a digit is like any other single word with one, whatever its format. */
-  private static String shape(String id) {
-    return id.replaceAll("\\S+", "a") + DisplayText.has(id, Character::isDigit);
+                            || (row.filledFrom(0) >= filled
+                                && shapes.contains(MemberIds.shape(cell))));
   }
 
   private static List<SheetRows> sheets(Path file) throws IOException {
@@ -82,27 +84,31 @@ record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sh
     List<Sheet> filled = new ArrayList<>();
     for (Sheet sheet : book.sheets()) {
       List<Cells> top = new ArrayList<>();
-      read(book, sheet, row -> top.add(row) && top.size() < TOP_ROWS);
+      read(book, sheet, row -> top.add(row) && top.size() < TOP_ROWS, _ -> {});
       if (!top.isEmpty()) {
         filled.add(sheet);
-        sheets.add(new SheetRows(file, book, sheet, top, filled));
+        sheets.add(new SheetRows(file, book, sheet, top, filled, new TreeSet<>()));
       }
     }
     return sheets;
   }
 
-  private static void read(Workbook book, Sheet sheet, Visitor visitor) throws IOException {
+  private static void read(Workbook book, Sheet sheet, Visitor visitor, LongConsumer emptyFormulas)
+      throws IOException {
     book.read(
         sheet,
         (line, texts, hidden) -> {
           Cells row = new Cells(line, texts, hidden);
+          if (row.filledFrom(0) == 0 && texts.contains(Workbook.EMPTY_RESULT)) {
+            emptyFormulas.accept(line);
+          }
           return row.filledFrom(0) == 0 || visitor.visit(row);
         });
   }
 
   @Override
   public void readBelow(long line, Progress.Task task, Visitor visitor) throws IOException {
-    read(book, sheet, row -> row.line() <= line || visitor.visit(row));
+    read(book, sheet, row -> row.line() <= line || visitor.visit(row), emptyFormulas::add);
     task.advance(Files.size(file));
   }
 
@@ -114,6 +120,17 @@ record SheetRows(Path file, Workbook book, Sheet sheet, List<Cells> top, List<Sh
               .formatted(
                   names(List.of(sheet)),
                   names(all.stream().filter(s -> !s.equals(sheet)).toList())));
+    }
+  }
+
+  @Override
+  public void warnOfBlankRows(Consumer<String> warnings) {
+    if (!emptyFormulas.isEmpty()) {
+      Problems lines = new Problems();
+      emptyFormulas.forEach(line -> lines.add(line.toString()));
+      warnings.accept(
+          "lines %s: the formulas give nothing, so they are not counted. If they should give members, open the workbook in a spreadsheet and save it"
+              .formatted(String.join(", ", lines.lines())));
     }
   }
 

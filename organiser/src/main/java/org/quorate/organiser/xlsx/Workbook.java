@@ -25,6 +25,12 @@ public final class Workbook {
   /** A full sheet of a million members with a dozen columns unpacks to about 600 MiB. */
   private static final long MAX_UNPACKED_BYTES = 1L << 30;
 
+  /** Stands for a formula that the program which saved it did not work out. */
+  public static final String NO_RESULT = "#FORMULA!";
+
+  /** Stands for a formula that is stored as giving empty text. It is invisible too. */
+  public static final String EMPTY_RESULT = "\u200B";
+
   /** One sheet. {@code part} is its name in the archive. */
   public record Sheet(String name, boolean hidden, String part) {}
 
@@ -221,17 +227,22 @@ public final class Workbook {
     String type = part.attribute("t");
     int style = part.number("s", 0);
     CellFormat format = style < formats.size() ? formats.get(style) : CellFormat.GENERAL;
-    String value = "";
+    String value = null;
+    boolean formula = false;
     for (int outer = part.depth(); part.nextWithin(outer); ) {
-      if (part.is("v")) {
+      if (part.is("f")) {
+        formula = true;
+      } else if (part.is("v")) {
         value = part.text();
       } else if (part.is("is")) {
         value = part.runs();
         type = "inlineStr";
       }
     }
-    if (value.isBlank()) {
-      return "";
+    if (value == null || value.isBlank()) {
+      return !formula
+          ? ""
+          : value != null && type.matches("str|inlineStr") ? EMPTY_RESULT : NO_RESULT;
     }
     return switch (type) {
       case "", "n" -> format.number(value.strip(), dayZero);

@@ -133,7 +133,8 @@ class MemberListTest {
         "41,Zoë,z@example.org",
         "41.0,ZOË,",
         "B-43,Cy,other@example.org",
-        "００４１,Someone,"
+        "００４１,Someone,",
+        "0045,\"Ed,e@example.org\n0046,Flo\",f@example.org"
       })
   void aRowThatIsNoFurtherMemberIsRefusedUnlessKept(String row) throws IOException {
     MemberList list = list(FOUR + row, UTF_8);
@@ -154,7 +155,7 @@ class MemberListTest {
         "0045,Ed,\"e@example.org, f@example.org\"",
         "0045,Ed,e@example org",
         "0045,Ed,e@example",
-        "0045,\"Ed,e@example.org\n0046,Flo\",f@example.org"
+        "0045,\"Ed\nc/o Flo\",e@example.org"
       })
   void aMemberWithOddDetailsCountsWithOneWarning(String row) throws IOException {
     MemberList.Checked checked = list(FOUR + row, UTF_8).check(Progress.NONE);

@@ -109,6 +109,25 @@ class WorkbookListTest {
     return rows;
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"<c><f>A2+1</f></c>", "<c><f>A2+1</f><v/></c>", "<c t='str'><f>X</f></c>"})
+  void aFormulaWithNoStoredResultIsRefusedByItsRow(String cell) throws IOException {
+    sheet("Members", "visible", TWO + row(cell, cell) + row("1004", cell));
+    assertRefused("line 4: \"#FORMULA!\" has a formula with no stored result", list("", ""));
+    assertRefused("line 5: \"1004\" has a formula", list("", ""));
+  }
+
+  @Test
+  void rowsOfFormulasThatGaveEmptyTextArePointedOut() throws IOException {
+    String empty = "<c t='str'><f>X</f><v/></c>";
+    sheet("Members", "visible", TWO + row("1003", "Cy", empty) + row(empty, empty) + row(empty));
+    MemberList.Checked checked = list("", "").check(Progress.NONE);
+    assertEquals(3, checked.members());
+    assertTrue(
+        checked.warnings().getFirst().startsWith("lines 5, 6: "), checked.warnings()::toString);
+  }
+
   private static void assertRefused(String cause, MemberList list) {
     String message =
         assertThrows(IllegalArgumentException.class, () -> list.check(Progress.NONE)).getMessage();
