@@ -34,6 +34,12 @@ await() {
   done
 }
 
+# healthy PORT...
+healthy() {
+  local port
+  for port in "$@"; do "${CURL:-curl}" -fsk -m 10 -o /dev/null "https://127.0.0.1:$port/health" || return; done
+}
+
 # vote MEMBER ANSWERS [STATE_FOLDER]
 vote() {
   timeout 180 "$quorate" vote --election election --id "$(<id)" --code-file "members/$1/code" \
