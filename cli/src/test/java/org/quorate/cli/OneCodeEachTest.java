@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
+import static org.quorate.lab.fixture.Cli.run;
 
 import java.io.IOException;
 import java.net.URI;
@@ -154,6 +155,23 @@ class OneCodeEachTest extends DeskFixture {
     roll(0, 1, "revoke", "02");
     roll(0, 1, "add", "02", "--name=Flo", SITE, "--out", dir.resolve("new.csv"));
     assertFalse(Files.readString(dir.resolve("new.csv")).contains("bo@example.org"));
+  }
+
+  @Test
+  void theBoardOfARehearsalWithTheSameKeysIsNotBelieved() throws Exception {
+    open(1, 10, "");
+    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
+    Path real = file(Files.readString(dir.resolve("election.toml")).replace("Small", "Real"));
+    Object[] folder = {"--election", dir.resolve("real")};
+    Object[] desk = with(folder, "--secret", secret(2));
+    run(0, with(folder, "election", "define", real));
+    run(0, with(desk, "roll", "publish", small.members));
+    List<String> authorities = List.of("a1", "a2", "a3");
+    authorities.forEach(j -> run(0, with(folder, "election", "table", small.keys(j))));
+    authorities.forEach(j -> run(0, with(folder, "election", "sign", small.keys(j), "--yes")));
+    run(0, with(folder, "election", "assemble"));
+    run(0, with(desk, "roll", "issue", small.members, SITE, "--out", dir.resolve("codes-2")));
+    assertHolds("0 replicas answered", run(1, with(desk, "roll", "waiting", "--wait=3")));
   }
 
   @Test

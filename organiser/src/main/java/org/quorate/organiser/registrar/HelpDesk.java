@@ -146,6 +146,8 @@ public record HelpDesk(
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   CredentialStates catchUp(Register register) throws IOException {
+    // The states name no election, and a rehearsal's replicas may have these keys. A head does.
+    var _ = board.highestHead(patience);
     CredentialStates states = CredentialStates.ask(board, patience);
     new ChangePoster(this).settle(register, states);
     long missed = missedCodes(register, states);
