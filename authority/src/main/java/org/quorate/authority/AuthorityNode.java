@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.counting.Counter;
 import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.Dispatcher;
-import org.quorate.authority.counting.HeadComparer;
 import org.quorate.authority.counting.LocalCounting;
-import org.quorate.authority.counting.Opener;
 import org.quorate.authority.counting.Shard;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.BoardRelay;
@@ -30,7 +28,6 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.BoardWatch;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.posting.BallotPoster;
@@ -67,11 +64,15 @@ public final class AuthorityNode implements AutoCloseable {
    */
   private static final int BACKLOG_PER_CORE = 4096;
 
+  /** Room for an extension that 32 authorities have signed. */
+  private static final int EXTENSION_BYTES = 4096;
+
   /**
    * What to run.
    *
    * @param clock decides opening, closing, and whether the sums may be opened
    * @param threads cores for curve arithmetic
+   * @param patience how long a counter that has restarted or lost the board waits for silent nodes
    * @param shards the {@code host:port} of each shard that the counter may use
    */
   public record Config(
@@ -82,7 +83,10 @@ public final class AuthorityNode implements AutoCloseable {
       AuthorityPart part,
       int threads,
       List<String> shards,
-      @Nullable PublicCertificate certificate) {
+      @Nullable PublicCertificate certificate,
+      Duration patience) {
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
+
     public Config {
       if (threads < 1) {
         throw new IllegalArgumentException("an authority needs at least one thread");
@@ -94,23 +98,35 @@ public final class AuthorityNode implements AutoCloseable {
     public static Config of(ElectionFolder election, AuthorityKeyring keys, Path data) {
       int cores = Runtime.getRuntime().availableProcessors();
       return new Config(
-          election, keys, data, Clock.systemUTC(), new AuthorityPart.All(), cores, List.of(), null);
+          election,
+          keys,
+          data,
+          Clock.systemUTC(),
+          new AuthorityPart.All(),
+          cores,
+          List.of(),
+          null,
+          PATIENCE);
     }
 
     public Config withClock(Clock other) {
-      return new Config(election, keys, data, other, part, threads, shards, certificate);
+      return new Config(election, keys, data, other, part, threads, shards, certificate, patience);
     }
 
     public Config withPart(AuthorityPart other) {
-      return new Config(election, keys, data, clock, other, threads, shards, certificate);
+      return new Config(election, keys, data, clock, other, threads, shards, certificate, patience);
     }
 
     public Config withThreads(int other) {
-      return new Config(election, keys, data, clock, part, other, shards, certificate);
+      return new Config(election, keys, data, clock, part, other, shards, certificate, patience);
     }
 
     public Config withShards(List<String> other) {
-      return new Config(election, keys, data, clock, part, threads, other, certificate);
+      return new Config(election, keys, data, clock, part, threads, other, certificate, patience);
+    }
+
+    public Config withPatience(Duration other) {
+      return new Config(election, keys, data, clock, part, threads, shards, certificate, other);
     }
   }
 
@@ -194,11 +210,19 @@ public final class AuthorityNode implements AutoCloseable {
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
     BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
     Group.warmUpInBackground();
-    for (String address : addresses) {
-      if (config.part() instanceof AuthorityPart.Shard) {
-        serveShard(address);
-      } else {
-        serve(address, counterFiles, board, files);
+    if (config.part() instanceof AuthorityPart.Shard(String address)) {
+      serveShard(address);
+    } else {
+      // The counter comes first, so that no server helps a voter before it knows of a halt.
+      String counter = self.listing().counter();
+      Supplier<Health> counting =
+          addresses.contains(counter)
+              ? serve(counter, null, counterFiles, board, files)
+              : own(new CounterWatch(self, network, data, onFatal));
+      for (String address : addresses) {
+        if (!address.equals(counter)) {
+          serve(address, counting, counterFiles, board, files);
+        }
       }
     }
     LOG.info(
@@ -236,9 +260,18 @@ public final class AuthorityNode implements AutoCloseable {
     };
   }
 
-  /** Runs what the definition puts at one address: a server, the counter, or both. */
-  private void serve(
-      String address, CounterFiles counterFiles, BoardWatch board, ElectionRepair files) {
+  /**
+   * Runs what the definition puts at one address: a server, the counter, or both. Returns the
+   * counter's health.
+   *
+   * @param elsewhere that health, unless the counter is at this address
+   */
+  private Supplier<Health> serve(
+      String address,
+      @Nullable Supplier<Health> elsewhere,
+      CounterFiles counterFiles,
+      BoardWatch board,
+      ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
     CastingServer casting =
@@ -248,24 +281,28 @@ public final class AuthorityNode implements AutoCloseable {
             network.place(address, self.keys().tls()), config.certificate(), board, metrics);
     Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
-    if (address.equals(self.listing().counter())) {
+    if (elsewhere == null) {
       Counter counter =
           own(newCounter(counterFiles, metrics, backlog -> allowance(casting, backlog)));
       counter.addTo(routes, metrics, around);
       counter.start();
       counting = () -> counter.status().health();
     } else {
-      counting =
-          own(new CounterWatch(network, Endpoints.counter(self.definition(), self.number())));
+      counting = elsewhere;
     }
     HaltGate gate = new HaltGate(counting);
     Supplier<Health> health =
         () ->
-            (casting == null ? counting.get() : gate.health())
+            (casting == null || (elsewhere == null && isDamaged(counting))
+                    ? counting.get()
+                    : gate.health())
                 .and(around.get())
                 .noting(casting == null ? "" : casting.describeLine());
     Parameters parameters = self.parameters();
-    int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
+    int longest =
+        Math.max(
+            EXTENSION_BYTES,
+            Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes()));
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(CastingServer.peerKeys(self.definition()))
@@ -273,6 +310,11 @@ public final class AuthorityNode implements AutoCloseable {
     own(
         network.listen(
             options, gate.around(routes.observed(metrics, self.manifest().idHex(), health))));
+    return counting;
+  }
+
+  private static boolean isDamaged(Supplier<Health> counting) {
+    return counting.get().state() == Health.State.DAMAGED;
   }
 
   private CastingServer startCasting(String address, Routes routes, Metrics metrics) {
@@ -324,14 +366,14 @@ public final class AuthorityNode implements AutoCloseable {
     LocalCounting local = own(new LocalCounting(self, config.threads(), network));
     metrics.gauge(
         "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
-    HeadComparer headComparer = new HeadComparer(self, network, heads);
     return new Counter(
         self,
+        config.clock(),
+        network,
         heads,
         new Dispatcher(self, network, local, shards, allowance),
         counterFiles,
-        headComparer,
-        new Opener(self, config.clock(), network, heads, headComparer, counterFiles));
+        config.patience());
   }
 
   private void serveShard(String address) {

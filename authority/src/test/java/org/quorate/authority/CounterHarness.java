@@ -110,7 +110,9 @@ abstract class CounterHarness {
     return Json.read(get(authority, "/status").body(), AuthorityStatus.class);
   }
 
+  /** Waits until it has one. */
   Outcome result(int authority) {
+    eventually("an outcome", () -> get(authority, "/result").status() == 200);
     return Json.read(get(authority, "/result").body(), Outcome.class);
   }
 
@@ -119,7 +121,7 @@ abstract class CounterHarness {
   }
 
   boolean halted(int authority) {
-    return get(authority, "/health").status() == 503;
+    return get(authority, "/health").text().startsWith("halted");
   }
 
   void awaitHalt(int authority) {

@@ -180,25 +180,30 @@ class CounterTest extends CounterHarness {
     eventually("the opening", () -> status(1).opened());
   }
 
-  @Test
-  void havingOpenedOneHeadItOpensNoOther() throws IOException {
+  /** With any memory of the first log's head, it would halt for a fork before this last guard. */
+  @ParameterizedTest
+  @ValueSource(strings = {"its folder", "the log"})
+  void havingOpenedOneHeadItOpensNoOther(String whoRemembers) throws IOException {
     board.append(ballots.subList(0, 5)).append(fixture.officersClose());
     start(1);
     eventually("the opening", () -> status(1).opened());
     stop(1);
     byte[] first = board.postedOpenings.getFirst();
 
-    Files.delete(file(1, "sums"));
+    for (String kind : List.of("sums", "head", "leaves")) {
+      Files.delete(file(1, kind));
+    }
     useBoard(boardWith(4).append(fixture.officersClose()));
+    if (whoRemembers.equals("the log")) {
+      Files.delete(file(1, "opening"));
+      Files.delete(Path.of(file(1, "opening") + ".copy"));
+      board.append(first);
+    }
     start(1);
-    awaitHalt(1);
-    stop(1);
-
-    Files.delete(file(1, "opening")); // Wiped: only the log remembers.
-    board.append(first);
-    start(1);
-    awaitHalt(1);
+    eventually("it decides", () -> halted(1) || !board.postedOpenings.isEmpty());
     assertEquals(List.of(), board.postedOpenings);
+    assertEquals(4, status(1).ballots(), "it has counted the second log");
+    assertFalse(Files.exists(file(1, "fork-evidence")), "it has seen no fork");
   }
 
   @Test

@@ -65,9 +65,11 @@ public final class Fixture {
     return Authority.of(election.folder(), election.authorityKeys(number));
   }
 
+  /** Its counter waits for no silent node, since most tests start few. */
   public AuthorityNode.Config config(int authority, Path data, TestClock clock) {
     return AuthorityNode.Config.of(election.folder(), election.authorityKeys(authority), data)
         .withClock(clock)
+        .withPatience(Duration.ZERO)
         .withThreads(2);
   }
 

@@ -18,6 +18,7 @@ import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.entries.Extension;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSigner;
@@ -41,6 +42,7 @@ final class MockBoard implements Handler {
   final AtomicInteger clocksAsked = new AtomicInteger();
   final List<byte[]> closeSignatures = new CopyOnWriteArrayList<>();
   final List<byte[]> extensionSignatures = new CopyOnWriteArrayList<>();
+  final List<Instant> wholeExtensions = new CopyOnWriteArrayList<>();
 
   private final LocalElection election;
   private final Policy policy;
@@ -89,7 +91,8 @@ final class MockBoard implements Handler {
           }
           case "/status" -> Response.json(status());
           case "/close" -> latest(Entry.Kind.CLOSE);
-          case "/extension" -> latest(Entry.Kind.EXTENSION);
+          case "/extension" ->
+              request.method().equals("POST") ? takeWhole(request) : latest(Entry.Kind.EXTENSION);
           case "/close/signatures" -> take(closeSignatures, request);
           case "/extension/signatures" -> take(extensionSignatures, request);
           case String path when path.startsWith(BoardClocks.PATH) -> passed(path);
@@ -120,6 +123,13 @@ final class MockBoard implements Handler {
 
   private static Response take(List<byte[]> posts, Request request) {
     posts.add(request.body());
+    return Response.text(202, "held");
+  }
+
+  private Response takeWhole(Request request) {
+    Extension extension = Extension.decode(election.folder().manifest(), request.body());
+    extension.signatures().forEach(part -> extensionSignatures.add(part.encode()));
+    wholeExtensions.add(extension.deadline());
     return Response.text(202, "held");
   }
 

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
+import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -27,6 +30,8 @@ abstract class OneAuthority {
   Fixture fixture;
   MockBoard board;
   AuthorityNode node;
+  Duration patience = Duration.ZERO;
+  final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
   @BeforeEach
   void startAuthority() throws IOException {
@@ -43,7 +48,38 @@ abstract class OneAuthority {
   }
 
   void start() throws IOException {
-    node = AuthorityNode.start(fixture.config(1, folder.resolve("data"), clock), network, _ -> {});
+    var config = fixture.config(1, folder.resolve("data"), clock).withPatience(patience);
+    node = AuthorityNode.start(config, network, fatal::add);
+  }
+
+  void restart() throws IOException {
+    node.close();
+    start();
+  }
+
+  Path file(String kind) {
+    return folder.resolve("data").resolve(kind + "-" + fixture.manifest.idHex().substring(0, 16));
+  }
+
+  AuthorityStatus status() {
+    return Json.read(ask(Request.get("/status")).body(), AuthorityStatus.class);
+  }
+
+  /** Enough for the counter to have taken any step that it meant to. */
+  void awaitMoreRounds() {
+    int served = board.headsServed.get();
+    eventually("more rounds", () -> board.headsServed.get() > served + 12);
+  }
+
+  /** Puts a counter that remembers nothing at every other authority's address. */
+  void startOtherCounters() {
+    for (int j = 2; j <= 7; j++) {
+      network.handlers.put(counterAddress(j), _ -> Response.text(404, "").now());
+    }
+  }
+
+  String counterAddress(int authority) {
+    return fixture.definition.authority(authority).counter();
   }
 
   void connect(int replicas) {
@@ -60,7 +96,9 @@ abstract class OneAuthority {
     return network.handlers.get(fixture.definition.authority(1).counter()).handle(request).join();
   }
 
+  /** Waits until it has one. */
   Outcome result() {
+    eventually("an outcome", () -> ask(Request.get("/result")).status() == 200);
     return Json.read(ask(Request.get("/result")).body(), Outcome.class);
   }
 

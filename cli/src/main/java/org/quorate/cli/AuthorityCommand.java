@@ -95,7 +95,8 @@ final class AuthorityCommand {
               only == null ? new AuthorityPart.All() : only.part(),
               node.threads,
               shards == null ? List.of() : shards,
-              node.publicCertificate());
+              node.publicCertificate(),
+              AuthorityNode.Config.PATIENCE);
       return node.serve(keys.tls(), network -> AuthorityNode.start(config, network));
     }
   }

@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.AuthorityKeyring;
@@ -17,7 +18,8 @@ import picocli.CommandLine.Option;
     description = "Authority: sign a later closing time, at most 30 days on.",
     footer = {
       "%nIt takes effect once the threshold of authorities have signed the same time. It",
-      "works while the board is down, even past the old closing time.",
+      "works while the board is down, even past the old closing time. It exits with 1 if",
+      "the close was logged first.",
       "%nYour counter then signs no close before that time, until you sign another or give",
       "--withdraw. The signature itself cannot be taken back.",
       "%nExample:",
@@ -47,13 +49,17 @@ final class ExtendCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Network network = operator.network()) {
       LaterClose later =
-          new LaterClose(operator.folder.dir, AuthorityKeyring.read(operator.keys), network);
+          new LaterClose(
+              operator.folder.dir,
+              AuthorityKeyring.read(operator.keys),
+              network,
+              InstantSource.system());
       if (step.closes == null) {
         later.withdraw().forEach(System.out::println);
         return 0;
       }
       Instant deadline = later.parse(step.closes);
-      if (!later.check(deadline, Instant.now())) {
+      if (!later.check(deadline)) {
         System.out.println("The deadline is " + later.text(deadline) + " already.");
         later.replaceHold(deadline).ifPresent(System.out::println);
         return 0;

@@ -159,4 +159,29 @@ class ClosingTest {
         await(status -> status.opened().size() == 2 && status.problems().isEmpty());
     assertFalse(done.opened().contains(3));
   }
+
+  @Test
+  void aConfirmationOutlastsARestart() throws Exception {
+    small.startLate();
+    small.vote(0, codes.getFirst());
+    small.command(0, "roll", "revoke", "02", secret);
+    small.command(0, "roll", "revoke", "03", secret);
+    small.command(0, "roll", "replace", "04", secret, SITE);
+    small.ahead = Duration.ofMinutes(90);
+    awaitProblem("confirm` by authorities 1, 2, 3");
+    small.stop("r1", "r2", "r3", "r4");
+    for (String authority : List.of("a1", "a2")) {
+      small.command(0, "authority", "confirm", small.keys(authority), "--yes");
+      small.stop(authority);
+      small.start(authority);
+    }
+    small.start("r1", "r2", "r3", "r4");
+    await(
+            status ->
+                status.opened().size() == 2
+                    || String.join("\n", status.problems())
+                        .contains("confirm` by authorities 1, 2"))
+        .problems()
+        .forEach(problem -> assertFalse(problem.contains("confirm"), problem));
+  }
 }

@@ -2,9 +2,11 @@ package org.quorate.election;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.CloseHold;
 
@@ -21,16 +23,21 @@ public record HoldFile(Manifest manifest, Path parent, int authority) {
     PendingFile.replace(path(), hold.encode());
   }
 
-  /** Empty if the file is absent or damaged. Every signed deadline then stands. */
+  /**
+   * Empty only if the file is absent.
+   *
+   * @throws IOException if it is damaged or cannot be read
+   */
   public Optional<CloseHold> read() throws IOException {
-    if (!Files.exists(path())) {
+    if (Files.notExists(path(), LinkOption.NOFOLLOW_LINKS)) {
       return Optional.empty();
     }
     try {
-      return Optional.of(CloseHold.decode(manifest, SmallFile.read(path(), MAX_BYTES)))
-          .filter(hold -> hold.authority() == authority);
-    } catch (IllegalArgumentException damaged) {
-      return Optional.empty();
+      CloseHold hold = CloseHold.decode(manifest, SmallFile.read(path(), MAX_BYTES));
+      Require.that(hold.authority() == authority, "it is another authority's");
+      return Optional.of(hold);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(path() + " is damaged: " + e.getMessage(), e);
     }
   }
 }

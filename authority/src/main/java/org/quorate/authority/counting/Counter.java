@@ -1,6 +1,7 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -11,15 +12,16 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.base.Futures;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Health;
 import org.quorate.net.Metrics;
+import org.quorate.net.Network;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.tlog.ForkEvidence;
@@ -51,6 +53,7 @@ public final class Counter implements AutoCloseable {
   private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(1);
 
   private static final String FORKED = "the board has forked";
+  private static final String LOST_HEAD = "the head that it saved cannot be read";
   private static final String NO_HEAD = "no certified head seen yet";
 
   private final Authority self;
@@ -59,6 +62,8 @@ public final class Counter implements AutoCloseable {
   private final CounterFiles counterFiles;
   private final HeadComparer headComparer;
   private final Opener opener;
+  private final LaterDeadlines later;
+  private final CounterWitnesses witnesses;
   private final DeadlineSigner deadline;
   private final LogMemory memory;
   private final GoneBackWatch goneBack;
@@ -69,7 +74,12 @@ public final class Counter implements AutoCloseable {
   private CountedPrefix ledger;
   private Optional<CounterFiles.Checkpoint> unchecked;
   private long savedSize;
+  private long outcomeSize;
   private boolean caughtUp;
+
+  /** The size of log that its disk and the board's first head show to exist; 0 before that head. */
+  private long knownSize;
+
   private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
   private final Interval comparisons = new Interval(COMPARE_EVERY);
   private final Interval complaints = new Interval(COMPLAIN_EVERY);
@@ -78,24 +88,35 @@ public final class Counter implements AutoCloseable {
   private volatile List<SignedHead> unproven;
 
   private volatile AuthorityStatus status;
-  private volatile Outcome outcome;
+
+  /** Null while the count is short of the log that is known to exist. */
+  private volatile @Nullable Outcome outcome;
+
   private volatile @Nullable String haltedBy;
   private volatile byte @Nullable [] evidence;
 
+  /**
+   * Reads the data folder.
+   *
+   * @param patience how long it waits for silent {@link CounterWitnesses}
+   */
   public Counter(
       Authority self,
+      Clock clock,
+      Network network,
       HeadTracker heads,
       Dispatcher dispatcher,
       CounterFiles counterFiles,
-      HeadComparer headComparer,
-      Opener opener) {
-    this.deadline = opener.deadlineSigner();
+      Duration patience) {
     this.self = self;
     this.heads = heads;
     this.dispatcher = dispatcher;
     this.counterFiles = counterFiles;
-    this.headComparer = headComparer;
-    this.opener = opener;
+    headComparer = new HeadComparer(self.manifest().policy(), heads);
+    later = new LaterDeadlines(self, counterFiles);
+    witnesses = new CounterWitnesses(self, network, patience, headComparer, later);
+    deadline = new DeadlineSigner(self, clock, network, later, witnesses);
+    opener = new Opener(self, clock, network, witnesses, headComparer, counterFiles);
     ledger = CountedPrefix.empty(self);
     unchecked = counterFiles.loadCheckpoint();
     memory = counterFiles.openMemory();
@@ -103,23 +124,29 @@ public final class Counter implements AutoCloseable {
         Stream.concat(memory.head().stream(), unchecked.map(CounterFiles.Checkpoint::head).stream())
             .sorted(Comparator.comparingLong(SignedHead::size))
             .toList();
-    goneBack = new GoneBackWatch(opener.board(), memory, this::highestHead);
+    goneBack =
+        new GoneBackWatch(new BoardQuery(self.manifest(), network), memory, this::highestHead);
     evidence = counterFiles.loadEvidence().orElse(null);
     haltedBy = evidence == null ? null : FORKED;
+    Optional<CountedPrefix> saved = unchecked.map(CounterFiles.Checkpoint::ledger);
+    saved.ifPresent(this::tellLaterDeadlines);
+    if (opener.openedSize() > 0) {
+      later.logIsClosed();
+    }
+    outcome = saved.map(CountedPrefix::outcome).filter(Counter::isFinal).orElse(null);
+    later.load();
     status =
         new AuthorityStatus(self.manifest().idHex(), self.number(), health(), 0, 0, false, false);
-    outcome = ledger.outcome();
   }
 
   public void addTo(Routes routes, Metrics metrics, Supplier<Health> healthChecks) {
+    later.addTo(routes);
     routes.get("/status", _ -> Response.json(status.and(healthChecks.get())).now());
-    routes.post("/extension/signatures", deadline::receive);
-    routes.get("/result", _ -> Response.json(outcome).now());
+    routes.get("/result", _ -> result().now());
     routes.get("/checkpoint", _ -> headOr(Response.busy(POLL, NO_HEAD)).now());
-    routes.get("/" + SavedRecord.CHECKPOINT, _ -> headOr(Response.text(404, NO_HEAD)).now());
+    routes.get("/" + SavedRecord.CHECKPOINT, _ -> savedHead().now());
     routes.get(ClosingState.PATH, _ -> Response.json(closingState()).now());
-    routes.post(ClosingState.HOLD, deadline::receiveHold);
-    routes.post(ClosingState.CONFIRM, request -> opener.consent().give(request).now());
+    routes.post(ClosingState.CONFIRM, opener.consent()::give);
     routes.get("/evidence", _ -> savedEvidence().now());
     metrics.gauge("quorate.counter.entries", "Log entries verified", () -> status.size());
     metrics.gauge("quorate.counter.ballots", "Ballots verified", () -> status.ballots());
@@ -150,7 +177,28 @@ public final class Counter implements AutoCloseable {
       return Health.halted(cause);
     }
     Health own = caughtUp ? Health.READY : Health.starting("it is catching up");
-    return goneBack.shortfall().map(Health::damaged).orElse(own);
+    return goneBack
+        .shortfall()
+        .or(opener::damage)
+        .or(later::damage)
+        .or(() -> Optional.of(LOST_HEAD).filter(_ -> memory.isDamaged()))
+        .map(Health::damaged)
+        .orElse(own);
+  }
+
+  private Response result() {
+    String cause = haltedBy;
+    Outcome known = outcome;
+    if (cause != null) {
+      return Health.halted(cause).response();
+    }
+    return known == null
+        ? Response.busy(POLL, "this counter is catching up")
+        : Response.json(known);
+  }
+
+  private static boolean isFinal(@Nullable Outcome outcome) {
+    return outcome != null && outcome.state() == Outcome.State.FINAL;
   }
 
   @Override
@@ -176,9 +224,15 @@ public final class Counter implements AutoCloseable {
     return highestHead().map(head -> Response.ok(head.note())).orElse(none);
   }
 
+  private Response savedHead() {
+    return memory.isDamaged()
+        ? Response.busy(POLL, LOST_HEAD)
+        : headOr(Response.text(404, NO_HEAD));
+  }
+
   private ClosingState closingState() {
     return new ClosingState(
-        deadline.holdsUntil().orElse(null),
+        later.ownDeadline().orElse(null),
         goneBack.shortfall().orElse(null),
         opener.consent().awaited().orElse(null));
   }
@@ -218,29 +272,49 @@ public final class Counter implements AutoCloseable {
   }
 
   private Duration pause() {
-    return outcome.state() == Outcome.State.WAITING ? EAGER_POLL : POLL;
+    Outcome known = outcome;
+    return known != null && known.state() == Outcome.State.WAITING ? EAGER_POLL : POLL;
   }
 
   private void follow() throws IOException, InterruptedException {
     haltOnFork();
-    deadline.load();
-    restore();
-    CertifiedLog log = heads.refresh();
+    later.load();
+    CertifiedLog log = refresh();
     haltOnFork();
     dispatcher.count(log, ledger.size(), this::append);
     counterFiles.orHalt(() -> memory.raise(log.head()));
     caughtUp = true;
-    publishStatus();
+    publish();
     if (comparisons.isDue()) {
-      Futures.then(headComparer.ask(), (_, _) -> {});
+      witnesses.askAround();
     }
     deadline.advance(ledger, log);
     opener.advance(ledger);
     publishStatus();
-    if (checkpoints.isDue() || outcome.state() == Outcome.State.FINAL) {
+    if (checkpoints.isDue() || isFinal(outcome)) {
       saveCheckpoint();
     }
     headComparer.settle();
+  }
+
+  /** The board's latest log. It notes each time in which this counter may have missed another. */
+  private CertifiedLog refresh() throws IOException {
+    try {
+      restore();
+      CertifiedLog log = heads.refresh();
+      if (knownSize == 0) {
+        knownSize = Math.max(log.size(), opener.openedSize());
+        if (knownSize > 1 || memory.head().isPresent() || memory.isDamaged()) {
+          witnesses.noteGap();
+        }
+      }
+      return log;
+    } catch (IOException e) {
+      if (knownSize > 0) {
+        witnesses.noteGap();
+      }
+      throw e;
+    }
   }
 
   /** Takes up what is on disk, once the board shows that it is of this log. */
@@ -263,7 +337,6 @@ public final class Counter implements AutoCloseable {
     if (log.root(size).equals(checkpoint.root())) {
       ledger = checkpoint.ledger();
       savedSize = size;
-      outcome = ledger.outcome();
       LOG.info("resuming from the checkpoint at {} entries", size);
     } else {
       LOG.warn("the checkpoint is not of this log; counting from the start");
@@ -274,8 +347,7 @@ public final class Counter implements AutoCloseable {
   private void append(Count.Segment segment) throws IOException {
     counterFiles.orHalt(() -> memory.addLeaves(segment.count().from(), segment.leaves()));
     ledger.append(segment);
-    outcome = ledger.outcome();
-    publishStatus();
+    publish();
     if (checkpoints.isDue()) {
       saveCheckpoint();
     }
@@ -291,7 +363,7 @@ public final class Counter implements AutoCloseable {
   }
 
   private void haltOnFork() {
-    Optional<ForkEvidence> fork = opener.fork().or(goneBack::fork);
+    Optional<ForkEvidence> fork = headComparer.fork().or(goneBack::fork);
     if (fork.isPresent() && evidence == null) {
       byte[] file = fork.get().withContext(self.election().manifestBytes()).encode();
       counterFiles.saveEvidence(file);
@@ -302,13 +374,33 @@ public final class Counter implements AutoCloseable {
     }
   }
 
+  private void publish() {
+    tellLaterDeadlines(ledger);
+    if (ledger.size() >= knownSize && ledger.size() != outcomeSize) {
+      outcomeSize = ledger.size();
+      outcome = ledger.outcome();
+    }
+    publishStatus();
+  }
+
+  private void tellLaterDeadlines(CountedPrefix counted) {
+    later.logHas(counted.rule().deadline());
+    if (counted.count().closing().isPresent()) {
+      later.logIsClosed();
+    }
+  }
+
   private void publishStatus() {
     Count count = ledger.count();
+    Health health = health();
+    if (health.state() == Health.State.DAMAGED && !health.equals(status.health())) {
+      LOG.warn("this counter is not well: {}", health.cause());
+    }
     status =
         new AuthorityStatus(
             self.manifest().idHex(),
             self.number(),
-            health(),
+            health,
             count.to(),
             count.ballots(),
             count.closing().isPresent(),

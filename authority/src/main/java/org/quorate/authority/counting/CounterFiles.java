@@ -1,6 +1,7 @@
 package org.quorate.authority.counting;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,10 +15,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Json;
+import org.quorate.base.Require;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
@@ -27,8 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The counter's files: its checkpoint, its {@link LogMemory}, the opening that it signed, and fork
- * evidence. A crash leaves each usable, and a failed write stops the node.
+ * The counter's files: its checkpoint, its {@link LogMemory}, its operator's confirmation, the
+ * opening that it signed, and fork evidence. A crash leaves each usable, and a failed write stops
+ * the node.
  */
 public final class CounterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
@@ -36,6 +40,8 @@ public final class CounterFiles {
 
   /** Releases up to 0.3.0 wrote this, a checksum, and the sums in the clear. */
   private static final byte[] PLAIN_MAGIC = "quorate-sums/1\n".getBytes(US_ASCII);
+
+  private static final byte[] CONFIRMED = "quorate/confirmed/1\n".getBytes(US_ASCII);
 
   /** Far above the checkpoint of the largest roll; a larger file is not one of ours. */
   private static final long MAX_FILE_BYTES = 1 << 29;
@@ -64,6 +70,10 @@ public final class CounterFiles {
     this.self = self;
     this.folder = folder;
     this.onFatal = onFatal;
+  }
+
+  Path folder() {
+    return folder.path();
   }
 
   Path checkpointFile() {
@@ -195,6 +205,26 @@ public final class CounterFiles {
     return opening;
   }
 
+  /** Whether there is a copy of an opening, whole or not. It is written by a rename. */
+  boolean hasOpeningFile() {
+    return Stream.of(openingFile(), openingCopy())
+        .anyMatch(file -> !Files.notExists(file, NOFOLLOW_LINKS) && !Files.isDirectory(file));
+  }
+
+  void saveConfirmation(byte[] closeRoot) {
+    write(file("confirmed"), new ByteWriter().raw(CONFIRMED).raw(closeRoot).bytes());
+  }
+
+  /** The root that the operator confirmed. A damaged one matches no log, so she is asked again. */
+  Optional<byte[]> loadConfirmation() {
+    return read(
+        file("confirmed"),
+        bytes -> {
+          Require.that(begins(bytes, CONFIRMED), "it is not a confirmation of this version");
+          return Arrays.copyOfRange(bytes, CONFIRMED.length, bytes.length);
+        });
+  }
+
   void saveEvidence(byte[] evidence) {
     write(evidenceFile(), evidence);
   }
@@ -202,7 +232,9 @@ public final class CounterFiles {
   /** Whatever the evidence file holds. Even a damaged one shows that a fork was seen. */
   Optional<byte[]> loadEvidence() {
     Optional<byte[]> evidence = read(evidenceFile(), bytes -> bytes);
-    return Files.exists(evidenceFile()) ? evidence.or(() -> Optional.of(new byte[0])) : evidence;
+    return Files.notExists(evidenceFile(), NOFOLLOW_LINKS)
+        ? evidence
+        : evidence.or(() -> Optional.of(new byte[0]));
   }
 
   private <T> Optional<T> read(Path file, Function<byte[], T> decode) {
@@ -217,7 +249,7 @@ public final class CounterFiles {
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException | IllegalArgumentException e) {
-      LOG.warn("cannot use {}: {}. The log takes its place.", file, e.getMessage());
+      LOG.warn("cannot use {}: {}", file, e.getMessage());
       return Optional.empty();
     }
   }

@@ -1,42 +1,22 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.authority.identity.Authority;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.SavedRecord;
-import org.quorate.net.Endpoint;
-import org.quorate.net.Network;
-import org.quorate.net.Request;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
 
 /**
- * Compares heads with the other nodes. Only what a board quorum signed is heeded, so a lying node
- * can neither fake a fork nor hold up an opening.
+ * Compares the heads that {@link CounterWitnesses} show with the board's. Only what a board quorum
+ * signed is heeded, so a lying node cannot fake a fork. Thread-safe.
  */
-public final class HeadComparer {
-  /** The longest that a dead or stalling authority delays an opening. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-  private final Authority self;
-  private final Network network;
-  private final Supplier<AddressBook> books;
+final class HeadComparer {
   private final HeadTracker heads;
   private final Policy policy;
 
@@ -45,38 +25,14 @@ public final class HeadComparer {
 
   private volatile @Nullable ForkEvidence fork;
 
-  public HeadComparer(Authority self, Network network, HeadTracker heads) {
-    this.self = self;
-    this.network = network;
-    this.books = Directory.books(network, self.definition());
+  HeadComparer(Policy policy, HeadTracker heads) {
     this.heads = heads;
-    this.policy = self.manifest().policy();
+    this.policy = policy;
   }
 
-  /** Asks every other authority for its head and its evidence. The future never fails. */
-  CompletableFuture<Void> ask() {
-    List<CompletableFuture<Void>> answers = new ArrayList<>();
-    for (int other = 1; other <= self.parameters().authorities(); other++) {
-      if (other != self.number()) {
-        Endpoint counter = Endpoints.counter(self.definition(), other);
-        answers.add(fetch(counter, "/checkpoint", this::takeHead));
-        answers.add(fetch(counter, "/evidence", this::takeEvidence));
-      }
-    }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
-  }
-
-  /**
-   * Asks every worker for the head that it has saved. One that remembers more than the board shows
-   * is not ready, and so serves no other. The future never fails.
-   */
-  CompletableFuture<Void> askWorkers() {
-    return CompletableFuture.allOf(
-        IntStream.rangeClosed(1, self.definition().replicas().size())
-            .boxed()
-            .flatMap(replica -> books.get().publicPorts(replica).stream())
-            .map(worker -> fetch(worker, "/" + SavedRecord.CHECKPOINT, this::takeHead))
-            .toArray(CompletableFuture<?>[]::new));
+  /** Takes the head that each replica shows, and waits for most of them. */
+  void askBoard() throws IOException {
+    heads.compareAll();
   }
 
   /** Offers the tracker every head heard so far; throws if one cannot be compared yet. */
@@ -96,30 +52,17 @@ public final class HeadComparer {
     }
   }
 
-  /** A fork that another authority found, verified here. */
+  /** Two conflicting certified heads, whoever found them. */
   Optional<ForkEvidence> fork() {
-    return Optional.ofNullable(fork);
+    return heads.fork().or(() -> Optional.ofNullable(fork));
   }
 
-  private CompletableFuture<Void> fetch(Endpoint node, String path, Consumer<byte[]> take) {
-    return network
-        .send(node, Request.get(path), TIMEOUT)
-        .thenAcceptAsync(
-            response -> {
-              if (response.status() == 200) {
-                take.accept(response.body());
-              }
-            },
-            Thread::startVirtualThread)
-        .exceptionally(_ -> null); // Silence and nonsense alike prove nothing.
-  }
-
-  private void takeHead(byte[] note) {
+  void takeHead(byte[] note) {
     SignedHead head = policy.verify(note);
     unsettled.put(head.head(), head);
   }
 
-  private void takeEvidence(byte[] file) {
+  void takeEvidence(byte[] file) {
     ForkEvidence evidence = ForkEvidence.verify(file, policy);
     if (evidence.isFork()) {
       fork = evidence;

@@ -42,6 +42,11 @@ final class LogMemory {
     return head.highest();
   }
 
+  /** Whether it has lost the head that it once saved. */
+  boolean isDamaged() {
+    return head.isDamaged();
+  }
+
   /** Takes the hashes from a position on, of a log that is proven to extend the {@link #head}. */
   void addLeaves(long from, byte[] hashes) throws IOException {
     write(MAGIC.length + from * Hash.SIZE, hashes);

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,15 +15,12 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
-import org.quorate.client.reading.BoardQuery;
-import org.quorate.client.reading.HeadTracker;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.protocol.tally.Tally;
-import org.quorate.tlog.ForkEvidence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * reveal that ballot, so it opens one head, once, and not on a known fork. For the counter's thread
  * alone.
  */
-public final class Opener {
+final class Opener {
   private static final Logger LOG = LoggerFactory.getLogger(Opener.class);
 
   /** The time between posts, each to the next replica, so that a dead one costs only this. */
@@ -45,7 +41,8 @@ public final class Opener {
   private final Clock clock;
   private final Network network;
   private final Supplier<AddressBook> books;
-  private final HeadTracker heads;
+  private final CounterWitnesses witnesses;
+  private final CounterWitnesses.Wait wait;
   private final HeadComparer headComparer;
   private final CounterFiles counterFiles;
   private final OpeningConsent consent;
@@ -53,34 +50,36 @@ public final class Opener {
   /** The opening, once it is on disk. */
   private byte @Nullable [] signed;
 
-  private boolean logged;
+  /** What an earlier run signed, or else why that cannot be read. */
+  private final Optional<byte[]> saved;
+
+  private final @Nullable String damage;
+  private volatile boolean logged;
   private int posts;
   private final Interval reposts = new Interval(REPOST);
 
-  public Opener(
+  Opener(
       Authority self,
       Clock clock,
       Network network,
-      HeadTracker heads,
+      CounterWitnesses witnesses,
       HeadComparer headComparer,
       CounterFiles counterFiles) {
     this.self = self;
     this.clock = clock;
     this.network = network;
     this.books = Directory.books(network, self.definition());
-    this.heads = heads;
+    this.witnesses = witnesses;
+    this.wait = witnesses.waitForAll();
     this.headComparer = headComparer;
     this.counterFiles = counterFiles;
-    this.consent = new OpeningConsent(self);
-  }
-
-  DeadlineSigner deadlineSigner() {
-    return new DeadlineSigner(
-        self, clock, network, Objects.requireNonNull(counterFiles.checkpointFile().getParent()));
-  }
-
-  BoardQuery board() {
-    return new BoardQuery(self.manifest(), network);
+    this.consent = new OpeningConsent(self, counterFiles);
+    this.saved = counterFiles.loadOpening();
+    this.damage =
+        saved.isEmpty() && counterFiles.hasOpeningFile()
+            ? "it does not open, since it has opened a log before and cannot read which in "
+                + counterFiles.openingFile()
+            : null;
   }
 
   OpeningConsent consent() {
@@ -92,9 +91,14 @@ public final class Opener {
     return logged;
   }
 
-  /** Two conflicting certified heads, whoever found them. */
-  Optional<ForkEvidence> fork() {
-    return heads.fork().or(headComparer::fork);
+  /** In words, while it cannot tell which head it has opened, and so opens none. */
+  Optional<String> damage() {
+    return logged ? Optional.empty() : Optional.ofNullable(damage);
+  }
+
+  /** The size of the log that an earlier run opened, or 0. */
+  long openedSize() {
+    return saved.map(entry -> decode(entry).closeSize()).orElse(0L);
   }
 
   /**
@@ -117,19 +121,22 @@ public final class Opener {
       return;
     }
     if (signed == null) {
-      if (!isDue(closing) || !hasConsent(ledger) || !seesOneHistory()) {
+      if (damage != null
+          || !isDue(closing)
+          || !hasConsent(ledger, closing)
+          || !wait.isOver()
+          || !seesOneHistory()) {
         return;
       }
       signed = record(opening, inLog);
     }
-    if (fork().isEmpty() && reposts.isDue()) {
+    if (headComparer.fork().isEmpty() && reposts.isDue()) {
       post(signed);
     }
   }
 
   /** Makes the opening durable and returns its entry, which is the same bytes after a restart. */
   private byte[] record(Opening opening, List<Opening> inLog) {
-    Optional<byte[]> saved = counterFiles.loadOpening();
     if (!Stream.concat(inLog.stream(), saved.map(this::decode).stream())
         .allMatch(earlier -> sameHead(earlier, opening))) {
       throw new Halt("this authority has opened another head, so it will not open this one");
@@ -172,17 +179,16 @@ public final class Opener {
   }
 
   /** An opening on disk was signed with it. */
-  private boolean hasConsent(CountedPrefix ledger) {
-    return counterFiles.loadOpening().isPresent() || consent.allows(ledger.rule());
+  private boolean hasConsent(CountedPrefix ledger, Count.Closing closing) {
+    return saved.isPresent() || consent.allows(ledger.rule(), closing.root());
   }
 
   private boolean seesOneHistory() throws IOException {
-    CompletableFuture<Void> answers =
-        CompletableFuture.allOf(headComparer.ask(), headComparer.askWorkers());
-    heads.compareAll();
-    answers.join();
+    CompletableFuture<Void> answers = witnesses.askOnceMore();
+    headComparer.askBoard();
+    Futures.awaitAll(List.of(answers), CounterWitnesses.LAST_CALL);
     headComparer.settle();
-    return fork().isEmpty();
+    return headComparer.fork().isEmpty();
   }
 
   /** Replies are not trusted. Posting ends when the certified log shows the opening. */

@@ -1,6 +1,8 @@
 package org.quorate.authority.counting;
 
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.net.Request;
@@ -11,28 +13,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Whoever holds the registrar's file could take away most members' codes, so that the tally gives
- * away the ballots of the rest. A counter opens such a log only on its operator's word. That word
- * lives in memory, since the signed opening follows it to disk at once. Thread-safe.
+ * away the ballots of the rest. A counter opens such a log only on its operator's word, which is
+ * stored with the root of that log. Thread-safe.
  */
 final class OpeningConsent {
   private static final Logger LOG = LoggerFactory.getLogger(OpeningConsent.class);
 
   private final Authority self;
-  private @Nullable String awaited;
-  private boolean given;
+  private final CounterFiles files;
+  private volatile @Nullable String awaited;
+  private byte[] awaitedRoot = {};
+  private byte[] confirmedRoot;
 
-  OpeningConsent(Authority self) {
+  OpeningConsent(Authority self, CounterFiles files) {
     this.self = self;
+    this.files = files;
+    this.confirmedRoot = files.loadConfirmation().orElse(new byte[0]);
   }
 
-  /** Whether the closed log with this rule may be opened now. */
-  synchronized boolean allows(LogRule rule) {
+  /** Whether the closed log with this rule and root may be opened now. */
+  synchronized boolean allows(LogRule rule, byte[] root) {
     int members = self.definition().members();
     int withdrawn = rule.revoked().get(0, members).cardinality();
-    if (given || withdrawn <= members / 2) {
+    if (Arrays.equals(confirmedRoot, root) || withdrawn <= members / 2) {
       return true;
     }
     if (awaited == null) {
+      awaitedRoot = root;
       awaited =
           "the codes of %d of %d members were revoked or replaced, and the log has %d ballots"
               .formatted(withdrawn, members, rule.ballots());
@@ -42,20 +49,25 @@ final class OpeningConsent {
   }
 
   /** Why the operator's word is needed, while it is. */
-  synchronized Optional<String> awaited() {
+  Optional<String> awaited() {
     return Optional.ofNullable(awaited);
   }
 
   /** Takes the word only while it is awaited, so that nobody gives it before seeing the log. */
-  synchronized Response give(Request request) {
-    if (!self.keys().tls().pin().equals(request.caller().pin())) {
-      return Response.text(403, "only this authority's own key may confirm");
+  CompletableFuture<Response> give(Request request) {
+    return self.keys().tls().pin().equals(request.caller().pin())
+        ? CompletableFuture.supplyAsync(this::store, Thread::startVirtualThread)
+        : Response.text(403, "only this authority's own key may confirm").now();
+  }
+
+  private synchronized Response store() {
+    if (awaited != null) {
+      files.saveConfirmation(awaitedRoot);
+      confirmedRoot = awaitedRoot;
+      awaited = null;
     }
-    if (awaited == null && !given) {
-      return Response.text(409, "this counter is not waiting for a confirmation");
-    }
-    given = true;
-    awaited = null;
-    return Response.text(200, "confirmed");
+    return confirmedRoot.length > 0
+        ? Response.text(200, "confirmed")
+        : Response.text(409, "this counter is not waiting for a confirmation");
   }
 }

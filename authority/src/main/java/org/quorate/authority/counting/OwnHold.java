@@ -1,56 +1,86 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Require;
 import org.quorate.election.HoldFile;
 import org.quorate.protocol.entries.CloseHold;
 
-/** Which of this authority's signed deadlines still stands, by its latest word. Thread-safe. */
+/** This authority's latest word on which of its signed deadlines still stands. Thread-safe. */
 final class OwnHold {
   private final Authority self;
+  private final CounterFiles files;
   private final HoldFile stored;
   private final HoldFile inElectionFolder;
-  private @Nullable CloseHold latest;
+  private volatile @Nullable CloseHold latest;
 
-  OwnHold(Authority self, Path data) {
+  // Why each file cannot be used. It may have held a later word than the other.
+  private volatile @Nullable String storedDamage;
+  private volatile @Nullable String writtenDamage;
+
+  /** The latest word in the election folder when the stored one was found damaged. */
+  private @Nullable CloseHold doubted;
+
+  OwnHold(Authority self, CounterFiles files) {
     this.self = self;
-    this.stored = new HoldFile(self.manifest(), data, self.number());
+    this.files = files;
+    this.stored = new HoldFile(self.manifest(), files.folder(), self.number());
     this.inElectionFolder = new HoldFile(self.manifest(), self.election().dir(), self.number());
+    try {
+      latest = stored.read().orElse(null);
+    } catch (IOException e) {
+      storedDamage = e.toString();
+      doubted = written();
+    }
   }
 
   /** Takes in what the command has written, which it can do while the counter is down. */
-  synchronized void load() throws IOException {
-    if (latest == null) {
-      latest = stored.read().orElse(null);
-    }
-    CloseHold written = inElectionFolder.read().orElse(null);
+  synchronized void load() {
+    CloseHold written = written();
     if (written != null) {
       take(written);
     }
   }
 
-  /** Returns whether the hold is now the latest. Throws IllegalArgumentException if not ours. */
-  synchronized boolean receive(byte[] body) throws IOException {
+  private @Nullable CloseHold written() {
+    try {
+      CloseHold written = inElectionFolder.read().orElse(null);
+      writtenDamage = null;
+      return written;
+    } catch (IOException e) {
+      writtenDamage = e.toString();
+      return null;
+    }
+  }
+
+  /** Returns whether the hold now counts. Throws IllegalArgumentException if not ours. */
+  synchronized boolean receive(byte[] body) {
     CloseHold hold = CloseHold.decode(self.manifest(), body);
     Require.that(hold.authority() == self.number(), "the hold is another authority's");
     load();
-    return take(hold);
+    take(hold);
+    return damage().isEmpty()
+        && latest().filter(word -> word.until().equals(hold.until())).isPresent();
   }
 
-  private boolean take(CloseHold hold) throws IOException {
-    if (latest == null || hold.givenAt().isAfter(latest.givenAt())) {
-      stored.write(hold);
+  private void take(CloseHold hold) {
+    CloseHold known = latest != null ? latest : doubted;
+    if (known == null || hold.givenAt().isAfter(known.givenAt())) {
+      files.orHalt(() -> stored.write(hold));
       latest = hold;
+      storedDamage = null;
     }
-    return latest.until().equals(hold.until());
   }
 
   /** Release 0.3.0 gave no such word, and every signature of it stands. */
-  synchronized boolean stands(Instant deadline) {
-    return latest == null || latest.until().equals(deadline);
+  Optional<CloseHold> latest() {
+    return Optional.ofNullable(latest);
+  }
+
+  /** Why its latest word is not known, while it is not. */
+  Optional<String> damage() {
+    return Optional.ofNullable(storedDamage).or(() -> Optional.ofNullable(writtenDamage));
   }
 }

@@ -3,21 +3,28 @@ package org.quorate.client.orders;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.SafeText;
+import org.quorate.election.Zones;
 import org.quorate.group.SigningKey;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Close;
-import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Receipt;
+import org.quorate.tlog.TreeHead;
 
 /** The officer's signed order to close. Authorities learn of it from the board. */
 public final class ClosingOrder {
+  /** A replica takes an order whose time is within this of its own clock. */
+  public static final Duration LIFE = Duration.ofMinutes(10);
+
   /** The position of the close entry, or a replica's reason for refusing the order. */
   private record Answer(long position, String refusal) {}
 
@@ -35,40 +42,57 @@ public final class ClosingOrder {
    * Signs an order that names the board's highest head, and posts it until the log has a close
    * entry, this one or an earlier one. Returns that entry's position.
    *
-   * @throws IllegalStateException if f + 1 replicas refuse the order
+   * @throws IllegalStateException if f + 1 replicas refuse the order for good, and a quorum shows
+   *     the log to be open
+   * @throws IOException if it is not known whether the order will take effect
    */
   public long post(Duration patience) throws IOException {
-    byte[] entry =
-        Close.ordered(manifest, officer, Instant.now(), board.highestHead(patience).head())
-            .encode(manifest);
+    TreeHead head = board.highestHead(patience).head();
+    Instant now = Instant.now();
+    byte[] entry = Close.ordered(manifest, officer, now, head).encode(manifest);
     int vouching = manifest.definition().faults() + 1;
+    AtomicReference<String> delay = new AtomicReference<>("");
     List<Answer> answers =
-        board.ask(Request.post("/close", entry), reply -> read(entry, reply), vouching, patience);
+        board.ask(
+            Request.post("/close", entry), reply -> read(entry, reply, delay), vouching, patience);
     Optional<Long> position = answers.stream().map(Answer::position).filter(at -> at > 0).findAny();
-    if (position.isEmpty()) {
-      position = board.closed(patience).map(BoardQuery.Closed::position);
-    }
     if (position.isPresent()) {
       return position.get();
     }
+    List<Optional<BoardQuery.Closed>> states = board.closeOrNone(patience);
+    Optional<BoardQuery.Closed> closed = states.stream().flatMap(Optional::stream).findAny();
+    if (closed.isPresent()) {
+      return closed.get().position();
+    }
     if (answers.size() >= vouching) {
       throw new IllegalStateException(
-          "the board refused the order, and voting goes on: "
-              + String.join("; ", answers.stream().map(Answer::refusal).distinct().toList()));
+          "the board refused the order%s: %s"
+              .formatted(
+                  states.size() < manifest.definition().quorum() ? "" : ", and voting goes on",
+                  String.join("; ", answers.stream().map(Answer::refusal).distinct().toList())));
     }
     throw new IOException(
-        ("no replica proved the close within %d s. The order may still take effect: see"
-                + " `quorate status`, and run this again.")
-            .formatted(patience.toSeconds()));
+        ("no replica proved the close within %d s%s. The order may still take effect. Replicas"
+                + " take it until %s by their own clocks, and if enough have taken it, it is logged"
+                + " as soon as the board runs. See `quorate status`, and run this again.")
+            .formatted(
+                patience.toSeconds(),
+                delay.get(),
+                Zones.text(
+                    now.plus(LIFE).plusSeconds(1).truncatedTo(ChronoUnit.SECONDS),
+                    manifest.definition().zone())));
   }
 
-  /** A replica that has yet to reach the order's head has refused nothing, and is asked again. */
-  private Answer read(byte[] entry, Response reply) {
-    if (reply.status() == 409 && reply.text().contains(LogRule.SHORT_OF_HEAD)) {
-      throw new IllegalArgumentException("the replica is behind");
+  /** A replica that may yet take the order has refused nothing, and is asked again. */
+  private Answer read(byte[] entry, Response reply, AtomicReference<String> delay) {
+    if (reply.status() != 409 && reply.status() != 422) {
+      return new Answer(Receipt.verify(reply.body(), entry, manifest.policy()).index(), "");
     }
-    return reply.status() == 409 || reply.status() == 422
-        ? new Answer(0, SafeText.blanked(reply.text().strip()))
-        : new Answer(Receipt.verify(reply.body(), entry, manifest.policy()).index(), "");
+    String cause = "%.200s".formatted(SafeText.blanked(reply.text().strip()));
+    if (reply.headers().containsKey(BallotPoster.EARLY)) {
+      delay.set(" (one said: " + cause + ")");
+      throw new IllegalArgumentException("the replica does not take it yet");
+    }
+    return new Answer(0, cause);
   }
 }

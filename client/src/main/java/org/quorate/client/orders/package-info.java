@@ -1,2 +1,2 @@
-/** What the registrar and the officer write to the log: amendments, and the order to close. */
+/** What people write to the log: amendments, later deadlines, and the order to close. */
 package org.quorate.client.orders;

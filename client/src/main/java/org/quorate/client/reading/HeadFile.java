@@ -31,12 +31,14 @@ public final class HeadFile {
   private final Path file;
   private volatile @Nullable SignedHead highest;
   private int nextSlot;
+  private final boolean written;
 
   /** Reads the file, and creates it if it is absent. */
   public HeadFile(Path folder, String name, Policy policy) throws IOException {
     file = folder.resolve(name);
     FileChannel.open(file, CREATE, WRITE).close();
     PendingFile.syncFolder(folder);
+    written = Files.size(file) > 0;
     try (InputStream in = Files.newInputStream(file)) {
       for (int slot = 0; slot < 2; slot++) {
         SignedHead head = decode(in.readNBytes(SLOT_BYTES), policy);
@@ -59,6 +61,11 @@ public final class HeadFile {
 
   public Optional<SignedHead> highest() {
     return Optional.ofNullable(highest);
+  }
+
+  /** Whether the file once held a head that cannot be read, and none has been saved since. */
+  public boolean isDamaged() {
+    return written && highest == null;
   }
 
   public boolean isHigher(SignedHead head) {

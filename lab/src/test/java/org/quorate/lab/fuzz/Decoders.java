@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.orders.SignatureList;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.site.Translation;
 import org.quorate.election.Card;
@@ -165,6 +166,14 @@ final class Decoders extends Samples {
     Notice notice = Notice.sign(manifest, 1, changes, election.secrets(1));
     AddressBook listed = new AddressBook(manifest.definition());
     add("notice", notice.encode(), input -> Notice.decode(manifest, input));
+    add(
+        "signature-list",
+        SignatureList.encode(
+                List.of(
+                    ExtensionSignature.sign(
+                        manifest, 1, election.secrets(1), manifest.definition().closes())))
+            .body(),
+        input -> SignatureList.decode(manifest, input));
     add("notices", listed.with(notice).encode(), input -> listed.withAll(manifest, input));
     add(
         "roll-proof",

@@ -4,18 +4,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.quorate.base.Json;
+import java.util.stream.Stream;
+import org.quorate.base.Futures;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
+import org.quorate.client.orders.SignatureList;
 import org.quorate.client.reading.BoardQuery;
-import org.quorate.client.reading.Outcome;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ExtensionFiles;
@@ -39,6 +39,9 @@ public final class LaterClose {
   /** How long to wait for nodes that may well be down. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** How long to wait for a board that has taken an extension to log it. */
+  private static final Duration LOGGING = Duration.ofSeconds(10);
+
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** A mistyped year or month must not be signed, since lying authorities could complete it. */
@@ -50,16 +53,23 @@ public final class LaterClose {
   private final AuthorityKeyring keys;
   private final int self;
   private final Network network;
+  private final InstantSource clock;
   private final BoardQuery board;
 
-  public LaterClose(Path dir, AuthorityKeyring keys, Network network) throws IOException {
+  /** The latest deadline that the log is known to have. */
+  private Instant current;
+
+  public LaterClose(Path dir, AuthorityKeyring keys, Network network, InstantSource clock)
+      throws IOException {
     this.dir = dir;
+    this.clock = clock;
     this.manifest = ElectionFolder.readManifest(dir);
     this.definition = manifest.definition();
     this.keys = keys;
     this.self = keys.numberIn(definition);
     this.network = network;
     this.board = new BoardQuery(manifest, network);
+    this.current = definition.closes();
   }
 
   /** Reads a time in the election's zone, as in an election file. */
@@ -72,29 +82,23 @@ public final class LaterClose {
    *
    * @return whether the deadline is still to be moved
    */
-  public boolean check(Instant deadline, Instant now) throws IOException {
+  public boolean check(Instant deadline) throws IOException {
     if (definition.version() == 1) {
       throw new IllegalStateException(
           "this election was defined by release 0.2.0, whose deadline cannot be moved.");
     }
-    var own = send(Endpoints.counter(definition, self), Request.get("/result"));
+    var own = send(ownCounter(), Request.get(SignatureList.PATH));
     Optional<Instant> proven = board.provenDeadline(PATIENCE);
-    boolean closedHere =
-        own.join()
-            .filter(reply -> reply.status() == 200)
-            .map(reply -> Json.read(reply.body(), Outcome.class).state() != Outcome.State.OPEN)
-            .orElse(false);
-    if (closedHere || board.closed(PATIENCE).isPresent()) {
-      throw new IllegalStateException("the election has closed, and cannot be reopened.");
-    }
+    requireOpen(await(own));
     if (proven.equals(Optional.of(deadline))) {
       return false;
     }
-    Instant current = proven.orElse(definition.closes());
+    current = proven.orElse(definition.closes());
     if (!deadline.isAfter(current)) {
       throw new IllegalArgumentException(
           "the deadline is %s, and can only be moved later.".formatted(text(current)));
     }
+    Instant now = clock.instant();
     if (!deadline.isAfter(now)) {
       throw new IllegalArgumentException(text(deadline) + " has passed. Choose a later time.");
     }
@@ -107,46 +111,83 @@ public final class LaterClose {
     return true;
   }
 
-  /** Signs and sends it, and says in sentences where the extension stands. */
+  private void requireOpen(Optional<Response> own) throws IOException {
+    if (own.filter(reply -> reply.status() == 410).isPresent()
+        || board.closed(PATIENCE).isPresent()) {
+      throw new IllegalStateException("the election has closed, and cannot be reopened.");
+    }
+  }
+
+  /**
+   * Signs and sends it, and says in sentences where the extension stands.
+   *
+   * @throws IllegalStateException if the close was logged first
+   */
   public List<String> sign(Instant deadline) throws IOException, InterruptedException {
     ExtensionSignature signature =
         ExtensionSignature.sign(manifest, self, keys.secrets(), deadline);
     ExtensionFiles files = new ExtensionFiles(manifest, dir);
     files.write(signature);
     Optional<String> holdNote = replaceHold(deadline);
-    Request post = Request.post("/extension/signatures", signature.encode());
-    Map<Integer, CompletableFuture<Optional<Response>>> counters = new TreeMap<>();
-    for (int j = 1; j <= definition.authorities().size(); j++) {
-      counters.put(j, send(Endpoints.counter(definition, j), post));
-    }
-    board.ask(post, Response::status, definition.quorum(), PATIENCE);
-    counters.values().forEach(CompletableFuture::join);
-    Optional<Response> own = counters.getOrDefault(self, done()).join();
+    ExtensionPost.Reach reach = new ExtensionPost(manifest, network, PATIENCE).spread(signature);
+    boolean agreed = reach.signers() >= definition.threshold();
 
     List<String> lines = new ArrayList<>();
     lines.add("Authority %d has signed the deadline %s.".formatted(self, text(deadline)));
-    int[] signers =
-        own.filter(reply -> reply.status() == 200)
-            .map(reply -> Json.read(reply.body(), int[].class))
-            .orElse(new int[0]);
-    if (signers.length == 0) {
+    if (reach.boardAnswered() && awaitLogged(deadline, agreed ? LOGGING : Duration.ZERO)) {
+      lines.add(
+          current.equals(deadline)
+              ? "The board has logged the extension. It is in effect."
+              : "The board has logged a later deadline still: %s.".formatted(text(current)));
+      holdNote.ifPresent(lines::add);
+      return lines;
+    }
+    lines.addAll(prospects(reach));
+    if (reach.missed().contains(self)) {
       lines.add(
           ("Your counter did not take it, and must have it before the board passes the old deadline."
                   + " It reads it from %s. If it runs on another copy of the election folder, copy that folder"
                   + " there, or run this again once it is up.")
               .formatted(files.file(signature).getParent()));
-    } else if (signers.length < definition.threshold()) {
+    } else {
+      holdNote.ifPresent(lines::add);
+    }
+    return lines;
+  }
+
+  /** What may become of a time that is not logged. It promises only what no liar can prevent. */
+  private List<String> prospects(ExtensionPost.Reach reach) {
+    int threshold = definition.threshold();
+    Instant graceEnds = current.plus(definition.grace());
+    boolean late = !clock.instant().isBefore(graceEnds);
+    List<String> lines = new ArrayList<>();
+    if (reach.signers() < threshold) {
       lines.add(
-          "It takes effect once %d authorities have signed this very time. So far: %d."
-              .formatted(definition.threshold(), signers.length));
+          "It takes effect if %d authorities sign this very time before the close is logged. So far: %d."
+              .formatted(threshold, reach.signers()));
+    } else if (reach.missed().isEmpty() && !late) {
+      return List.of(
+          "Enough authorities have signed, and every counter holds their signatures. It takes effect as soon as the board is running%s."
+              .formatted(
+                  definition.officerKey() == null ? "" : ", unless the officer closes first"));
     } else {
       lines.add(
-          awaitLogged(deadline)
-              ? "The board has logged the extension. It is in effect."
-              : "Enough authorities have signed. It takes effect as soon as the board is running.");
+          "Enough authorities have signed, but the board has not logged it yet. It takes effect unless the close is logged first.");
     }
-    if (signers.length > 0) {
-      holdNote.ifPresent(lines::add);
+    int decisive = Math.max(threshold, definition.authorities().size() - threshold + 1);
+    if (late) {
+      lines.add(
+          "The grace ended at %s, so authorities may have signed the close already, and it may win."
+              .formatted(text(graceEnds)));
+    } else if (reach.signers() >= threshold) {
+      lines.add(
+          "From %s the close may win, since the counters of authorities %s lack it. They learn it from yours, or when you run this again."
+              .formatted(text(graceEnds), reach.missed()));
+    }
+    if (decisive > threshold && reach.signers() < decisive) {
+      lines.add(
+          "Until %d have signed, the others are enough to close without hearing of it. Start your counter before the board."
+              .formatted(decisive));
     }
     return lines;
   }
@@ -155,8 +196,10 @@ public final class LaterClose {
   public List<String> withdraw() throws IOException {
     return List.of(
         replaceHold(CloseHold.NONE)
-            .orElse("Authority %d no longer holds the close back.".formatted(self)),
-        "Its signatures stay valid: a time that %d authorities sign still takes effect."
+            .orElse(
+                "Authority %d no longer holds the close back for a time that too few have signed."
+                    .formatted(self)),
+        "Its signatures stay valid: a time that %d authorities sign still takes effect, unless the close is logged first."
             .formatted(definition.threshold()));
   }
 
@@ -167,14 +210,15 @@ public final class LaterClose {
    */
   public Optional<String> replaceHold(Instant until) throws IOException {
     HoldFile file = new HoldFile(manifest, dir, self);
-    Instant now = Instant.now();
+    // The last word may be dated by a clock that was fast, and in another copy of the folder.
     Instant givenAt =
-        file.read().map(last -> last.givenAt().plusMillis(1)).filter(now::isBefore).orElse(now);
+        Stream.concat(lastWord(file).stream(), countersWord().stream())
+            .map(last -> last.givenAt().plusMillis(1))
+            .reduce(clock.instant(), (a, b) -> a.isAfter(b) ? a : b);
     CloseHold hold = CloseHold.sign(manifest, self, keys.secrets(), givenAt, until);
     file.write(hold);
     Optional<Response> reply =
-        send(Endpoints.counter(definition, self), Request.post(ClosingState.HOLD, hold.encode()))
-            .join();
+        await(send(ownCounter(), Request.post(ClosingState.HOLD, hold.encode())));
     if (reply.filter(answer -> answer.status() == 200).isPresent()) {
       return Optional.empty();
     }
@@ -185,22 +229,43 @@ public final class LaterClose {
             .formatted(reply.map(Response::text).orElse("it did not answer").strip(), file.path()));
   }
 
-  private static CompletableFuture<Optional<Response>> done() {
-    return CompletableFuture.completedFuture(Optional.empty());
-  }
-
-  private boolean awaitLogged(Instant deadline) throws IOException, InterruptedException {
-    for (long end = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() - end < 0; ) {
-      if (board.provenDeadline(PATIENCE).filter(at -> !at.isBefore(deadline)).isPresent()) {
-        return true;
-      }
-      Thread.sleep(POLL);
+  private static Optional<CloseHold> lastWord(HoldFile file) {
+    try {
+      return file.read();
+    } catch (IOException damaged) {
+      return Optional.empty(); // The new word replaces it.
     }
-    return false;
   }
 
-  private CompletableFuture<Optional<Response>> send(Endpoint to, Request request) {
-    return network.send(to, request, PATIENCE).handle((reply, _) -> Optional.ofNullable(reply));
+  private Optional<CloseHold> countersWord() throws IOException {
+    return await(send(ownCounter(), Request.get(ClosingState.HOLD)))
+        .filter(reply -> reply.status() == 200)
+        .map(reply -> CloseHold.decode(manifest, reply.body()));
+  }
+
+  /** Whether the log shows this deadline or a later one in time. Throws if it shows the close. */
+  private boolean awaitLogged(Instant deadline, Duration limit)
+      throws IOException, InterruptedException {
+    for (long end = System.nanoTime() + limit.toNanos(); ; Thread.sleep(POLL)) {
+      requireOpen(Optional.empty());
+      current = board.provenDeadline(PATIENCE).filter(current::isBefore).orElse(current);
+      if (!current.isBefore(deadline) || System.nanoTime() - end >= 0) {
+        return !current.isBefore(deadline);
+      }
+    }
+  }
+
+  private Endpoint ownCounter() {
+    return Endpoints.counter(definition, self);
+  }
+
+  private CompletableFuture<Response> send(Endpoint to, Request request) {
+    return network.send(to, request, PATIENCE);
+  }
+
+  private static Optional<Response> await(CompletableFuture<Response> reply) throws IOException {
+    Futures.awaitAll(List.of(reply), PATIENCE);
+    return Futures.answer(reply);
   }
 
   public String text(Instant time) {

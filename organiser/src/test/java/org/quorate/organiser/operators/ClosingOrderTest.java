@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.orders.ClosingOrder;
+import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;
@@ -101,7 +102,8 @@ class ClosingOrderTest {
   void replicasThatHaveYetToReachTheNamedHeadRefuseNothing() throws Exception {
     byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
     Response behind =
-        Response.text(409, "this replica's log is shorter than the head that the close names");
+        Response.text(409, "this replica's log is shorter than the head that the close names")
+            .withHeader(BallotPoster.EARLY, "1");
     AtomicInteger posts = new AtomicInteger();
     network.script =
         request -> {
@@ -116,6 +118,23 @@ class ClosingOrderTest {
         };
     ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
     assertEquals(1, order.post(PATIENCE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void votingIsSaidToGoOnOnlyIfAQuorumShowsTheLogOpen(boolean shown) {
+    byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
+    Response open = shown ? Response.text(404, "the board is open") : Response.busy(Duration.ZERO);
+    network.script =
+        request ->
+            Optional.of(
+                request.path().equals("/checkpoint")
+                    ? Response.ok(head)
+                    : request.body().length == 0 ? open : Response.text(409, "never"));
+    ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
+    String said =
+        assertThrows(IllegalStateException.class, () -> order.post(PATIENCE)).getMessage();
+    assertEquals(shown, said.contains("voting goes on"), said);
   }
 
   @Test

@@ -225,8 +225,9 @@ final class Intake implements AutoCloseable {
     if (verdict.kind() == Verdict.Kind.EARLY) {
       boolean tryAgain = kind == Item.Kind.BALLOT || kind == Item.Kind.AMENDMENT;
       return (tryAgain
-              ? Response.busy(RETRY, verdict.cause()).withHeader(BallotPoster.EARLY, "1")
+              ? Response.busy(RETRY, verdict.cause())
               : Response.text(409, verdict.cause()))
+          .withHeader(BallotPoster.EARLY, "1")
           .now();
     }
     invalid.increment();

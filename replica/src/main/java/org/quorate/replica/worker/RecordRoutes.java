@@ -55,6 +55,9 @@ final class RecordRoutes {
 
   /** For restoring a board. It may be stale, so no other reader is shown it. */
   CompletableFuture<Response> savedCheckpoint() {
+    if (store.hasLostItsHead()) {
+      return Response.text(503, "the head that this replica saved cannot be read").now();
+    }
     SignedHead saved = store.savedHead();
     return saved == null ? Response.text(404, "this replica has saved no head").now() : note(saved);
   }

@@ -146,6 +146,10 @@ final class WorkerStore implements Closeable {
   }
 
   /** The highest certified head of any run, however old. */
+  boolean hasLostItsHead() {
+    return heads.isDamaged();
+  }
+
   @Nullable SignedHead savedHead() {
     return heads.highest().orElse(null);
   }

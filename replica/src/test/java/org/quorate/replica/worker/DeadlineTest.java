@@ -2,6 +2,7 @@ package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -18,13 +20,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.health.BoardClocks;
+import org.quorate.client.orders.ClosingOrder;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseSignature;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.tlog.TreeHead;
 
 /** The election is open for a day from now. */
@@ -191,6 +197,125 @@ class DeadlineTest {
       signClose(board, board.manifest.definition().closes(), 202, 1, 2, 3, 4);
       clocks.forEach(clock -> clock.ahead = LATE);
       TestBoard.eventually("it closes", () -> isClosed(board));
+    }
+  }
+
+  private static void signLater(TestBoard board, int replica, Instant later, int... authorities) {
+    for (int j : authorities) {
+      byte[] signature = board.election.extension(j, later).encode();
+      assertEquals(202, post(board, replica, "/extension/signatures", signature));
+    }
+  }
+
+  private static void awaitTheDeadline(TestBoard board, int replica) throws IOException {
+    Request notABallot = Request.post("/ballots", spoiled(board.ballot(0)));
+    TestBoard.eventually(
+        "it takes no ballot past the deadline",
+        () -> board.send(replica, 1, notABallot).join().text().contains("the deadline has passed"));
+  }
+
+  @Test
+  void aSignatureOnALaterTimeTakesBackOneOnTheCloseButOnlyOnce() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      Instant old = board.manifest.definition().closes();
+      Instant later = old.plus(Duration.ofHours(2));
+      signClose(board, old, 202, 5, 6, 7);
+      signLater(board, 1, later, 5);
+      signClose(board, old, 202, 4);
+      clocks.forEach(clock -> clock.ahead = LATE);
+      for (int replica = 1; replica <= 4; replica++) {
+        awaitTheDeadline(board, replica);
+      }
+      Thread.sleep(2000);
+      assertFalse(isClosed(board));
+
+      // It withdraws, and its counter posts both signatures again. Another's close comes last.
+      signLater(board, 1, later, 4);
+      signClose(board, old, 202, 5);
+      signLater(board, 1, later, 5);
+      signClose(board, old, 202, 3);
+      TestBoard.eventually("it closes", () -> isClosed(board));
+    }
+  }
+
+  /** A lying replica has kept authority 1's signature, and makes the entry itself. */
+  @Test
+  @KnownBug(id = "B27", failsWith = "the answer to a close that a signer has gone back on")
+  void aCloseIsRefusedOnceOneOfItsSignersHasSignedALaterTime() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      clocks.forEach(clock -> clock.ahead = LATE);
+      for (int replica = 1; replica <= 4; replica++) {
+        awaitTheDeadline(board, replica);
+        signLater(board, replica, board.manifest.definition().closes().plusSeconds(7200), 1);
+      }
+      assertEquals(
+          409,
+          post(board, 1, "/close", board.election.scheduledClose()),
+          "the answer to a close that a signer has gone back on");
+    }
+  }
+
+  /** The extension's batches are lost at first, so that the close could overtake it. */
+  @Test
+  void workersThatHoldAWholeExtensionAckNoCloseWhateverItsSignersAdd() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      Instant later = board.manifest.definition().closes().plus(Duration.ofHours(2));
+      List<ExtensionSignature> parts =
+          IntStream.of(1, 5, 6, 7).mapToObj(j -> board.election.extension(j, later)).toList();
+      byte[] whole = Extension.of(board.manifest, parts).encode();
+      String pattern = HexFormat.of().formatHex(whole);
+      board.lost = request -> HexFormat.of().formatHex(request.body()).contains(pattern);
+      for (int replica = 1; replica <= 2; replica++) {
+        for (int i = 1; i <= 8; i++) {
+          signLater(board, replica, later.plusSeconds(i), 5);
+          signLater(board, replica, later.plusSeconds(10 + i), 6, 7);
+        }
+        assertEquals(202, post(board, replica, "/extension", whole));
+        signLater(board, replica, later.plusSeconds(20), 5, 6, 7);
+      }
+      clocks.forEach(clock -> clock.ahead = LATE);
+      for (int replica = 1; replica <= 4; replica++) {
+        awaitTheDeadline(board, replica);
+      }
+      Request close = Request.post("/close", board.election.scheduledClose());
+      assertTrue(board.ask(1, 1, close).text().contains("signed a later deadline"));
+      var _ = board.send(3, 1, close);
+      Thread.sleep(2000);
+      assertFalse(isClosed(board));
+
+      board.lost = _ -> false;
+      assertEquals(List.of(2L), board.cast(board.ballots(0, 1), 1, 1));
+    }
+  }
+
+  /** Two clocks are an hour slow, and so reach the order's time when it is long past. */
+  @Test
+  void anOrderThatTooFewTookIsNotSaidToBeRefusedAndLapses() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      clocks.subList(0, 2).forEach(clock -> clock.ahead = Duration.ofHours(-1));
+      ClosingOrder order =
+          new ClosingOrder(board.manifest, board.election.officerKeys().signing(), board.client);
+      String said =
+          assertThrows(IOException.class, () -> order.post(Duration.ofSeconds(8))).getMessage();
+      assertTrue(said.contains("may still take effect"), said);
+
+      clocks.subList(2, 4).forEach(clock -> clock.ahead = Duration.ofMinutes(11));
+      for (int replica : List.of(3, 4)) {
+        TestBoard.eventually(
+            "it offers the order no longer",
+            () ->
+                board
+                    .ask(replica, 1, Request.get("/metrics"))
+                    .text()
+                    .contains("quorate_ballots_undecided 0"));
+      }
+      clocks.subList(0, 2).forEach(clock -> clock.ahead = Duration.ZERO);
+      assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 3));
+      assertFalse(isClosed(board));
     }
   }
 

@@ -1,0 +1,206 @@
+package org.quorate.authority.counting;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.quorate.authority.identity.Authority;
+import org.quorate.client.health.ClosingState;
+import org.quorate.client.orders.SignatureList;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.protocol.entries.CloseHold;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.ExtensionSignature;
+import org.quorate.protocol.entries.ExtensionSignatures;
+
+/**
+ * What a counter knows of deadlines after the log's, and so for how long it holds the close back. A
+ * damaged file counts as the signature that it is named for. It needs no board. Thread-safe.
+ */
+final class LaterDeadlines {
+  /** Posts from outside that may be in progress: one from each authority, and to spare. */
+  private static final int MAX_POSTS = 64;
+
+  private static final Response CLOSED = Response.text(410, "the election is closed");
+
+  private final Authority self;
+  private final SignatureStore store;
+  private final OwnHold hold;
+  private final Semaphore posts = new Semaphore(MAX_POSTS);
+  private volatile boolean closed;
+  private volatile Instant logsDeadline;
+
+  LaterDeadlines(Authority self, CounterFiles files) {
+    this.self = self;
+    this.store = new SignatureStore(self, files);
+    this.hold = new OwnHold(self, files);
+    this.logsDeadline = self.definition().closes();
+  }
+
+  void addTo(Routes routes) {
+    routes.get(SignatureList.PATH, _ -> (closed ? CLOSED : list()).now());
+    routes.post(
+        SignatureList.PATH,
+        post ->
+            answer(() -> keep(List.of(ExtensionSignature.decode(self.manifest(), post.body())))));
+    routes.post(
+        SignatureList.WHOLE,
+        post -> answer(() -> keep(Extension.decode(self.manifest(), post.body()).signatures())));
+    routes.get(
+        ClosingState.HOLD,
+        _ ->
+            hold.latest()
+                .map(word -> Response.ok(word.encode()))
+                .orElse(Response.text(404, "this counter has no hold"))
+                .now());
+    routes.post(
+        ClosingState.HOLD,
+        post ->
+            answer(
+                () ->
+                    hold.receive(post.body())
+                        ? Response.text(200, "stored")
+                        : Response.text(
+                            409,
+                            hold.damage()
+                                .orElse("this counter holds a word that is dated later"))));
+  }
+
+  private Response list() {
+    return SignatureList.encode(held().backedAfter(logsDeadline));
+  }
+
+  /**
+   * Stores signatures on one deadline, and answers with the authorities known to have signed it.
+   */
+  private Response keep(List<ExtensionSignature> signatures) {
+    store.keep(signatures);
+    return Response.json(
+        held().on(signatures.getFirst().deadline()).stream()
+            .map(ExtensionSignature::authority)
+            .toList());
+  }
+
+  private CompletableFuture<Response> answer(Supplier<Response> post) {
+    if (closed) {
+      return CLOSED.now();
+    }
+    if (!posts.tryAcquire()) {
+      return Response.busy(Duration.ofMillis(200)).now();
+    }
+    return CompletableFuture.supplyAsync(() -> orRefusal(post), Thread::startVirtualThread)
+        .whenComplete((_, _) -> posts.release());
+  }
+
+  private static Response orRefusal(Supplier<Response> post) {
+    try {
+      return post.get();
+    } catch (IllegalArgumentException e) {
+      return Response.text(422, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Stores another counter's list. Throws IllegalArgumentException if it is not one. */
+  void takeList(byte[] body) {
+    if (!closed) {
+      store.keep(SignatureList.decode(self.manifest(), body));
+    }
+  }
+
+  /** Takes in what operators have put in the election folder. For one thread. */
+  void load() {
+    if (!closed) {
+      store.load();
+      hold.load();
+    }
+  }
+
+  /** Takes the deadline of a log that this counter has counted. */
+  void logHas(Instant deadline) {
+    logsDeadline = deadline;
+  }
+
+  /** From now on it takes no signature. */
+  void logIsClosed() {
+    closed = true;
+  }
+
+  ExtensionSignatures held() {
+    return store.held();
+  }
+
+  /** The deadline after the log's that this authority has signed and stands by. */
+  Optional<Instant> ownDeadline() {
+    Optional<CloseHold> word = hold.latest();
+    Stream<Instant> standing =
+        word.isPresent()
+            ? Stream.of(word.get().until()).filter(logsDeadline::isBefore)
+            : signers().entrySet().stream()
+                .filter(each -> each.getValue().contains(self.number()))
+                .map(Map.Entry::getKey);
+    return closed ? Optional.empty() : standing.max(Comparator.naturalOrder());
+  }
+
+  /** The deadline before whose grace it signs no close. Empty while that cannot be known. */
+  Optional<Instant> holdsUntil() {
+    if (unknown().isPresent()) {
+      return Optional.empty();
+    }
+    Stream<Instant> agreed =
+        signers().entrySet().stream()
+            .filter(each -> each.getValue().size() >= self.definition().threshold())
+            .map(Map.Entry::getKey);
+    return Stream.concat(Stream.concat(agreed, ownDeadline().stream()), Stream.of(logsDeadline))
+        .max(Comparator.naturalOrder());
+  }
+
+  private Map<Instant, Set<Integer>> signers() {
+    Map<Instant, Set<Integer>> all = new TreeMap<>();
+    // In this order, so that a signature that arrives meanwhile is in one of the two.
+    store
+        .missingAfter(logsDeadline)
+        .forEach(
+            one -> all.computeIfAbsent(one.deadline(), _ -> new HashSet<>()).add(one.authority()));
+    held()
+        .after(logsDeadline)
+        .forEach(
+            one -> all.computeIfAbsent(one.deadline(), _ -> new HashSet<>()).add(one.authority()));
+    return all;
+  }
+
+  private Optional<String> unknown() {
+    return store
+        .unlisted()
+        .map(cause -> "it signs no close until it can read its extensions (%s)".formatted(cause))
+        .or(
+            () ->
+                hold.damage()
+                    .map(
+                        cause ->
+                            ("it signs no close until its operator runs `quorate election extend`"
+                                    + " on this machine again, with a time or with --withdraw (%s)")
+                                .formatted(cause)));
+  }
+
+  /** In words, while a file that bears on the close is damaged. */
+  Optional<String> damage() {
+    return closed
+        ? Optional.empty()
+        : unknown()
+            .or(
+                () ->
+                    store.missingAfter(logsDeadline).stream()
+                        .findFirst()
+                        .map(one -> "it cannot read the signature in " + one.file()));
+  }
+}

@@ -1,0 +1,228 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.health.ClosingState;
+import org.quorate.election.ExtensionFiles;
+import org.quorate.election.HoldFile;
+import org.quorate.net.Handler;
+import org.quorate.net.Health;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.entries.CloseHold;
+import org.quorate.protocol.entries.ExtensionSignature;
+
+/** Nothing that signers do afterwards, and no damaged file, loses an extension. */
+class LaterDeadlinesTest extends OneAuthority {
+  private ExtensionFiles written() {
+    return new ExtensionFiles(fixture.manifest, fixture.election.electionDir());
+  }
+
+  private CloseHold hold(int order, Instant until) {
+    Instant givenAt = Fixture.OPENS.plusSeconds(order);
+    return CloseHold.sign(fixture.manifest, 1, fixture.authority(1).secrets(), givenAt, until);
+  }
+
+  private int post(int authority, Instant deadline) {
+    byte[] signature = fixture.election.extension(authority, deadline).encode();
+    return ask(Request.post("/extension/signatures", signature)).status();
+  }
+
+  private int post(CloseHold hold) {
+    return ask(Request.post(ClosingState.HOLD, hold.encode())).status();
+  }
+
+  private void passTheDeadline() {
+    clock.now = OVER;
+    board.now = OVER;
+    connect(4);
+  }
+
+  private boolean boardHas(int authority, Instant deadline) {
+    return board.extensionSignatures.stream()
+        .map(bytes -> ExtensionSignature.decode(fixture.manifest, bytes))
+        .anyMatch(one -> one.authority() == authority && one.deadline().equals(deadline));
+  }
+
+  private void assertHoldsTheClose() {
+    awaitMoreRounds();
+    assertEquals(0, board.closeSignatures.size(), "signatures on the close");
+  }
+
+  private Path stored(String name) {
+    return folder.resolve("data/extensions").resolve(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSignatureThatItNoLongerStandsByStillReachesTheBoard(boolean withdraws) throws IOException {
+    connect(0);
+    node.close();
+    Instant next = withdraws ? CloseHold.NONE : LATER.plusSeconds(3600);
+    written().write(fixture.election.extension(1, LATER));
+    if (!withdraws) {
+      written().write(fixture.election.extension(1, next));
+    }
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(hold(1, next));
+    start();
+    passTheDeadline();
+    awaitMoreRounds();
+    assertTrue(boardHas(1, LATER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void laterSignaturesTakeNothingBack(boolean itHasSigned) throws IOException {
+    connect(0);
+    // Once it has signed a time, it keeps the liar's part even before the others have come.
+    List<Integer> before = itHasSigned ? List.of(1, 5) : List.of(2, 3, 4, 5);
+    before.forEach(j -> assertEquals(200, post(j, LATER)));
+    for (int i = 1; i <= 20; i++) {
+      assertEquals(200, post(5, LATER.plusSeconds(i)));
+    }
+    List.of(2, 3).forEach(j -> assertEquals(200, post(j, LATER)));
+    assertEquals(200, post(hold(1, CloseHold.NONE)));
+    restart();
+    passTheDeadline();
+    assertHoldsTheClose();
+    assertEquals(LATER, board.wholeExtensions.getFirst());
+    try (var files = Files.list(stored(""))) {
+      assertEquals(4 + 8 + 1, files.count(), "the extension, the liar's latest, and the hold");
+    }
+  }
+
+  @Test
+  void aSignatureThatIsBeingCopiedHoldsTheCloseAndIsReadOnceItIsWhole() throws IOException {
+    ExtensionSignature own = fixture.election.extension(1, LATER);
+    Files.createDirectories(written().file(own).getParent());
+    Files.createFile(written().file(own));
+    passTheDeadline();
+    assertHoldsTheClose();
+    assertTrue(ask(Request.get("/health")).text().startsWith("damaged"));
+    Files.write(written().file(own), own.encode());
+    eventually("the signature is passed on", () -> boardHas(1, LATER));
+    eventually("health", () -> status().ready());
+    assertEquals(0, board.closeSignatures.size());
+  }
+
+  @Test
+  void aHoldKeepsTheCloseBackWithoutItsSignature() {
+    assertEquals(200, post(hold(1, LATER)));
+    passTheDeadline();
+    assertHoldsTheClose();
+  }
+
+  @Test
+  void aDamagedPartOfAnAgreedExtensionHoldsTheCloseUntilAnotherCounterSendsIt() throws IOException {
+    IntStream.rangeClosed(2, 5).forEach(j -> assertEquals(200, post(j, LATER)));
+    Response list = ask(Request.get("/extension/signatures"));
+    node.close();
+    Files.write(stored("3-" + LATER.toEpochMilli()), new byte[3]);
+    board.wholeExtensions.clear();
+    start();
+    passTheDeadline();
+    assertHoldsTheClose();
+    assertEquals(Health.State.DAMAGED, status().state());
+
+    network.handlers.put(counterAddress(2), serving(list));
+    restart();
+    eventually("the whole extension", () -> board.wholeExtensions.contains(LATER));
+    eventually("health", () -> status().ready());
+  }
+
+  private static Handler serving(Response list) {
+    return request ->
+        (request.path().equals("/extension/signatures") ? list : Response.text(404, "")).now();
+  }
+
+  /** The word in the election folder is an older one, by which it would sign the close. */
+  @Test
+  void aDamagedHoldKeepsTheCloseBackUntilTheOperatorGivesANewWord() throws IOException {
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
+        .write(hold(1, CloseHold.NONE));
+    assertEquals(200, post(1, LATER));
+    assertEquals(200, post(hold(2, LATER)));
+    node.close();
+    Files.write(stored("hold-1"), new byte[3]);
+    start();
+    passTheDeadline();
+    assertHoldsTheClose();
+    assertEquals(Health.State.DAMAGED, status().state());
+    assertEquals(409, post(hold(1, CloseHold.NONE)), "a replay");
+
+    assertEquals(200, post(hold(3, CloseHold.NONE)));
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  @Test
+  void anotherAuthoritysUnreadableFileStopsNeitherTheCountNorTheCloseNorTheOpening()
+      throws IOException {
+    Path link = written().file(fixture.election.extension(2, LATER));
+    Files.createDirectories(link.getParent());
+    Files.createSymbolicLink(link, folder.resolve("nowhere"));
+    board.append(fixture.ballots(0, 2));
+    eventually("a complaint", () -> status().cause().contains(link.toString()));
+    passTheDeadline();
+    assertEquals(Fixture.CLOSES, signedDeadline());
+    board.append(fixture.scheduledClose());
+    eventually("the opening", () -> status().opened() && status().ready());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFailedWriteOfAHoldOrASignatureStopsTheNode(boolean hold) throws IOException {
+    Files.createDirectories(
+        stored(hold ? "hold-1" : "1-" + LATER.toEpochMilli()).resolve("in the way"));
+    if (hold) {
+      new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(hold(1, LATER));
+    } else {
+      written().write(fixture.election.extension(1, LATER));
+    }
+    eventually("a stop", () -> !fatal.isEmpty());
+  }
+
+  /** The signers' counters come back after the board, and this one has not signed. */
+  @Test
+  void afterARestartItHearsTheOtherCountersBeforeItSignsTheClose() throws IOException {
+    awaitMoreRounds();
+    patience = Duration.ofDays(1);
+    restart();
+    passTheDeadline();
+    assertHoldsTheClose();
+
+    startOtherCounters();
+    network.handlers.remove(counterAddress(2));
+    assertHoldsTheClose();
+    List<byte[]> agreed =
+        IntStream.rangeClosed(2, 5)
+            .mapToObj(j -> fixture.election.extension(j, LATER).encode())
+            .toList();
+    network.handlers.put(counterAddress(2), serving(Response.json(agreed)));
+    eventually("the whole extension", () -> board.wholeExtensions.contains(LATER));
+    assertHoldsTheClose();
+  }
+
+  @Test
+  void silentCountersAndLiarsDelayTheCloseOnlyForItsPatience() throws IOException {
+    awaitMoreRounds();
+    patience = Duration.ofSeconds(2);
+    restart();
+    network.handlers.put(counterAddress(2), MemoryNetwork.STALLED);
+    network.handlers.put(counterAddress(3), serving(Response.text(200, "[null]")));
+    IntStream.rangeClosed(5, 7).forEach(j -> assertEquals(200, post(j, LATER)));
+    passTheDeadline();
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+}

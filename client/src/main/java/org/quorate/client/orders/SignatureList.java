@@ -1,0 +1,40 @@
+package org.quorate.client.orders;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.quorate.base.Json;
+import org.quorate.base.Require;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.ExtensionSignature;
+
+/** The signatures on later deadlines that a counter passes on, as it serves them. */
+public final class SignatureList {
+  /** A GET gives a counter's list. Counters and workers take a POST of one signature. */
+  public static final String PATH = "/extension/signatures";
+
+  /** Counters and workers take a POST of a whole extension. */
+  public static final String WHOLE = "/extension";
+
+  /** Eight deadlines that 32 authorities have signed. */
+  private static final int MAX_SIGNATURES = 256;
+
+  private SignatureList() {}
+
+  /** Serves the end of a list that is too long. */
+  public static Response encode(List<ExtensionSignature> all) {
+    return Response.json(
+        all.stream()
+            .skip(Math.max(0, all.size() - MAX_SIGNATURES))
+            .map(ExtensionSignature::encode)
+            .toList());
+  }
+
+  /** Throws IllegalArgumentException unless each is an authority's signature for this election. */
+  public static List<ExtensionSignature> decode(Manifest manifest, byte[] body) {
+    byte[][] all = Json.read(body, byte[][].class);
+    Require.that(all.length <= MAX_SIGNATURES, "the list of signatures is too long");
+    Require.that(Stream.of(all).allMatch(one -> one != null), "the list of signatures has a gap");
+    return Stream.of(all).map(one -> ExtensionSignature.decode(manifest, one)).toList();
+  }
+}

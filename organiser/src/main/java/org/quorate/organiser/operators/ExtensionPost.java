@@ -1,0 +1,92 @@
+package org.quorate.organiser.operators;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.base.Futures;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.orders.SignatureList;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.ExtensionSignature;
+import org.quorate.protocol.entries.ExtensionSignatures;
+
+/**
+ * Gives a signature to every counter and worker. If with the counters' it completes an extension,
+ * it gives them that whole, so that no signer can take it back.
+ */
+record ExtensionPost(Manifest manifest, Network network, Duration patience) {
+  /**
+   * How far it got.
+   *
+   * @param signers how many authorities' signatures on its deadline were seen
+   * @param missed the authorities whose counters did not store the last thing sent
+   */
+  record Reach(int signers, List<Integer> missed, boolean boardAnswered) {}
+
+  Reach spread(ExtensionSignature own) throws IOException {
+    Reach first = post(Request.post(SignatureList.PATH, own.encode()), 1);
+    List<CompletableFuture<List<ExtensionSignature>>> lists =
+        toCounters(Request.get(SignatureList.PATH)).values().stream()
+            .map(reply -> reply.thenApplyAsync(list -> SignatureList.decode(manifest, list.body())))
+            .toList();
+    Futures.awaitAll(lists, patience);
+    ExtensionSignatures seen = new ExtensionSignatures(manifest, own.authority());
+    seen.addAll(List.of(own));
+    lists.forEach(list -> Futures.answer(list).ifPresent(seen::addAll));
+    List<ExtensionSignature> signatures = seen.on(own.deadline());
+    return signatures.size() < manifest.definition().threshold()
+        ? new Reach(signatures.size(), first.missed(), first.boardAnswered())
+        : post(
+            Request.post(SignatureList.WHOLE, Extension.of(manifest, signatures).encode()),
+            signatures.size());
+  }
+
+  private Reach post(Request request, int signers) throws IOException {
+    Map<Integer, CompletableFuture<Response>> counters = toCounters(request);
+    AddressBook book = Directory.books(network, manifest.definition()).get();
+    List<CompletableFuture<Response>> workers =
+        IntStream.rangeClosed(1, manifest.definition().replicas().size())
+            .boxed()
+            .flatMap(replica -> book.publicPorts(replica).stream())
+            .map(worker -> network.send(worker, request, patience))
+            .toList();
+    Futures.awaitAll(
+        Stream.concat(counters.values().stream(), workers.stream()).toList(), patience);
+    List<Integer> missed = new ArrayList<>(counters.keySet());
+    counters.forEach(
+        (authority, reply) -> {
+          if (status(reply).equals(Optional.of(200))) {
+            missed.remove(authority);
+          }
+        });
+    return new Reach(
+        signers,
+        missed,
+        workers.stream().anyMatch(reply -> status(reply).filter(code -> code != 503).isPresent()));
+  }
+
+  private static Optional<Integer> status(CompletableFuture<Response> reply) {
+    return Futures.answer(reply).map(Response::status);
+  }
+
+  private Map<Integer, CompletableFuture<Response>> toCounters(Request request) {
+    Map<Integer, CompletableFuture<Response>> replies = new TreeMap<>();
+    for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
+      replies.put(j, network.send(Endpoints.counter(manifest.definition(), j), request, patience));
+    }
+    return replies;
+  }
+}
