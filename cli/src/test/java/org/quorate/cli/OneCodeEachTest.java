@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -172,6 +173,16 @@ class OneCodeEachTest extends DeskFixture {
     run(0, with(folder, "election", "assemble"));
     run(0, with(desk, "roll", "issue", small.members, SITE, "--out", dir.resolve("codes-2")));
     assertHolds("0 replicas answered", run(1, with(desk, "roll", "waiting", "--wait=3")));
+  }
+
+  @Test
+  @KnownBug(id = "B50", failsWith = "no \"ada@example.net\"")
+  void anAddressThatWasCorrectedInTheFileOfCodesGetsHerNextCode() throws Exception {
+    open(1, 10, "");
+    Path codes = dir.resolve("codes-1");
+    Files.writeString(codes, Files.readString(codes).replace("ada@example.org", "ada@example.net"));
+    roll(0, 1, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
+    assertHolds("ada@example.net", Files.readString(dir.resolve("new.csv")));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.quorate.organiser.mail;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.base.PendingFile;
-import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
@@ -77,14 +77,14 @@ final class FailureList {
       PendingFile.delete(file);
       return 0;
     }
-    try (SecretDraft draft = SecretDraft.open(file)) {
-      Csv csv = new Csv(draft.stream(), "member_id", "name", "email", "reason");
-      for (Row row : rows) {
-        csv.row(row.id, row.name, row.email, row.reason);
-      }
-      csv.flush();
-      draft.commit();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Csv csv = new Csv(bytes, "member_id", "name", "email", "reason");
+    for (Row row : rows) {
+      csv.row(row.id, row.name, row.email, row.reason);
     }
+    csv.flush();
+    // Not a SecretDraft, which cannot be committed after Ctrl-C. The list holds no code.
+    PendingFile.replaceSecret(file, bytes.toByteArray());
     return kept;
   }
 }

@@ -8,12 +8,15 @@ import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
 import com.google.zxing.qrcode.encoder.ByteMatrix;
 import com.google.zxing.qrcode.encoder.Encoder;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
+import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
@@ -30,15 +33,21 @@ public final class Letters {
 
   private final MailMerge merge;
   private final Path folder;
+
+  /** Where they are until all are written, so that the folder never holds too few. */
+  private final Path draft;
+
   private final PostalColumns postal;
   private final List<Member> waiting = new ArrayList<>();
   private final LeftOut leftOut = new LeftOut();
   private final SomeIds unaddressed = new SomeIds();
+  private final SomeIds partlyAddressed = new SomeIds();
   private int written;
 
   private Letters(MailMerge merge, Path folder, PostalColumns postal) {
     this.merge = merge;
     this.folder = folder;
+    this.draft = Path.of(folder + ".partial");
     this.postal = postal;
   }
 
@@ -56,16 +65,35 @@ public final class Letters {
     }
     Letters letters =
         new Letters(merge, folder, PostalColumns.of(merge.list.headings(), addressLines));
-    merge.forEach(
-        "Writing the letters",
-        progress,
-        member -> {
-          if (everyone || MailServer.fault(member.email()).isPresent()) {
-            letters.add(member);
-          }
-        });
-    letters.flush();
+    letters.deleteDraft();
+    try {
+      merge.forEach(
+          "Writing the letters",
+          progress,
+          member -> {
+            if (everyone || MailServer.fault(member.email()).isPresent()) {
+              letters.add(member);
+            }
+          });
+      letters.flush();
+      if (letters.written > 0) {
+        PendingFile.rename(letters.draft, folder);
+      }
+    } finally {
+      letters.deleteDraft();
+    }
     return letters.report();
+  }
+
+  private void deleteDraft() throws IOException {
+    if (Files.isDirectory(draft)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(draft, "letters-*.html*")) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+      PendingFile.delete(draft);
+    }
   }
 
   private String report() {
@@ -78,6 +106,7 @@ public final class Letters {
               .formatted(folder, written));
       lines.add(postal.describe());
       unaddressed.line("Letters with no postal address").ifPresent(lines::add);
+      partlyAddressed.line("Letters that seem to have no street or no town").ifPresent(lines::add);
     }
     lines.addAll(leftOut.lines());
     return String.join("\n", lines);
@@ -89,6 +118,8 @@ public final class Letters {
     }
     if (postal.of(member).isEmpty()) {
       unaddressed.add(member);
+    } else if (!postal.isWhole(member)) {
+      partlyAddressed.add(member);
     }
     waiting.add(member);
     if (waiting.size() == LETTERS_IN_A_FILE) {
@@ -102,7 +133,8 @@ public final class Letters {
           Template.resource("letters.html")
               + waiting.parallelStream().map(this::page).collect(joining());
       SecretDraft.create(
-          folder.resolve("letters-%04d.html".formatted(written / LETTERS_IN_A_FILE + 1)),
+          draft.resolve(
+              String.format(Locale.ROOT, "letters-%04d.html", written / LETTERS_IN_A_FILE + 1)),
           html.getBytes(UTF_8));
       written += waiting.size();
       waiting.clear();
@@ -169,7 +201,11 @@ public final class Letters {
         }
       }
     }
-    return "<svg aria-hidden=\"true\" viewBox=\"-%1$d -%1$d %2$d %2$d\" shape-rendering=\"crispEdges\"><path stroke=\"#000\" d=\"%3$s\"/></svg>"
-        .formatted(QUIET_ZONE, size + 2 * QUIET_ZONE, path);
+    return String.format(
+        Locale.ROOT,
+        "<svg aria-hidden=\"true\" viewBox=\"-%1$d -%1$d %2$d %2$d\" shape-rendering=\"crispEdges\"><path stroke=\"#000\" d=\"%3$s\"/></svg>",
+        QUIET_ZONE,
+        size + 2 * QUIET_ZONE,
+        path);
   }
 }

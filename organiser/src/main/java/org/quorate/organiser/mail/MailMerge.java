@@ -23,6 +23,7 @@ import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.RollColumns;
+import org.quorate.organiser.members.SteadyList;
 import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -39,6 +40,7 @@ public final class MailMerge {
 
   final MemberList list;
   final Manifest manifest;
+  private final SteadyList steady;
   private final Messages messages;
   private final Supplier<VotingState> voting;
   private final Columns columns;
@@ -53,6 +55,7 @@ public final class MailMerge {
       MemberList list, Manifest manifest, Messages messages, Supplier<VotingState> voting)
       throws IOException {
     this.list = list;
+    this.steady = new SteadyList(list);
     this.manifest = manifest;
     this.messages = messages;
     this.voting = voting;
@@ -109,7 +112,7 @@ public final class MailMerge {
 
   void forEach(String what, Progress progress, MemberList.Visitor visitor) throws IOException {
     Set<String> wanted = only;
-    list.forEach(
+    steady.forEach(
         what,
         progress,
         member -> {

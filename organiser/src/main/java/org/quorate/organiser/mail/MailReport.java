@@ -32,6 +32,7 @@ public final class MailReport {
   private long withoutAddress;
   private long newRefusals;
   private long toGo;
+  private boolean cutShort;
   private boolean oddRefusal;
   private boolean failedInARow;
   private String whyStopped = "";
@@ -74,6 +75,11 @@ public final class MailReport {
     deferral.ifPresent(attempt -> miss(member, attempt.reason()));
   }
 
+  /** The list could not be read to its end. */
+  synchronized void cutShort() {
+    cutShort = true;
+  }
+
   synchronized void suspectServer() {
     failedInARow = true;
   }
@@ -89,7 +95,7 @@ public final class MailReport {
 
   /** Whether everyone with an address and a live code has had her message. */
   public synchronized boolean isComplete() {
-    return toGo == 0 && missed.size() == withoutAddress;
+    return !cutShort && toGo == 0 && missed.size() == withoutAddress;
   }
 
   /** Brings the list of failures up to date, and returns the report on this list in words. */
@@ -114,7 +120,9 @@ public final class MailReport {
           "%s still lists %s from earlier runs.".formatted(failures.file, DisplayText.count(kept)));
     }
     lines.addAll(leftOut.lines());
-    if (toGo > 0) {
+    if (cutShort) {
+      lines.add("Stopped before the end of the list: " + whyStopped);
+    } else if (toGo > 0) {
       lines.add("Stopped with %s to go: %s".formatted(DisplayText.count(toGo), whyStopped));
     }
     return String.join("\n", lines);

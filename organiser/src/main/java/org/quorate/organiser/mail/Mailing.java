@@ -189,6 +189,16 @@ public final class Mailing {
     }
 
     void sendAll() throws IOException {
+      try {
+        startEach();
+      } catch (IOException | IllegalArgumentException unreadable) {
+        stop(String.valueOf(unreadable.getMessage()));
+        report.cutShort();
+      }
+      retry();
+    }
+
+    private void startEach() throws IOException {
       merge.forEach(
           "",
           Progress.NONE,
@@ -202,9 +212,16 @@ public final class Mailing {
               start(job);
             }
           });
+    }
+
+    private void retry() throws IOException {
       for (connections.awaitAllBack(); !later.isEmpty(); connections.awaitAllBack()) {
         List<Job> jobs = new ArrayList<>(later);
         later.clear();
+        // A mailbox gets time between its attempts, though no message waits for another's.
+        if (jobs.stream().allMatch(job -> job.attempts > 0)) {
+          pace.restBefore(jobs.stream().mapToInt(job -> job.attempts).min().orElseThrow());
+        }
         for (Job job : jobs) {
           start(job);
         }
@@ -269,7 +286,9 @@ public final class Mailing {
     /** One at a time, so that no connection starts another message while the run is stopping. */
     private synchronized void settle(Job job, Attempt attempt) {
       if (attempt.ending() == Ending.DEFERRED) {
-        waitForServer(attempt.reason());
+        if (!attempt.isAboutRecipient()) {
+          waitForServer(attempt.reason());
+        }
         if (!attempt.isAboutRecipient() || ++job.attempts < ATTEMPTS) {
           job.deferral = attempt;
           later.add(job);

@@ -47,6 +47,12 @@ final class SendingPace {
     return false;
   }
 
+  /** Before messages that have each been deferred this many times. */
+  synchronized void restBefore(int attempts) {
+    long until = System.nanoTime() + (firstPause << Math.min(2 * attempts, DOUBLINGS));
+    pausedUntil += Math.max(0, until - pausedUntil);
+  }
+
   synchronized void taken() {
     pauses = 0;
   }

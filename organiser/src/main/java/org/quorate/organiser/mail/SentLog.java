@@ -6,8 +6,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedReader;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -106,12 +107,14 @@ public final class SentLog implements AutoCloseable {
 
   /** Only the last line may be torn, by a crash, and no message went out on the strength of it. */
   private End read(Path file, BiConsumer<UUID, State> messages) throws IOException {
-    BufferedReader in = new BufferedReader(Channels.newReader(channel, ISO_8859_1));
+    InputStream in = new BufferedInputStream(Channels.newInputStream(channel));
     long size = channel.size();
     long whole = 0;
     String version = "";
-    for (String line = in.readLine(); line != null; line = in.readLine()) {
-      long end = whole + line.length() + 1;
+    while (whole < size) {
+      String stored = lineOf(in);
+      long end = whole + stored.length() + 1;
+      String line = stored.stripTrailing();
       if (end > size && (whole > 0 || VERSION_1.startsWith(line) || VERSION_2.equals(line))) {
         break;
       }
@@ -131,6 +134,15 @@ public final class SentLog implements AutoCloseable {
       whole = end;
     }
     return new End(whole, version);
+  }
+
+  /** It keeps any carriage return, so that the lengths add up to the place in the file. */
+  private static String lineOf(InputStream in) throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next = in.read(); next >= 0 && next != '\n'; next = in.read()) {
+      line.append((char) next);
+    }
+    return line.toString();
   }
 
   /** The state that earlier runs left. */

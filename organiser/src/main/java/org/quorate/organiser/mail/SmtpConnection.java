@@ -32,6 +32,13 @@ final class SmtpConnection implements AutoCloseable {
     /** Its subject 7, or the words of a server that wants a login. */
     private static final Pattern POLICY = Pattern.compile("(?i)^530|^\\d{3}[ -]\\d\\.7\\.|relay");
 
+    /** A server may quote the link that it took for spam, and reasons are shown and saved. */
+    private static final Pattern CODE = Pattern.compile("\\w{5}(-\\w{5}){2,}");
+
+    Attempt {
+      reason = CODE.matcher(reason).replaceAll("...");
+    }
+
     boolean isAboutRecipient() {
       return RECIPIENT.matcher(reason).lookingAt();
     }
@@ -153,7 +160,7 @@ final class SmtpConnection implements AutoCloseable {
       String complaint = session.complaint;
       Stage stage = session.stage;
       boolean refused = complaint != null && complaint.startsWith("5");
-      if (!refused || stage != Stage.RECIPIENT) {
+      if (!refused || stage != Stage.RECIPIENT || !session.isConnected()) {
         close();
       }
       if (complaint == null) {

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -33,8 +35,21 @@ record Template(String source, Locale language, String subject, String body) {
   static Template read(Path file, Locale otherwise) throws IOException {
     Matcher named = LANGUAGE.matcher(String.valueOf(file.getFileName()));
     Locale language =
-        named.matches() ? Locale.forLanguageTag(named.group(1).replace('_', '-')) : otherwise;
+        Optional.of(named)
+            .filter(Matcher::matches)
+            .map(end -> Locale.forLanguageTag(end.group(1).replace('_', '-')))
+            .filter(Template::isReal)
+            .orElse(otherwise);
     return parse(file.toString(), language, SmallFile.readText(file, MAX_BYTES));
+  }
+
+  /** The "de-vote" of code-de-vote.txt has the form of a language and a script too. */
+  private static boolean isReal(Locale tag) {
+    return List.of(Locale.getISOLanguages()).contains(tag.getLanguage())
+        && (tag.getCountry().isEmpty()
+            || List.of(Locale.getISOCountries()).contains(tag.getCountry()))
+        && (tag.getScript().isEmpty()
+            || Locale.availableLocales().anyMatch(l -> l.getScript().equals(tag.getScript())));
   }
 
   static String resource(String name) throws IOException {

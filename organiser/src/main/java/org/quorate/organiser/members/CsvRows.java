@@ -72,8 +72,8 @@ final class CsvRows implements RowSource {
           "this is not " + encoding + " text. Save the list as CSV UTF-8 or as .xlsx.");
     }
     List<RowSource> readings = new ArrayList<>();
-    for (char separator : SEPARATORS.toCharArray()) {
-      readings.add(new CsvRows(file, encoding, separator, text));
+    for (int i = 0; i < SEPARATORS.length(); i++) {
+      readings.add(new CsvRows(file, encoding, SEPARATORS.charAt(i), text));
     }
     return readings;
   }

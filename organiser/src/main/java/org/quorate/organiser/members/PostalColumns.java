@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -18,7 +20,14 @@ import org.quorate.organiser.DisplayText;
  * The columns of a list that make up a postal address, line by line. A heading counts if it is made
  * of postal words alone, so "Zip/Postal Code" does, and "E-mail address" does not.
  */
-public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
+public record PostalColumns(List<String> headings, List<Address> addresses) {
+  /**
+   * The columns of one kind of address, such as the home one.
+   *
+   * @param streets those that may hold the street
+   */
+  public record Address(List<Integer> streets, List<List<Integer>> lines) {}
+
   /** A heading with words of several parts is the first of them. */
   private enum Part {
     POSTCODE(
@@ -30,7 +39,7 @@ public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
             + "|poststed|postort"),
     COUNTY("county|state|provinc(e|ia)|territory|bundesland|sir"),
     COUNTRY("country|pays|land|pais|gwlad"),
-    STREET("street|road|rue|voie|stra(ss|ß)e|str|calle|stryd|straat|pobox|postfach|lieudit"),
+    STREET("street|road|rue|voie|stra(ss|ß)e|straat|stryd|str|calle|pobox|postfach|lieudit"),
     HOUSE("house|haus|huis|building|flat|apartment|apt|suite|piso|careof"),
     /** It may hold the street, or everything. */
     ADDRESS("addr(ess)?|add(?=\\d)|adress?e?|anschrift|direccion|domicilio|cyfeiriad|indirizzo");
@@ -77,19 +86,42 @@ public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
       Pattern.compile(
           "memberid|code|link|registrar|.*(name|email|phone|mobile|birth|language).*|tel|dob");
 
+  /** Beside a street it may be the house's number, or the row's. */
+  private static final Pattern NUMBER =
+      Pattern.compile("(unit)?(n|no|nr|num|numero|nummer|number)?");
+
   /** Each line names its headings, with + between those that share it. With none, it finds them. */
   public static PostalColumns of(List<String> headings, List<String> lines) {
     return lines.isEmpty() ? found(headings) : named(headings, lines);
   }
 
-  /** The column that holds the street, or else the address's first line, or -1. */
-  public static int street(List<String> headings) {
-    List<Column> chosen = oneAddress(columns(headings));
+  /** For each kind of address, the best first, the column of its street or its first line. */
+  public static List<Integer> streets(List<String> headings) {
+    return kinds(columns(headings)).stream()
+        .flatMap(kind -> streetsIn(kind).stream().limit(1))
+        .toList();
+  }
+
+  private static List<Integer> streetsIn(List<Column> kind) {
     return Stream.of(Part.STREET, Part.ADDRESS)
-        .flatMap(part -> chosen.stream().filter(column -> column.part == part))
-        .mapToInt(Column::index)
-        .findFirst()
-        .orElse(-1);
+        .flatMap(part -> kind.stream().filter(column -> column.part == part))
+        .map(Column::index)
+        .toList();
+  }
+
+  /** The columns of all the addresses. */
+  public static List<Integer> all(List<String> headings) {
+    return columns(headings).stream().map(Column::index).toList();
+  }
+
+  /** The columns of the fullest address that hold the same part as this heading of another list. */
+  public static List<Integer> placesFor(String heading, List<String> headings) {
+    Part part = column(0, Headings.key(heading)).orElseThrow().part;
+    List<Column> fullest =
+        Collections.max(kinds(columns(headings)), Comparator.comparingInt(List::size));
+    return part == Part.STREET || part == Part.ADDRESS
+        ? streetsIn(fullest)
+        : fullest.stream().filter(column -> column.part == part).map(Column::index).toList();
   }
 
   private static List<Column> columns(List<String> headings) {
@@ -114,33 +146,49 @@ public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
       }
       columns.add(own);
     }
-    return new PostalColumns(headings, columns);
+    return new PostalColumns(headings, List.of(new Address(List.of(), columns)));
   }
 
-  /** Fails if a part of the address seems to be under a heading that is not known. */
   private static PostalColumns found(List<String> headings) {
     List<Column> all = columns(headings);
-    List<Column> chosen = oneAddress(all);
-    List<Part> parts = chosen.stream().map(Column::part).toList();
-    if (parts.stream().anyMatch(Set.of(Part.STREET, Part.TOWN, Part.POSTCODE)::contains)
-        && !(parts.containsAll(List.of(Part.TOWN, Part.POSTCODE))
-            && (parts.contains(Part.STREET) || parts.contains(Part.ADDRESS)))) {
-      List<String> unknown =
-          IntStream.range(0, headings.size())
-              .filter(i -> all.stream().noneMatch(c -> c.index == i))
-              .filter(i -> chosen.stream().anyMatch(c -> Math.abs(c.index - i) == 1))
-              .mapToObj(headings::get)
-              .filter(heading -> !OTHER.matcher(Headings.key(heading)).matches())
-              .toList();
-      if (!unknown.isEmpty()) {
-        throw new IllegalArgumentException(
-            "the postal address in %s lacks a street, town or postcode, which may be in %s. Name its columns in order, as in --address 'Street,Postcode+Town'."
-                .formatted(
-                    DisplayText.quoted(chosen.stream().map(c -> headings.get(c.index)).toList()),
-                    DisplayText.quoted(unknown)));
+    List<Address> addresses = new ArrayList<>();
+    for (List<Column> kind : kinds(all)) {
+      requireNoUnknownPart(headings, all, kind);
+      addresses.add(new Address(streetsIn(kind), lines(kind)));
+    }
+    return new PostalColumns(headings, addresses);
+  }
+
+  /** Fails if a part of the address may be under a heading that is not known. */
+  private static void requireNoUnknownPart(
+      List<String> headings, List<Column> all, List<Column> kind) {
+    List<Part> parts = kind.stream().map(Column::part).toList();
+    boolean inParts =
+        parts.stream().anyMatch(Set.of(Part.STREET, Part.TOWN, Part.POSTCODE)::contains);
+    boolean whole =
+        parts.containsAll(List.of(Part.TOWN, Part.POSTCODE)) && !streetsIn(kind).isEmpty();
+    IntPredicate isOwn = i -> kind.stream().anyMatch(column -> column.index == i);
+    List<String> unknown = new ArrayList<>();
+    for (int i = 0; i < headings.size(); i++) {
+      int at = i;
+      String key = Headings.key(headings.get(at));
+      if (all.stream().anyMatch(c -> c.index == at) || OTHER.matcher(key).matches()) {
+        continue;
+      }
+      boolean before = isOwn.test(at + 1);
+      boolean after = isOwn.test(at - 1);
+      boolean number = !key.isEmpty() && NUMBER.matcher(key).matches();
+      if ((before && after && inParts) || ((before || after) && (number || (inParts && !whole)))) {
+        unknown.add(headings.get(at));
       }
     }
-    return new PostalColumns(headings, lines(chosen));
+    if (!unknown.isEmpty()) {
+      throw new IllegalArgumentException(
+          "part of the postal address in %s may be in %s. Name its columns in order, as in --address 'Street+No,Postcode+Town'."
+              .formatted(
+                  DisplayText.quoted(kind.stream().map(c -> headings.get(c.index)).toList()),
+                  DisplayText.quoted(unknown)));
+    }
   }
 
   private static Optional<Column> column(int index, String key) {
@@ -170,21 +218,33 @@ public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
     return false;
   }
 
-  /** The best kind that has a street, and plain headings for the parts that it lacks. */
-  private static List<Column> oneAddress(List<Column> all) {
+  /**
+   * The kinds that have a street, the best first. One for work or for bills serves only if there is
+   * no other. Each takes the parts that it lacks from plain headings that have no street of their
+   * own.
+   */
+  private static List<List<Column>> kinds(List<Column> all) {
     int plain = KINDS.indexOf("");
-    int best =
+    List<Integer> withStreet =
         all.stream()
             .filter(c -> c.part == Part.STREET || c.part == Part.ADDRESS)
-            .mapToInt(Column::kind)
-            .min()
-            .orElse(plain);
-    return all.stream()
-        .filter(
-            c ->
-                c.kind == best
-                    || (c.kind <= plain
-                        && all.stream().noneMatch(o -> o.kind == best && o.part == c.part)))
+            .map(Column::kind)
+            .distinct()
+            .sorted()
+            .toList();
+    int best = withStreet.isEmpty() ? plain : withStreet.getFirst();
+    return Stream.concat(Stream.of(best), withStreet.stream().filter(k -> k > best && k <= plain))
+        .map(
+            kind ->
+                all.stream()
+                    .filter(
+                        c ->
+                            c.kind == kind
+                                || (c.kind <= plain
+                                    && !withStreet.contains(c.kind)
+                                    && all.stream()
+                                        .noneMatch(o -> o.kind == kind && o.part == c.part)))
+                    .toList())
         .toList();
   }
 
@@ -212,9 +272,28 @@ public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
     return lines;
   }
 
+  /** The best kind in which she has a street. */
+  private Address addressOf(Member member) {
+    return addresses.stream()
+        .filter(address -> hasStreet(address, member))
+        .findFirst()
+        .orElse(addresses.getLast());
+  }
+
+  private static boolean hasStreet(Address address, Member member) {
+    return address.streets.stream().anyMatch(column -> !member.cell(column).isEmpty());
+  }
+
+  /** Whether it has a street, where the headings tell, and more than that one line. */
+  public boolean isWhole(Member member) {
+    Address hers = addressOf(member);
+    return (hers.streets.isEmpty() || hasStreet(hers, member))
+        && String.join("\n", of(member)).matches("(?s).*[,\\n].*");
+  }
+
   /** Her address, without the lines that are empty. */
   public List<String> of(Member member) {
-    return lines.stream()
+    return addressOf(member).lines.stream()
         .map(
             line ->
                 line.stream()
@@ -226,11 +305,15 @@ public record PostalColumns(List<String> headings, List<List<Integer>> lines) {
   }
 
   public String describe() {
-    return lines.isEmpty()
+    List<String> used =
+        addresses.stream()
+            .flatMap(address -> address.lines.stream().flatMap(List::stream))
+            .distinct()
+            .map(headings::get)
+            .toList();
+    return used.isEmpty()
         ? "No column looks like a postal address. If some do, name them with --address."
         : "The postal addresses are from %s. To choose other columns, give --address."
-            .formatted(
-                DisplayText.quoted(
-                    lines.stream().flatMap(List::stream).map(headings::get).toList()));
+            .formatted(DisplayText.quoted(used));
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
@@ -21,7 +22,7 @@ public record Details(List<String> headings, List<String> cells) {
   static final Details NONE = new Details(List.of(), List.of());
 
   /** Millions of members share one list of headings. */
-  private static final Map<List<String>, Integer> STREET_COLUMN = new ConcurrentHashMap<>();
+  private static final Map<List<String>, List<Integer>> STREETS = new ConcurrentHashMap<>();
 
   /** Picks the other columns out of a list's rows. */
   record Columns(List<String> headings, List<Integer> places) {
@@ -82,25 +83,41 @@ public record Details(List<String> headings, List<String> cells) {
   }
 
   private int streetColumn() {
-    return STREET_COLUMN.computeIfAbsent(headings, PostalColumns::street);
+    for (int column : STREETS.computeIfAbsent(headings, PostalColumns::streets)) {
+      if (!cells.get(column).isEmpty()) {
+        return column;
+      }
+    }
+    return -1;
   }
 
   /**
    * The earlier details, with these filled in and any new columns after them. An empty cell changes
-   * nothing, unless a street comes with it: the lines of two addresses must not mix.
+   * nothing. But a street that comes with more of an address, or under a new heading, takes the
+   * place of every earlier address: the lines of two must not mix.
    */
   Details over(Details earlier) {
     Details both = new Details(new ArrayList<>(earlier.headings), new ArrayList<>(earlier.cells));
-    boolean whole = !street().isEmpty();
+    List<Integer> postal = PostalColumns.all(headings);
+    int street = streetColumn();
+    if (street >= 0 && (postal.size() > 1 || earlier.indexOf(headings.get(street)) < 0)) {
+      PostalColumns.all(earlier.headings).forEach(column -> both.cells.set(column, ""));
+    }
+    Set<Integer> taken = new HashSet<>(headings.stream().map(earlier::indexOf).toList());
     for (int i = 0; i < headings.size(); i++) {
-      int column = both.indexOf(headings.get(i));
-      if (column < 0 && i == streetColumn()) {
-        column = earlier.streetColumn();
+      int column = earlier.indexOf(headings.get(i));
+      if (column < 0 && postal.contains(i)) {
+        column =
+            PostalColumns.placesFor(headings.get(i), earlier.headings).stream()
+                .filter(Predicate.not(taken::contains))
+                .findFirst()
+                .orElse(-1);
+        taken.add(column);
       }
       if (column < 0) {
         both.headings.add(headings.get(i));
         both.cells.add(cells.get(i));
-      } else if (whole || !cells.get(i).isEmpty()) {
+      } else if (!cells.get(i).isEmpty()) {
         both.cells.set(column, cells.get(i));
       }
     }

@@ -23,6 +23,7 @@ import org.quorate.election.SetUp;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.RollColumns;
+import org.quorate.organiser.members.SteadyList;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.Sha256;
@@ -103,6 +104,8 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       throw new IllegalStateException(
           "codes go out only after the manifest is signed. Run `quorate election assemble` first.");
     }
+    SteadyList steady = new SteadyList(list);
+    steady.forEach("Reading the list", progress, _ -> {});
     MemberList.Checked checked = list.checkAgain(progress);
     CredentialSeed seed = seedFor(setUp);
     PublishedIds ids = PublishedIds.beside(secret);
@@ -148,7 +151,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
                 codes.add(holder, code, holder.details().cells());
                 register.write(Register.memberLine(stored, holder));
               });
-      list.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
+      steady.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
       issue.finish(checked.digest());
       codes.flush();
       register.flush();

@@ -9,13 +9,16 @@ import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.decoder.Decoder;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.Messages.Kind;
 
@@ -86,6 +89,8 @@ class LettersTest extends MailFixture {
           Straße und Hausnr.,PLZ/Ort                                        | a/b
           Adresse,Complément d'adresse,CP,Commune,Pays                      | a/b/c d/e
           Dirección,Código postal,Población,Provincia,País                  | a/b c/d/e
+          Stryd,Tref,Cod post                                               | a/b/c
+          Address,Town,Postcode,Correspondence address                      | d
           Cyfeiriad,Tref,Sir,Cod post                                       | a/b/c/d
           """)
   void theAddressIsWholeUnderCommonHeadings(String more, String address) throws IOException {
@@ -103,6 +108,60 @@ class LettersTest extends MailFixture {
     assertThrows(IllegalArgumentException.class, () -> write(true, "Street", "code"));
     write(true, "street", "Kod+Miasto");
     assertEquals("a/b c", address());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Straße,Nr.,PLZ,Ort",
+        "N°,Rue,Code postal,Ville",
+        "CP,Población,Calle,Número",
+        "Unit #,Street,Town,Postcode",
+        "Street,Lokal,Town,Postcode"
+      })
+  void aColumnThatMayHoldTheHouseNumberMustBeNamed(String more) {
+    columns(more);
+    assertHolds(
+        "--address", assertThrows(IllegalArgumentException.class, () -> write(true)).getMessage());
+  }
+
+  @Test
+  void eachLetterHasAWholeAddressOfOneKindOrItsMemberIsNamed() throws IOException {
+    columns("Address,Town,Postcode,Correspondence address");
+    rows.replaceAll(row -> row.replace(",d\n", ",\n"));
+    rows.set(1, rows.get(1).replace("a,b,c,", "a,b,c,\"PO Box 1, Ely\""));
+    rows.set(2, rows.get(2).replace("a,b,c,", ",b,c,"));
+    rows.set(3, rows.get(3).replace("a,b,c,", "a,,,"));
+    assertHolds("no street or no town: 2 (\"102\", \"103\")", write(true));
+    assertEquals("a/b/c", address());
+    assertHolds("Member 1\nPO Box 1, Ely</address>", html());
+  }
+
+  @Test
+  void aSecondRunTakesAwayWhatAKilledOneLeft() throws IOException {
+    Path left = Files.createDirectory(dir.resolve("letters.partial"));
+    Files.writeString(left.resolve("letters-0001.html"), "codes");
+    Files.writeString(left.resolve("letters-0002.html.partial"), "codes");
+    write(true);
+    assertFalse(Files.exists(left));
+    assertFalse(Files.exists(dir.resolve("letters/letters-0002.html.partial")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "code-de-vote.txt,fr",
+    "my-mail.txt,fr",
+    "letter-v2.txt,fr",
+    "ab-zz.txt,fr",
+    "cy.txt,cy",
+    "code_de.txt,de",
+    "code.pt-BR.txt,pt-BR",
+    "zh_Hant.txt,zh-Hant"
+  })
+  void aTemplatesNameGivesOnlyARealLanguage(String name, String language) throws IOException {
+    template(name, "Subject: Code\n\n{{code}}");
+    assertEquals(
+        language, Template.read(templates.getFirst(), Locale.FRENCH).language().toLanguageTag());
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,6 +135,82 @@ class RelayTroubleTest extends MailFixture {
     assertHolds(why, send());
     assertTrue(relay.taken.size() <= 3, relay.taken::toString);
     assertHolds(why, assertThrows(IllegalStateException.class, this::send).getMessage());
+  }
+
+  @Test
+  void aRefusalAndAResetCostOnlyThatMessage() throws IOException {
+    relay.onRecipient = to -> to.startsWith("m3@") ? "550 5.1.1 no such user, bye" : "250 ok";
+    assertHolds("29 sent, 0 sent before, 1 failed", send());
+  }
+
+  @Test
+  void fullMailboxesUseNoneOfThePatience() throws IOException {
+    patience = Duration.ZERO;
+    relay.onRecipient = to -> to.startsWith("m29@") ? "250 ok" : "452 4.2.2 mailbox full";
+    assertHolds("1 sent, 0 sent before, 29 failed", send());
+  }
+
+  @Test
+  void aRefusalThatQuotesHerCodeIsListedWithoutIt() throws IOException {
+    relay.onDot = to -> to.startsWith("m3@") ? "554 spam: #" + codes.get(3) : "250 ok";
+    assertFalse(send().contains(codes.get(3)));
+    assertHolds("554 spam", Files.readString(dir.resolve("failed.csv")));
+    assertFalse(Files.readString(dir.resolve("failed.csv")).contains(codes.get(3)));
+  }
+
+  @Test
+  void aLogWhoseLineEndsWereChangedLosesNothing() throws IOException {
+    send();
+    Path log = dir.resolve("sent");
+    Files.writeString(log, Files.readString(log).replace("\n", "\r\n"));
+    send();
+    assertHolds("0 sent, 30 sent before", send());
+  }
+
+  @Test
+  void aListThatIsSavedDuringTheRunStopsItBeforeAnyWrongMessage() throws IOException {
+    // Long rows, so that most are read after the first message.
+    rows.replaceAll(row -> row.replace("1 Mill Lane", "x".repeat(4000)));
+    String sorted = headings + "\n" + String.join("", rows.reversed());
+    relay.onDot =
+        _ -> {
+          save(sorted);
+          return "250 ok";
+        };
+    assertHolds("has changed", send());
+    assertEquals(relay.taken.size(), Set.copyOf(relay.taken).size());
+    relay.onDot = _ -> "250 ok";
+    assertAllArriveOnce();
+  }
+
+  private void save(String list) {
+    try {
+      Files.writeString(dir.resolve("codes.csv"), list, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes a list of failures while it shuts down, as a mailing does after Ctrl-C. */
+  static final class Interrupted {
+    private Interrupted() {}
+
+    public static void main(String[] args) throws IOException {
+      FailureList list = FailureList.read(Path.of(args[0]));
+      var rows = List.of(new FailureList.Row("7", "Al", "", "no address"));
+      Runtime.getRuntime().addShutdownHook(new Thread(new FutureTask<>(() -> list.write(rows))));
+    }
+  }
+
+  @Test
+  void theFailuresAreListedAfterCtrlC() throws Exception {
+    Path file = dir.resolve("failed.csv");
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    String classes = System.getProperty("java.class.path");
+    new ProcessBuilder(java, "-cp", classes, Interrupted.class.getName(), file.toString())
+        .start()
+        .waitFor();
+    assertHolds("no address", Files.readString(file));
   }
 
   @Test

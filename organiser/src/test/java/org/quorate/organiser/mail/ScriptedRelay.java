@@ -15,7 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
-/** An SMTP server whose answers a test decides. After a 421 it resets the connection. */
+/** An SMTP server whose answers a test decides. It resets the connection after a 421 or a "bye". */
 final class ScriptedRelay implements AutoCloseable {
   final List<String> taken = new CopyOnWriteArrayList<>();
   final AtomicInteger recipients = new AtomicInteger();
@@ -82,7 +82,7 @@ final class ScriptedRelay implements AutoCloseable {
 
   private static void say(Socket socket, String answer) throws IOException {
     socket.getOutputStream().write((answer + "\r\n").getBytes(ISO_8859_1));
-    if (answer.startsWith("421")) {
+    if (answer.startsWith("421") || answer.endsWith("bye")) {
       socket.setSoLinger(true, 0);
       socket.close();
     }
