@@ -117,7 +117,7 @@ test("a member goes from a typed code to a saved receipt, by keyboard", async ()
     "member",
     "touched",
     "answered",
-    "own",
+    "made",
   ]);
   assert.match(await quorate("receipt", "check", receiptFile(), ...pinned()), /position 1 of/);
 });

@@ -127,7 +127,9 @@ async function journey(tag: string): Promise<void> {
   await page.getByText(t["line.seconds"].replace("{count}", "20")).waitFor();
   await script("finish(new Uint8Array(16))");
   await see(t["wait.slow"], "posting");
-  await script("finish({ kind: 'receipt', logged: { position: 1234567, proof: '' } })");
+  await script(
+    "finish({ kind: 'receipt', logged: { position: 1234567, proof: '', entry: new Uint8Array(16) } })",
+  );
   await page.getByText(t["receipt.text"]).click();
   await see(t["cast.text"], "receipt");
 

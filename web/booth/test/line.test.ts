@@ -9,7 +9,7 @@ import { at } from "../src/protocol/bytes.ts";
 import { FIRST_BEAT } from "../src/protocol/casting-limits.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
-import { onStandby, watchBallots } from "./support/ballots.ts";
+import { onStandby, watchBallots, watchTickets } from "./support/ballots.ts";
 import {
   answer,
   heading,
@@ -70,16 +70,6 @@ async function pressCast(page: Page): Promise<void> {
 async function arrive(page: Page): Promise<void> {
   await page.goto(`${cluster.site}#${at(cluster.codes, lastMember++)}`);
   await pressCast(page);
-}
-
-/** The tickets that her opens have shown, in hex. Her signature follows the ticket. */
-function watchTickets(page: Page): string[] {
-  const tickets: string[] = [];
-  page.on("request", (request) => {
-    const body = request.url().endsWith("/open") && request.postDataBuffer();
-    if (body) tickets.push(body.subarray(-64 - 73, -64).toString("hex"));
-  });
-  return tickets;
 }
 
 before(async () => {

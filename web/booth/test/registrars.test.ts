@@ -31,7 +31,9 @@ test("with two registrars she gives both codes, in either order and by any route
   await page.getByText("do not belong together").waitFor();
   await enter(page, `${cluster.site}#${code(0, 1)}`);
   await heading(page, "Your ballot");
+  // One of the two was pasted, so the tab has kept neither.
   await page.reload();
+  await enter(page, at(cluster.codes, 0));
   await answer(page, () => true);
   await cast(page);
 

@@ -76,7 +76,7 @@ function replay(trace: string): void {
   const numbers = (step: number) => at(at(steps, step), 0).split(" ").slice(2).map(Number);
   const [authorities = 0, threshold = 0, maxStandby = 0] = numbers(0);
   const [replicas = 0, faults = 0] = numbers(1);
-  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0] = numbers(2);
+  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0, opens = 0] = numbers(2);
   const asks: Ask[] = [];
   const live = new Set<Ask>();
   let [now, servers] = [0, 0];
@@ -86,11 +86,11 @@ function replay(trace: string): void {
     sizes: { authorities, threshold, maxStandby, replicas, faults },
     roundTrip,
     now: () => now,
+    opens: () => opens,
     deadline: () => deadline,
     votingEnds: () => votingEnds,
     servers: () => servers,
     workers: (replica) => replica,
-    looksPostDated: ({ time }) => time % 2 === 1,
     random(bound) {
       const drawn = Number(/^draw \d+ (\d+)$/.exec(expected[done.length] ?? "")?.[1] ?? 0);
       act("draw", bound, drawn);

@@ -57,9 +57,12 @@ export class Board {
     return this.tryOnce("/checkpoint", judge);
   }
 
-  /** The latest deadline that is proven by one of f + 1 replicas, or else the manifest's. */
+  /**
+   * The latest deadline that is proven by one of a quorum of replicas, or else the manifest's. Fewer
+   * could all be liars, or behind.
+   */
   async deadline(): Promise<number> {
-    const enough = this.vouched(undefined);
+    const enough = this.vouched(undefined, this.manifest.quorum);
     const judge = ({ status, body }: Reply): Ruling<undefined> => {
       if (status === 200) this.takeExtension(body);
       return status === 200 || status === 404 ? enough() : undefined;
@@ -114,10 +117,10 @@ export class Board {
     }
   }
 
-  /** Counts replicas that say the same, and makes it final at f + 1. */
-  private vouched<T>(final: T): () => Ruling<T> {
+  /** Counts replicas that say the same, and makes it final at f + 1, or as many as given. */
+  private vouched<T>(final: T, enough = this.manifest.faults + 1): () => Ruling<T> {
     let count = 0;
-    return () => (++count > this.manifest.faults ? { final } : undefined);
+    return () => (++count >= enough ? { final } : undefined);
   }
 
   closeEntry(body: Bytes): Close {

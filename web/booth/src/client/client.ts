@@ -1,11 +1,13 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
-import { at, type Bytes, equal, Reader } from "../protocol/bytes.ts";
+import { at, type Bytes, equal, Reader, unlessInvalid } from "../protocol/bytes.ts";
 import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
 import { checkSignature } from "../protocol/group.ts";
+import { isTicketFor, type Ticket } from "../protocol/line.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
-import { readReceipt } from "../tlog/receipt.ts";
+import { leafHash } from "../tlog/merkle.ts";
+import { checkLeaf, readReceipt } from "../tlog/receipt.ts";
 import { Board, type Verdict } from "./board.ts";
 import { addressOf, type End, ErrandRunner, type Hooks, type Made } from "./errand-runner.ts";
 import { type Peer, server } from "./member/ask.ts";
@@ -47,7 +49,7 @@ const verdictOf = (end: End) => (end.kind === "made" || end.kind === "not-voted"
 export class Client {
   private readonly board: Board;
   private visit: Visit | undefined;
-  private maker: BallotMaker | undefined;
+  private making: ErrandRunner<BallotMaker> | undefined;
   private made: Made | undefined;
   /** The server that was last asked for the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
@@ -70,8 +72,18 @@ export class Client {
     this.board = new Board(manifest, network);
   }
 
-  /** This member is at the screen. `kept` is her standing from before a reload. */
+  private get maker(): BallotMaker | undefined {
+    return this.making?.errand;
+  }
+
+  /**
+   * This member is at the screen, and whatever the last one had begun is dropped. `kept` is her
+   * standing from before a reload.
+   */
   attend(member: number, kept: Kept | undefined, observer: Observer): void {
+    this.making?.stop();
+    this.making = undefined;
+    this.visit?.leave();
     this.visit = new Visit(this.board, member, kept, observer);
   }
 
@@ -103,11 +115,17 @@ export class Client {
     return undefined;
   }
 
-  /** Her finished ballot once she has cast, or at any time the board's proof that none is needed. */
-  async make(code: string): Promise<Bytes | Verdict> {
+  /**
+   * Her finished ballot once she has cast, or at any time the board's proof that none is needed.
+   * `ticket` is from an earlier visit.
+   */
+  async make(code: string, ticket?: Ticket): Promise<Bytes | Verdict> {
     const { board, visit, connected } = this;
     const read = readCode(board.manifest, code);
     if ("slip" in read || read.member !== visit?.member) throw new Error("the code is not hers");
+    if (ticket && unlessInvalid(() => isTicketFor(board.manifest, read.member, ticket))) {
+      visit.standing.offer(ticket);
+    }
     const spare = new SpareSession(
       () => new SessionSteps(board.manifest, memberKey(board.manifest, read)),
     );
@@ -125,10 +143,10 @@ export class Client {
       hooks,
       (world) => new BallotMaker(world, visit.standing, read.member, connected?.number),
     );
-    this.maker = runner.errand;
+    this.making = runner;
     visit.arrive();
     const end = await runner.result.finally(() => visit.leave());
-    this.maker = undefined;
+    this.making = undefined;
     if (end.kind === "made") {
       this.made = end;
       return end.ballot;
@@ -202,6 +220,14 @@ export class Client {
 
   checkReceipt(proof: string): Promise<Finding> {
     return checkReceipt(this.board, proof);
+  }
+
+  isReceiptFor(proof: string, ballot: Bytes): boolean {
+    const verify = () => {
+      checkLeaf(readReceipt(this.board.manifest, proof), leafHash(ballot));
+      return true;
+    };
+    return unlessInvalid(verify) ?? false;
   }
 
   deadline(): Promise<number> {

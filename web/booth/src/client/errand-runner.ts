@@ -1,6 +1,6 @@
 import { at, type Bytes, unlessInvalid } from "../protocol/bytes.ts";
-import { CLOCK_SLACK, GIVE_UP } from "../protocol/casting-limits.ts";
-import { readBeat, type Ticket } from "../protocol/line.ts";
+import { GIVE_UP } from "../protocol/casting-limits.ts";
+import { readBeat } from "../protocol/line.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import type { Verdict } from "./board.ts";
 import type { Ask, Peer } from "./member/ask.ts";
@@ -159,8 +159,12 @@ export class ErrandRunner<E extends Errand> implements World {
     this.cancelAlarm = onSilence(time - performance.timeOrigin, () => this.errand.wake());
   }
 
+  opens(): number {
+    return this.manifest.opens;
+  }
+
   deadline(): number {
-    return this.now() + this.judge.board.closes - Date.now();
+    return this.judge.board.closes;
   }
 
   votingEnds(): number {
@@ -173,10 +177,5 @@ export class ErrandRunner<E extends Errand> implements World {
 
   workers(replica: number): number {
     return at(this.manifest.replicas, replica - 1).workers.length;
-  }
-
-  looksPostDated({ time }: Ticket): boolean {
-    const { closes } = this.judge.board;
-    return time >= closes && Date.now() < Math.max(closes, time - CLOCK_SLACK);
   }
 }

@@ -9,10 +9,12 @@ import { type Ending, fetchEnding } from "./result.ts";
 
 /**
  * A receipt is "unsigned" if a quorum did not sign its head, and "changed" if the log proves that
- * the rest of it is no ballot's. "unconfirmed" means only that no source could be read.
+ * the rest of it is no ballot's. It is "missing" if the log ends before its head, in the copy with the
+ * result or at more sources than could lie. "unconfirmed" means only that no source could be read.
  */
 export type Finding =
-  | { readonly kind: "other-election" | "unsigned" | "changed" | "conflict" | "unconfirmed" }
+  | { readonly kind: "other-election" | "unsigned" | "changed" | "conflict" }
+  | { readonly kind: "missing" | "unconfirmed" }
   | { readonly kind: "held"; readonly position: number; readonly ending: Ending };
 
 /** Checks a receipt against the public record as it is now. */
@@ -27,24 +29,34 @@ export async function checkReceipt(board: Board, text: string): Promise<Finding>
   }
   const ending = await fetchEnding(board);
   const record = new PublicRecord(board.manifest, board.network);
-  const kind = (await record.anywhere((log) => compare(log, receipt, ending))) ?? "unconfirmed";
+  const { result } = ending.count;
+  let shorter = 0;
+  const found = await record.anywhere(async (log) => {
+    const finding = await compare(log, receipt, ending);
+    if (finding === "missing" && !result && ++shorter <= board.manifest.faults) return undefined;
+    return finding;
+  });
+  const kind = found ?? "unconfirmed";
   return kind === "held" ? { kind, position: receipt.position, ending } : { kind };
 }
 
 async function compare(log: TiledLog, receipt: Receipt, { count }: Ending) {
-  const heads = [receipt.head];
+  // A copy that was made before the last openings is shorter than a later receipt's head.
+  const isShort = log.head.size < receipt.head.size;
+  const heads = isShort ? [] : [receipt.head];
   if (count.result) {
     heads.push({ size: count.result.closeSize, root: hexToBytes(count.result.closeRoot) });
   }
   for (const { size, root } of heads) {
     if (!equal(await log.rootAt(size), root)) return "conflict";
   }
+  if (receipt.position >= log.head.size) return "missing";
   const entry = await log.entry(receipt.position);
   try {
     checkLeaf(receipt, leafHash(entry));
     check(entry[1] === Tag.ballot, "not a ballot");
     return "held";
   } catch {
-    return "changed";
+    return isShort ? "missing" : "changed";
   }
 }

@@ -10,7 +10,7 @@ export type Fate = "waiting" | "logged" | "refused";
  * page posts it, whoever is at the keyboard and whatever the tab remembers.
  */
 export class Outbox {
-  private readonly posts = new Map<number, Promise<Verdict>>();
+  private readonly posts = new Map<number, { ballot: Bytes; verdict: Promise<Verdict> }>();
   private readonly fates = new Map<number, Fate>();
   private attended: number | undefined;
 
@@ -27,10 +27,15 @@ export class Outbox {
     await Promise.all(unsettled.map(({ member, ballot }) => this.post(member, ballot)));
   }
 
+  /** The verdict on her first ballot that this page has posted, which need not be this one. */
   post(member: number, ballot: Bytes): Promise<Verdict> {
-    const post = this.posts.get(member) ?? this.send(member, ballot);
+    const post = this.posts.get(member) ?? { ballot, verdict: this.send(member, ballot) };
     this.posts.set(member, post);
-    return post;
+    return post.verdict;
+  }
+
+  ballotOf(member: number): Bytes | undefined {
+    return this.posts.get(member)?.ballot;
   }
 
   /** The voting page now shows this member's ballot itself, or nobody's. */

@@ -4,20 +4,23 @@ import { permitted, storageKey } from "./storage.ts";
 /** After this many milliseconds untouched, a ballot may be in somebody else's hands. */
 export const IDLE_LIMIT = 15 * 60_000;
 
-/** Who is voting in this tab. Answers and masks are never stored. */
+/**
+ * Who is voting in this tab. A browser writes this to its disk and never erases it there, so it has
+ * no answers, no masks and no typed code.
+ */
 export interface Visit {
   readonly member?: number;
-  /** Held until her ballot is made. */
+  /** Only a code that came in a link, which is in the browser's history too. Until her ballot is made. */
   readonly code?: string;
   /** When she last touched the page, in Unix milliseconds. */
   readonly touched?: number;
   /** She has chosen answers, which a reload clears. */
   readonly answered?: boolean;
-  /** The end of the ballot that this tab is saving, in case a reload comes just then. */
-  readonly saving?: string;
-  /** The ballot that this device holds is the one that she cast in this tab. */
-  readonly own?: boolean;
-  /** Her ticket and her budget of connections, until she has an outcome. */
+  /** The ballot that she cast in this tab, in hex. */
+  readonly made?: string;
+  /** Somebody else may be here, so nothing is shown of her until a code is given. */
+  readonly away?: boolean;
+  /** Her ticket and the pace of her tries, until she has an outcome. */
   readonly standing?: Kept;
 }
 
@@ -28,16 +31,21 @@ export class TabMemory {
 
   constructor(electionId: string) {
     this.key = storageKey(electionId, "visit");
-    // Whoever opens the address anew in this tab need not be the last member.
-    const kept = wasReloaded() && permitted(() => sessionStorage.getItem(this.key));
-    const visit: Visit = (kept && permitted(() => JSON.parse(kept))) || {};
-    const idle = Date.now() - (visit.touched ?? 0) > IDLE_LIMIT;
-    this.current = idle ? { ...visit, code: undefined } : visit;
-    this.update({});
+    const kept = permitted(() => JSON.parse(sessionStorage.getItem(this.key) ?? ""));
+    this.current = kept ?? history.state?.visit ?? {};
+    const idle = Date.now() - (this.current.touched ?? 0) > IDLE_LIMIT;
+    // Whoever opens the address anew in this tab, or presses Back, need not be the last member.
+    if (!wasReloaded()) this.stepAway();
+    else this.update(idle ? { code: undefined } : {});
+    window.addEventListener("popstate", () => this.update({}));
   }
 
   get visit(): Visit {
     return this.current;
+  }
+
+  stepAway(): void {
+    if (this.current.member !== undefined) this.update({ code: undefined, away: true });
   }
 
   update(change: Visit): void {
@@ -46,11 +54,22 @@ export class TabMemory {
 
   replace(visit: Visit): void {
     this.current = visit;
-    permitted(() => sessionStorage.setItem(this.key, JSON.stringify(visit)));
+    try {
+      sessionStorage.setItem(this.key, JSON.stringify(visit));
+    } catch {
+      keepInHistory(visit);
+    }
   }
+}
+
+/** All that outlasts a reload where storage is refused. Without it she would make a second ballot. */
+function keepInHistory({ member, made, away }: Visit): void {
+  const visit = made === undefined ? undefined : { member, made, away };
+  if (JSON.stringify(visit) === JSON.stringify(history.state?.visit)) return;
+  permitted(() => history.replaceState({ ...history.state, visit }, ""));
 }
 
 function wasReloaded(): boolean {
   const [entry] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  return entry ? entry.type !== "navigate" : performance.navigation.type !== 0;
+  return entry ? entry.type === "reload" : performance.navigation.type === 1;
 }

@@ -17,6 +17,9 @@ export interface Place {
   readonly review?: boolean;
 }
 
+/** A history entry's state. It hands on what the tab's memory may have put in the last one. */
+export const entryFor = (place: Place) => ({ ...place, visit: history.state?.visit });
+
 export class Frame {
   private readonly screens = new Map<PageName, Screen>();
   private readonly links = new Map<PageName, HTMLElement>();
@@ -57,7 +60,7 @@ export class Frame {
         h("div", {}, t("footer.translated")),
       ),
     );
-    history.replaceState({ page: first } satisfies Place, "");
+    history.replaceState(entryFor({ page: first }), "");
     window.addEventListener("popstate", ({ state }) => state && this.open(state.page, true));
     this.open(first, false);
   }
@@ -69,7 +72,7 @@ export class Frame {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;
       event.preventDefault();
       if (this.screens.get(page)?.element === this.shown) return;
-      history.pushState({ page } satisfies Place, "", link.href);
+      history.pushState(entryFor({ page }), "", link.href);
       this.open(page, true);
     });
     return link;

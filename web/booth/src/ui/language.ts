@@ -23,7 +23,7 @@ export function languageLinks(): HTMLElement | false {
     link.addEventListener("click", (event) => {
       event.preventDefault();
       if (tag === chosen) return;
-      // A reload, unlike a new visit, keeps her code.
+      // A reload, unlike a new visit, keeps her link's code.
       const address = new URL(location.href);
       address.searchParams.set("lang", tag);
       history.replaceState(history.state, "", address);

@@ -47,6 +47,11 @@ export function outcomeView(
           ...receiptParts(site, outcome.receipt, finish),
         ],
       };
+    case "lost":
+      return {
+        title: "lost.title",
+        body: [notice("bad", t("lost.text")), news, ...receiptParts(site, outcome.receipt, finish)],
+      };
     case "closed":
       return {
         title: "late.title",

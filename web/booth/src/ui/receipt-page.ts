@@ -19,6 +19,8 @@ async function findings(site: Site, text: string): Promise<HTMLElement[]> {
       return [notice("bad", t("check.changed"))];
     case "conflict":
       return [notice("bad", t("fork.text"))];
+    case "missing":
+      return [notice("bad", t("check.missing"))];
     case "unconfirmed":
       return [notice("warn", t("check.unconfirmed"))];
     case "held": {

@@ -8,7 +8,7 @@ import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
 import { explained } from "./explanations.ts";
-import type { Frame } from "./frame.ts";
+import { entryFor, type Frame } from "./frame.ts";
 import { outcomeView } from "./outcome-views.ts";
 import { possibleCodes } from "./pasted.ts";
 import { PostingView } from "./posting-view.ts";
@@ -31,6 +31,10 @@ const SHOWN_LETTERS = 5;
 /** A link that was cut off just after its "#" is a link too, and may be another member's. */
 const hasLink = () => location.href.includes("#");
 
+const hasUncast = ({ answered, made }: Visit) => answered === true && made === undefined;
+
+const plain = (code: string) => code.replace(/[\s\p{Pd}]/gu, "");
+
 export class VotePage {
   private readonly tab: TabMemory;
   private casting: Casting | undefined;
@@ -47,6 +51,12 @@ export class VotePage {
   private cleared = false;
   /** Out of the tab's storage, so that a reload shows the next person nothing of it. */
   private lockedVisit: Visit = {};
+  /** All that her code spells, by which it is known again. */
+  private secret: string | undefined;
+  /** The codes that came in links. Only these may outlast a reload. */
+  private readonly linked = new Set<string>();
+  /** The outcome on the screen. */
+  private shown: Outcome | undefined;
 
   constructor(
     private readonly site: Site,
@@ -58,17 +68,24 @@ export class VotePage {
 
   start(): void {
     this.listen();
-    const { code, member } = this.tab.visit;
+    const { code, member, away } = this.tab.visit;
+    for (const half of code?.split(" ") ?? []) this.linked.add(half);
     if (hasLink()) this.followLink();
     else if (code !== undefined) this.use(code);
-    else if (member !== undefined) this.begin(member);
+    else if (member !== undefined && !away) this.begin(member);
     else this.run(this.welcome());
   }
 
   private async welcome(): Promise<void> {
-    this.askCode();
+    this.askCodeAgain();
     await this.site.checkHours();
     this.drawHours();
+  }
+
+  private askCodeAgain(): void {
+    const cleared = hasUncast(this.tab.visit) && notice("warn", t("questions.cleared"));
+    this.tab.stepAway();
+    this.askCode([cleared]);
   }
 
   private drawHours(): void {
@@ -86,6 +103,13 @@ export class VotePage {
         event.returnValue = true;
       }
     });
+    // The browser may keep this whole page, and show it to whoever presses Back.
+    window.addEventListener("pagehide", ({ persisted }) => {
+      if (!persisted) return;
+      this.blank();
+      this.tab.stepAway();
+    });
+    window.addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
     this.screen.element.addEventListener("change", () => {
       if (this.stage !== "answering") return;
       this.cleared = false;
@@ -118,11 +142,13 @@ export class VotePage {
 
   private followLink(): void {
     const code = location.hash;
-    history.replaceState({ page: "vote" }, "", location.pathname + location.search);
+    history.replaceState(entryFor({ page: "vote" }), "", location.pathname + location.search);
+    for (const one of possibleCodes(code)) this.linked.add(plain(one));
     const mistyped = this.enter(code);
     if (mistyped === undefined) return;
+    const dropped = this.form?.sealing && notice("warn", t("questions.cleared"));
     this.hideMember();
-    this.askCode([], { code: possibleCodes(code)[0], mistyped });
+    this.askCode([dropped], { code: possibleCodes(code)[0], mistyped });
   }
 
   private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
@@ -135,7 +161,7 @@ export class VotePage {
     const { manifest } = this.site;
     const tries = possibleCodes(typed);
     const right = tries.filter((one) => !("slip" in readOneCode(manifest, one)));
-    const [code = "", ...others] = right.map((one) => one.replace(/[\s\p{Pd}]/gu, ""));
+    const [code = "", ...others] = right.map(plain);
     if (code === "") return readOneCode(manifest, tries[0]) as Mistyped;
     if (manifest.registrars < 2) return this.use(code);
     // A wrong pair does not say which of the two is hers, so both go on waiting.
@@ -155,27 +181,38 @@ export class VotePage {
     if ("slip" in key) return key;
     this.halves = [];
     const known = this.stage === "locked" ? this.lockedVisit : this.tab.visit;
-    const same = known.member === key.member;
-    const visit = { ...(same && known), member: key.member, code, touched: Date.now() };
-    if (this.stage === "code") {
-      this.tab.replace(visit);
-      this.begin(key.member, code);
-    } else if (same && (this.stage === "locked" || this.stage === "answering")) {
-      this.tab.replace(visit);
+    const secret = key.bodies.map(String).sort().join(" ");
+    const isLink = code.split(" ").every((half) => this.linked.has(half));
+    this.linked.clear();
+    this.tab.replace({
+      ...(known.member === key.member && known),
+      member: key.member,
+      code: isLink ? code : undefined,
+      touched: Date.now(),
+      away: undefined,
+    });
+    // Anyone can make up a code with her roll index, so only her whole code is hers.
+    if (secret === this.secret && (this.stage === "locked" || this.stage === "answering")) {
       this.stage = "answering";
       this.form?.draw(true);
     } else {
-      this.restart(same && this.stage === "done" ? { ...visit, own: false } : visit);
+      this.finish();
+      this.secret = secret;
+      this.begin(key.member, code);
     }
     return undefined;
   }
 
   /** A reload leaves nothing of the last member in memory. */
   private restart(visit: Visit): void {
-    this.finish();
+    this.blank();
     this.tab.replace(visit);
-    this.screen.show({ title: "check.working", mark: "spinner", body: [] });
     location.reload();
+  }
+
+  private blank(): void {
+    this.finish();
+    this.screen.show({ title: "check.working", mark: "spinner", body: [] });
   }
 
   private finish(): void {
@@ -183,6 +220,8 @@ export class VotePage {
     this.casting?.leave();
     this.form = undefined;
     this.posting = undefined;
+    this.secret = undefined;
+    this.shown = undefined;
   }
 
   /** Somebody else may be here. An open ballot waits for its own code, and all else is forgotten. */
@@ -199,7 +238,7 @@ export class VotePage {
     this.checked = Date.now();
     this.screen.show({ title: "check.working", mark: "spinner", body: [] });
     this.ending = code?.replace(/[^\p{L}\p{N}]/gu, "").slice(-SHOWN_LETTERS) ?? "";
-    this.cleared = this.tab.visit.answered === true;
+    this.cleared = hasUncast(this.tab.visit);
     const casting: Casting = new Casting(this.site.client, this.site.outbox, this.tab, member, {
       ask: () => {
         this.stage = "answering";
@@ -265,14 +304,13 @@ export class VotePage {
     if (stage === "locked") return;
     if (outcome === undefined) {
       this.stage = "code";
-      this.tab.replace({});
-      this.askCode([this.cleared && notice("warn", t("questions.cleared"))]);
+      this.askCodeAgain();
       return;
     }
     const justCast = stage === "posting" && outcome.kind === "cast";
     this.tab.update({ code: undefined });
     const news = h("div", { role: "status" });
-    const unusedAnswers = this.tab.visit.answered === true;
+    const unusedAnswers = this.tab.visit.answered === true || this.tab.visit.made !== undefined;
     const [finish, retry] = [() => this.restart({}), () => this.restart(this.tab.visit)];
     this.screen.show(outcomeView(this.site, { outcome, unusedAnswers, news, finish, retry }));
     // A ballot that was taken under an extension must not stand below the first deadline.
@@ -280,6 +318,10 @@ export class VotePage {
     const compares = !justCast || Math.random() < COMPARES_HEADS;
     if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
     if (!justCast) this.run(this.tellOfClose(outcome, news));
+    this.shown = outcome;
+    const other = "receipt" in outcome ? outcome.recheck?.() : undefined;
+    if (other)
+      this.run(other.then((now) => void (now && this.shown === outcome && this.conclude(now))));
   }
 
   private async warnOfFork(proof: string, place: HTMLElement): Promise<void> {
@@ -291,8 +333,15 @@ export class VotePage {
   private async tellOfClose(outcome: Outcome, place: HTMLElement): Promise<void> {
     const ending = this.site.ended ?? (await this.site.refreshEnding());
     if (!hasEnded(ending)) return;
-    const counted = "receipt" in outcome ? ` ${t("ended.counted")}` : "";
-    place.append(h("p", {}, this.site.hours() + counted), this.resultLink());
+    const hours = h("p", {}, this.site.hours());
+    place.append(hours, this.resultLink());
+    if (!("receipt" in outcome) || outcome.kind === "lost") return;
+    const { kind } = await (await this.site.client).checkReceipt(outcome.receipt.proof);
+    if (kind === "held") hours.append(` ${t("ended.counted")}`);
+    else
+      hours.after(
+        notice("warn", t(kind === "unconfirmed" ? "check.unconfirmed" : "check.missing")),
+      );
   }
 
   private resultLink(): HTMLElement {

@@ -25,3 +25,13 @@ export function onStandby(ballots: Set<string>, authorities: number): number[] {
   }
   return standby;
 }
+
+/** The tickets that her opens have shown, in hex. Her signature follows the ticket. */
+export function watchTickets(page: Page): string[] {
+  const tickets: string[] = [];
+  page.on("request", (request) => {
+    const body = request.url().endsWith("/open") && request.postDataBuffer();
+    if (body) tickets.push(body.subarray(-64 - 73, -64).toString("hex"));
+  });
+  return tickets;
+}

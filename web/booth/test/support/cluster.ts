@@ -120,6 +120,9 @@ export class Cluster {
     const without = [...this.addresses.keys()]
       .filter((name) => !this.running.has(name) && !this.added.has(name))
       .map((name) => `--without=${name}`);
+    for (const name of late) {
+      await eventually(`${name} listening`, async () => (await this.get(name, "/status")).resume());
+    }
     await Promise.all(
       late.map((name) =>
         quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes"),
@@ -144,6 +147,15 @@ export class Cluster {
       const child = this.running.get(name);
       if (child) await stop(child);
     }
+  }
+
+  /** Every node loses its disk, and the board begins a new log. */
+  async startAfresh(): Promise<void> {
+    const names = [...this.running.keys()];
+    await this.kill(...names);
+    this.running.clear();
+    for (const name of names) rmSync(this.path(name), { recursive: true });
+    await this.start(...names);
   }
 
   signal(signal: "SIGSTOP" | "SIGCONT", ...names: NodeName[]): void {

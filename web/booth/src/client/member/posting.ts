@@ -26,8 +26,9 @@ export class Posting extends Errand {
     super(world, standing, member);
     this.replicas = new Turns(this.sizes.replicas, world);
     for (const replica of standing.sayClosed) this.said.set(replica, "closed");
-    if (typeof first === "number") this.replicas.putFirst(first);
-    else this.sealer = first;
+    this.replicas.putLast(standing.askedReplicas);
+    if (typeof first !== "number") this.sealer = first;
+    else if (!standing.askedReplicas.includes(first)) this.replicas.putFirst(first);
   }
 
   protected enoughNodes(): number {
@@ -49,6 +50,7 @@ export class Posting extends Errand {
     const [older] = this.places;
     if (older) this.probed(older);
     const replica = replicas.next((r) => !this.said.has(r) && !this.isAt(false, r));
+    this.standing.asks(replica);
     const index = replicas.index(this.member, world.workers(replica));
     this.enter(new Place(worker(replica, index)), { kind });
   }

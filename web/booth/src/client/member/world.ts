@@ -5,7 +5,10 @@ import type { Beat, Ticket } from "../../protocol/line.ts";
 import type { Verdict } from "../board.ts";
 import type { Ask, Peer } from "./ask.ts";
 
-/** What the nodes say or do. None of it is proven, and she keeps trying regardless. */
+/**
+ * What the nodes say or do. None of it is proven, and she keeps trying regardless. The last three
+ * are the word of t authorities.
+ */
 export type Cause =
   | "IN_LINE"
   | "TOO_FEW_AUTHORITIES"
@@ -59,14 +62,13 @@ export interface World {
   wakeAt(time: number): void;
   /** A whole number from 0, and below the bound. */
   random(bound: number): number;
-  /** The latest deadline that she has proof of. */
+  opens(): number;
+  /** The latest deadline that she has proof of, by the clock that tickets go by. */
   deadline(): number;
   /** When the grace period ends, as far as she has proof. */
   votingEnds(): number;
   servers(authority: number): number;
   workers(replica: number): number;
-  /** Whether it is dated at or past a deadline that her own clock has not reached. */
-  looksPostDated(ticket: Ticket): boolean;
   /** Makes the request, and tells the errand `sent`, each `beat`, `landed` and at last `answered`. */
   send(ask: Ask): void;
   cancel(ask: Ask): void;

@@ -22,6 +22,7 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.BoardRelay;
 import org.quorate.authority.issuing.CastingServer;
 import org.quorate.authority.issuing.CloseWatch;
+import org.quorate.authority.issuing.MovingServers;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
 import org.quorate.base.DataFolder;
@@ -131,6 +132,7 @@ public final class AuthorityNode implements AutoCloseable {
   }
 
   private final Config config;
+  private final Network sockets;
   private final Directory network;
   private final DataFolder data;
   private final Authority self;
@@ -144,6 +146,7 @@ public final class AuthorityNode implements AutoCloseable {
 
   private AuthorityNode(Config config, Network sockets) throws IOException {
     this.config = config;
+    this.sockets = sockets;
     this.self = Authority.of(config.election(), config.keys());
     this.hours = new VotingHours(self.definition(), config.clock());
     data = DataFolder.open(config.data());
@@ -327,7 +330,8 @@ public final class AuthorityNode implements AutoCloseable {
                 self,
                 address,
                 hours,
-                network,
+                network.over(
+                    new MovingServers(sockets, self.parameters().authorities(), network::book)),
                 new BoardRelay(poster::post, poster::lookUp),
                 new CastingServer.Capacity(
                     config.threads(), SessionTable.capacityForHeap(), places),

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Outcome;
 import org.quorate.lab.fixture.PortBlock;
@@ -32,6 +34,8 @@ import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.entries.Notice;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** Authorities on real TLS sockets, one of them split into two servers, a counter and a shard. */
 class SocketsTest {
@@ -120,6 +124,43 @@ class SocketsTest {
 
     hold.leave();
     eventually("no line", () -> send(server, Request.get("/health")).text().equals("ok\n"));
+  }
+
+  @Test
+  void anAuthorityThatHasAnnouncedAMoveIsAskedAtItsOldAddressUntilItsNewAnswers()
+      throws IOException {
+    serveBoard();
+    clock.now = Fixture.OPENS.minusSeconds(60);
+    start(config(1, "data"));
+    AddressBook book = new AddressBook(fixture.definition);
+    String from = book.server(2, 0).address();
+    String to = ports.nextAddress();
+    AtomicInteger atOld = framesAt(from);
+    eventually("frames", () -> atOld.get() > 0);
+
+    var keys = fixture.election.authorityKeys(2);
+    Notice move =
+        Notice.sign(fixture.manifest, 2, List.of(new Notice.Move(from, to)), keys.secrets());
+    assertEquals(
+        200, send(book.server(1, 0), Request.post(Directory.PATH, move.encode())).status());
+    int before = atOld.get();
+    eventually("more frames at the old address", () -> atOld.get() > before + 10);
+    AtomicInteger atNew = framesAt(to);
+    eventually("frames at the new address", () -> atNew.get() > 0);
+  }
+
+  /** Stands in for authority 2, and counts the probes that it is sent. */
+  private AtomicInteger framesAt(String address) {
+    AtomicInteger frames = new AtomicInteger();
+    Response reply = Response.ok(new RelayFrame.Reply(List.of(), List.of()).encode());
+    keep(
+        client.listen(
+            ListenOptions.open(address, fixture.election.authorityKeys(2).tls(), 4096),
+            request -> {
+              frames.addAndGet(request.path().endsWith("/relay") ? 1 : 0);
+              return reply.now();
+            }));
+    return frames;
   }
 
   @Test

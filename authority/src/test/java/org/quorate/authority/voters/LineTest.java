@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,13 +13,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.issuing.CastingServer;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.reading.Proven;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Hold;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -28,6 +32,7 @@ import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.RelayFrame;
+import org.quorate.protocol.masking.WrapKey;
 
 /** Authority 1's line: tickets, hours, leaving, and what its operator sees. */
 class LineTest extends ClusterFixture {
@@ -153,6 +158,42 @@ class LineTest extends ClusterFixture {
     assertEquals(410, status("/commit", slowCommit));
     cluster.doChores();
     assertEquals(0, gauge("booth.sessions"));
+  }
+
+  @Test
+  void aServerThatStoodStillAtTheDeadlineLetsInThoseWithNoTicket() {
+    cluster.atOnce(
+        () -> {
+          cluster.clock.now = Parties.CLOSES.plusSeconds(1);
+          cluster.pass(Duration.ofSeconds(5));
+        });
+    Sent ungreeted = join(7, null);
+    eventually("her session", ungreeted.reply::isDone);
+    assertEquals(200, ungreeted.status());
+    cluster.clock.now = SHUT;
+    join(8, null).awaitBeat(Beat.Cause.LATE);
+  }
+
+  /** Its clock may be wrong, or it may not have heard of an extension yet. */
+  @Test
+  void aServerGivesItsPeersMasksWhateverItsOwnHours() {
+    WrapKey key = attempt(3).key.wrapKey();
+    byte[] frame = new RelayFrame(1, List.of(new MaskJob(3, 1, key.group(), key))).encode();
+    Endpoint second = new AddressBook(parties.manifest.definition()).server(2, 0);
+    IntSupplier status =
+        () ->
+            cluster
+                .from(1)
+                .send(second, Request.post("/relay", frame), Duration.ofMinutes(1))
+                .join()
+                .status();
+    for (Instant time : List.of(Parties.OPENS.minusSeconds(3_600), SHUT.plusSeconds(3_600))) {
+      cluster.clock.now = time;
+      assertEquals(200, status.getAsInt(), time.toString());
+    }
+    cluster.board.close();
+    cluster.doChores();
+    eventually("its refusal once the close is certified", () -> status.getAsInt() == 410);
   }
 
   @Test

@@ -3,18 +3,23 @@ package org.quorate.authority.voters;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +32,8 @@ import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.client.terminal.TerminalVote;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Ticket;
 
 class TerminalTest extends ClientFixture {
   private Path folder;
@@ -165,6 +172,63 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void oneSealerThatSaysThatItIsTooEarlyDoesNotStopOneWhoseClockIsSlow() throws Exception {
+    AtomicInteger liar = new AtomicInteger();
+    Response early =
+        Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.EARLY, Beat.NOT_MOVING, 1).encode());
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/open") && liar.updateAndGet(j -> j == 0 ? call.node() : j) == call.node()
+                ? early.now()
+                : honest.get();
+    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    assertInstanceOf(Verdict.Receipt.class, verdict);
+    assertFalse(screen.toString().contains("come back then"), screen.toString());
+  }
+
+  @Test
+  void oneWhoCameInTimeAndWasInterruptedIsServedInTheGracePeriod() throws Exception {
+    Path ticket = folder.resolve(parties.manifest.idHex()).resolve("member-7/ticket");
+    cluster.clock.now = Parties.CLOSES.minusSeconds(30);
+    // She reads until a sealer has greeted her, and then her terminal hangs up.
+    Reader hangsUp =
+        new StringReader("") {
+          @Override
+          public int read(char[] into, int at, int most) {
+            eventually("her ticket", () -> Files.exists(ticket));
+            return -1;
+          }
+        };
+    assertThrows(IOException.class, () -> session(client, hangsUp).run(code, null, folder));
+    cluster.clock.now = Parties.CLOSES.plusSeconds(2);
+    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    assertInstanceOf(Verdict.Receipt.class, verdict);
+  }
+
+  @Test
+  void aDamagedTicketIsReplaced() throws Exception {
+    Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
+    byte[] forged = new byte[1 + Ticket.BYTES];
+    forged[0] = 1;
+    forged[1] = 1;
+    for (byte[] damaged : List.of(new byte[0], forged)) {
+      Files.write(own.resolve("ticket"), damaged);
+      Files.deleteIfExists(own.resolve("ballot"));
+      assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
+    }
+  }
+
+  @Test
+  void withTheNodesOffSheIsShownHerSavedReceipt() throws Exception {
+    TerminalVote.Ending first = session(client, "").run(code, Parties.answers(), folder);
+    cluster.conduct = (_, _) -> Cluster.dead();
+    TerminalVote.Ending again = session(client, "").run(code, null, folder);
+    assertEquals(1, assertInstanceOf(Verdict.Receipt.class, again.verdict()).position());
+    assertEquals(first.receipt(), again.receipt());
+    assertTrue(screen.toString().contains("The board does not answer"), screen.toString());
+  }
+
+  @Test
   void inputThatEndsEarlyCastsNothing() {
     assertThrows(IOException.class, () -> session(client, "y\nn\ny\n").run(code, null, folder));
     assertEquals(0, cluster.distinctBallots());
@@ -185,7 +249,11 @@ class TerminalTest extends ClientFixture {
   }
 
   private TerminalVote session(VotingClient through, String typed) {
-    var in = new BufferedReader(new StringReader(typed));
+    return session(through, new StringReader(typed));
+  }
+
+  private TerminalVote session(VotingClient through, Reader keyboard) {
+    var in = new BufferedReader(keyboard);
     return new TerminalVote(
         parties.manifest,
         through,

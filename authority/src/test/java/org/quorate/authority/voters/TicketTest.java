@@ -1,8 +1,6 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Duration;
@@ -43,15 +41,6 @@ class TicketTest extends ClientFixture {
     eventually("four greeters", () -> hers("/hello").size() >= 4);
     cluster.clock.now = Parties.OPENS;
     assertAllFresh(receipt(visit));
-  }
-
-  @Test
-  void sheDoubtsALateTicketFromASealerThatHidesAnExtension() {
-    long known = 1_000_000;
-    long now = known + 600_000;
-    assertTrue(ticket(5, now + 3_000).looksPostDated(known, now));
-    assertFalse(ticket(5, now + 1_000).looksPostDated(known, now));
-    assertFalse(ticket(5, known - 1).looksPostDated(known, 0));
   }
 
   private Ticket ticket(int member, long time) {

@@ -229,8 +229,10 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     }
     errand.answered(ask, known);
     switch (known) {
-      case Answer.Greeted(Ticket ticket, var _) ->
-          greeted.complete(Instant.ofEpochMilli(ticket.time()));
+      case Answer.Greeted(Ticket ticket, var _) -> {
+        observer.greeted(ticket);
+        greeted.complete(Instant.ofEpochMilli(ticket.time()));
+      }
       case Answer.Sealed _ -> sealed.complete(true);
       case Answer.ComeBack _ -> parts.totals().count(Event.COME_BACKS);
       default -> {}
@@ -308,6 +310,11 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   }
 
   @Override
+  public long opens() {
+    return parts.manifest().definition().opens().toEpochMilli();
+  }
+
+  @Override
   public long deadline() {
     return Objects.requireNonNull(parts.deadline().get()).toEpochMilli();
   }
@@ -325,11 +332,6 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   @Override
   public int workers(int replica) {
     return parts.network().book().publicPorts(replica).size();
-  }
-
-  @Override
-  public boolean looksPostDated(Ticket ticket) {
-    return ticket.looksPostDated(deadline(), now());
   }
 
   private SessionSteps session(int number) {

@@ -1,11 +1,15 @@
 package org.quorate.client.member;
 
 import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Ticket;
 
-/** Tells an interactive client why a member is kept waiting. It must not block. */
+/** Tells an interactive client why a member is kept waiting. It must return soon. */
 @FunctionalInterface
 public interface Observer {
-  /** What the nodes say or do. None of it is proven, and she keeps trying regardless. */
+  /**
+   * What the nodes say or do. None of it is proven, and she keeps trying regardless. The last three
+   * are the word of t authorities.
+   */
   enum Delay {
     IN_LINE,
     TOO_FEW_AUTHORITIES,
@@ -19,4 +23,7 @@ public interface Observer {
 
   /** {@code quote} is the wait to expect in milliseconds, or {@link Beat#NOT_MOVING}. */
   void delayed(Delay delay, int quote);
+
+  /** A sealer has given her this ticket. */
+  default void greeted(Ticket ticket) {}
 }

@@ -1,7 +1,6 @@
 package org.quorate.client.member;
 
 import java.util.random.RandomGenerator;
-import org.quorate.protocol.line.Ticket;
 
 /** All that an {@link Errand} needs of the world. No method blocks, or calls the errand back. */
 public interface World extends Observer {
@@ -26,6 +25,8 @@ public interface World extends Observer {
   /** What she knows of her link, in milliseconds. */
   int roundTrip();
 
+  long opens();
+
   /** The latest deadline that she has proof of. */
   long deadline();
 
@@ -35,9 +36,6 @@ public interface World extends Observer {
   int servers(int authority);
 
   int workers(int replica);
-
-  /** As {@link Ticket#looksPostDated}. */
-  boolean looksPostDated(Ticket ticket);
 
   /**
    * Makes the request and checks its answer. It tells the errand {@link Errand#sent}, each {@link

@@ -22,6 +22,7 @@ import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
+import org.quorate.client.reading.Proven;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.protocol.definition.Definition;
@@ -29,6 +30,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.ForkEvidence;
 
@@ -46,6 +48,9 @@ public final class TerminalVote {
 
   /** How long she waits to learn that she need not answer. Posting finds that out in any case. */
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
+
+  /** How long one who holds a receipt waits for the board to confirm it. */
+  private static final Duration SECOND_LOOK = Duration.ofMillis(CastingLimits.GIVE_UP);
 
   private static final DateTimeFormatter WHEN =
       DateTimeFormatter.ofPattern("d MMMM uuuu 'at' HH:mm", Locale.ENGLISH);
@@ -114,15 +119,16 @@ public final class TerminalVote {
     if (Files.exists(folder.resolve(BALLOT))) {
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       byte[] saved = Files.readAllBytes(folder.resolve(BALLOT));
-      return await(client.post(member, saved, client.anyReplica()));
+      return postAgain(member, saved, folder);
     }
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
-    Observer observer = (delay, quote) -> explain(delay, quote, refusal);
-    Visit visit = client.arrive(credential, observer);
+    SavedTicket ticket = new SavedTicket(folder, manifest, member);
+    Observer observer = observer(ticket, refusal);
+    Visit visit = client.arrive(credential, observer, ticket.get());
     try {
       CompletableFuture<Prepared> prepared =
           visit.prepared().applyToEither(refusal, first -> first);
-      awaitGreeting(visit, prepared, observer);
+      awaitGreeting(visit, prepared);
       if (!prepared.isDone()) {
         var _ =
             visit.seal(
@@ -146,6 +152,51 @@ public final class TerminalVote {
     }
   }
 
+  /** A board that was restored may lack her ballot, so a receipt is no reason not to post it. */
+  private Verdict postAgain(int member, byte[] ballot, DataFolder folder)
+      throws InterruptedException {
+    CompletableFuture<Verdict> post = client.post(member, ballot, client.anyReplica());
+    Verdict held = savedReceipt(ballot, folder);
+    if (held == null) {
+      return await(post);
+    }
+    Verdict verdict =
+        Futures.await(post.completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
+    if (verdict.equals(held)) {
+      dialogue.say("The board does not answer, so this is the receipt that was saved before.");
+    }
+    return verdict;
+  }
+
+  /** Null unless the file is a valid receipt for these very bytes. */
+  private @Nullable Verdict savedReceipt(byte[] ballot, DataFolder folder) {
+    try {
+      byte[] proof = Files.readAllBytes(folder.resolve(RECEIPT));
+      long position = new Proven(ballot, proof).verify(manifest.policy()).index();
+      return new Verdict.Receipt(position, ballot, proof);
+    } catch (IOException | IllegalArgumentException none) {
+      return null;
+    }
+  }
+
+  private Observer observer(SavedTicket saved, CompletableFuture<Prepared> refusal) {
+    return new Observer() {
+      @Override
+      public void delayed(Delay delay, int quote) {
+        explain(delay, quote, refusal);
+      }
+
+      @Override
+      public void greeted(Ticket ticket) {
+        try {
+          saved.offer(ticket);
+        } catch (IOException e) {
+          dialogue.say("Your place in the line could not be saved, so do not interrupt this.");
+        }
+      }
+    };
+  }
+
   /** One node can prove the close, but not that she has no ballot. That takes f + 1 replicas. */
   private Verdict afterClose(int member) throws InterruptedException {
     dialogue.say("Voting has closed. Asking the board whether this code has voted.");
@@ -160,14 +211,21 @@ public final class TerminalVote {
   }
 
   /** Spares her the questions if she has voted, or has come outside the voting hours. */
-  private void awaitGreeting(Visit visit, CompletableFuture<Prepared> prepared, Observer observer)
+  private void awaitGreeting(Visit visit, CompletableFuture<Prepared> prepared)
       throws InterruptedException {
     Object first =
         Futures.await(
             CompletableFuture.anyOf(visit.greeted(), prepared)
                 .completeOnTimeout(true, FIRST_LOOK.toMillis(), TimeUnit.MILLISECONDS));
-    if (first instanceof Instant theirs && theirs.isBefore(definition.opens())) {
-      observer.delayed(Delay.AUTHORITIES_SAY_EARLY, Beat.NOT_MOVING);
+    Instant opens = definition.opens();
+    if (first instanceof Instant theirs
+        && theirs.isBefore(opens)
+        && Instant.now().isBefore(opens)) {
+      // She is asking other sealers whether they agree.
+      var _ =
+          Futures.await(
+              CompletableFuture.anyOf(prepared)
+                  .completeOnTimeout(true, FIRST_LOOK.toMillis(), TimeUnit.MILLISECONDS));
     }
   }
 
@@ -177,7 +235,7 @@ public final class TerminalVote {
     return Futures.await(post);
   }
 
-  /** One authority's word that it is too early stops her only if her own clock agrees. */
+  /** The authorities' word that it is too early stops her only if her own clock agrees. */
   private void explain(Delay delay, int quote, CompletableFuture<Prepared> refusal) {
     String why =
         switch (delay) {
@@ -188,7 +246,9 @@ public final class TerminalVote {
                   + definition.zone()
                   + "; come back then";
           case CODE_NOT_RECOGNISED -> "the authorities do not know this code; tell the organiser";
-          case AUTHORITIES_SAY_CLOSED -> "Voting time is over. Waiting for the board to prove it.";
+          case AUTHORITIES_SAY_CLOSED ->
+              "The authorities say that it is too late to begin. Still trying, until the board"
+                  + " shows that voting has closed.";
           case IN_LINE ->
               quote == Beat.NOT_MOVING
                   ? "You are in a line."
@@ -201,7 +261,10 @@ public final class TerminalVote {
     if (early || delay == Delay.CODE_NOT_RECOGNISED) {
       refusal.completeExceptionally(new IllegalStateException(why));
     } else if (told.add(delay)) {
-      dialogue.say(why);
+      dialogue.say(
+          delay == Delay.AUTHORITIES_SAY_EARLY
+              ? "The authorities' clocks have not reached the opening. Still waiting."
+              : why);
     }
   }
 

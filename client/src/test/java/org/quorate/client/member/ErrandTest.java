@@ -20,6 +20,9 @@ import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 
 final class ErrandTest {
+  /** In ten minutes: six as her gaps grow, and then one every 9 s at most. */
+  private static final int MOST_TRIES = 73;
+
   private static final boolean[] YES = {true};
   private static final Answer COME_BACK = new Answer.ComeBack(new Beat(Beat.Cause.CROWD, 9_000, 1));
   private static final Answer GREETED =
@@ -37,11 +40,12 @@ final class ErrandTest {
       world.pass(1_000, reloaded);
       reloaded.end();
     }
-    assertTrue(world.asks.size() > 12 && world.asks.size() <= 30, "asks: " + world.asks.size());
+    assertTrue(
+        world.asks.size() > 50 && world.asks.size() <= MOST_TRIES, "asks: " + world.asks.size());
   }
 
   @Test
-  void beingCalledBackBuysNoConnections() {
+  void beingCalledBackBuysNoTriesAndOnlyAFewReturns() {
     var _ = open();
     for (int answered = 1; world.now() < 600_000; world.pass(100, maker)) {
       for (; answered < world.asks.size(); answered++) {
@@ -51,9 +55,11 @@ final class ErrandTest {
     }
     long sealers = world.asks.stream().map(ask -> ask.to).distinct().count();
     assertEquals(7, sealers, "she goes on probing");
-    // An open that follows a hello is on the same connection.
-    long connections = world.asks.stream().filter(ask -> ask.question instanceof Ask.Open).count();
-    assertTrue(connections <= 30, "connections: " + connections);
+    long tries = world.asks.stream().filter(ask -> ask.question instanceof Ask.Hello).count();
+    assertTrue(tries <= MOST_TRIES, "tries: " + tries);
+    // The open that follows a hello is on the same connection, and is no return.
+    long returns = world.asks.size() - 2 * tries;
+    assertTrue(returns <= 600_000 / CastingLimits.SHORTEST_ABSENCE, "returns: " + returns);
   }
 
   @Test
@@ -184,7 +190,7 @@ final class ErrandTest {
 
   @ParameterizedTest
   @CsvSource({"0, 400000", "400000, 700000", ", 700000"})
-  void anEmptyPurseDoesNotKeepHerFromFourTriesBeforeSheIsTooLate(
+  void afterALongOutageSheStillTriesFourNodesInTheLastFortyEightSeconds(
       @Nullable Long ticket, long votingEnds) {
     world.grace = 300_000;
     world.votingEnds = votingEnds;
@@ -192,14 +198,14 @@ final class ErrandTest {
       var _ = standing.offer(new Ticket(1, ticket, new byte[0]));
     }
     maker.cast(YES);
-    world.pass(360_000, maker);
+    world.pass(352_000, maker);
     int before = world.asks.size();
-    world.pass(39_999, maker);
+    world.pass(47_999, maker);
     assertTrue(world.asks.size() - before >= 4, world.asks.size() - before + " tries");
   }
 
   @Test
-  void anEmptyPurseDoesNotKeepHerBallotFromFourReplicas() {
+  void aLongWaitDoesNotKeepHerBallotFromFourReplicas() {
     maker.cast(YES);
     world.pass(240_000, maker);
     for (int asked = world.asks.size();
@@ -234,18 +240,18 @@ final class ErrandTest {
   }
 
   @Test
-  void withAnEmptyPurseSheStillTriesThreeNodesInAnyTwoMinutes() {
+  void howeverLongSheHasWaitedSheTriesNineNodesInAnyTwoMinutes() {
     maker.cast(YES);
     List<Integer> countAt = new ArrayList<>();
     for (int second = 0; second < 1_200; second++) {
       countAt.add(world.asks.size());
       world.pass(1_000, maker);
-      assertTrue(second < 119 || world.asks.size() - countAt.get(second - 119) >= 3, second + " s");
+      assertTrue(second < 119 || world.asks.size() - countAt.get(second - 119) >= 9, second + " s");
     }
   }
 
   @Test
-  void oneTryFromAnEmptyPurseGathersTheReplicasWordOfTheClose() {
+  void oneTryAfterALongWaitGathersTheReplicasWordOfTheClose() {
     Posting posting = Posting.direct(world, standing, 0, 1);
     posting.wake();
     world.pass(300_000, posting);
@@ -256,6 +262,50 @@ final class ErrandTest {
       world.answer(posting, new Answer.Refused(new Verdict.Closed(9)));
     }
     assertEquals(List.of(new Verdict.Closed(9)), world.ends);
+  }
+
+  @Test
+  void reloadsDoNotSendHerBackToASilentReplica() {
+    for (int second = 0; world.asks.size() < 10; second++) {
+      Posting reloaded = Posting.direct(world, standing, 0, 1 + second % 2);
+      reloaded.wake();
+      world.pass(1_000, reloaded);
+      reloaded.end();
+    }
+    assertEquals(10, world.asks.stream().limit(10).map(ask -> ask.to).distinct().count());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EARLY, AUTHORITIES_SAY_EARLY", "LATE, AUTHORITIES_SAY_CLOSED"})
+  void thatSheIsOutOfHoursTakesFourSealers(Beat.Cause cause, Observer.Delay delay) {
+    var _ = open();
+    for (int sealers = 1; sealers <= 4; sealers++) {
+      assertEquals(List.of(), world.told);
+      Ask held = world.asks.getLast();
+      while (world.asks.getLast().equals(held)) {
+        maker.beat(held, new Beat(cause, Beat.NOT_MOVING));
+        world.pass(100, maker);
+      }
+      world.answer(maker, GREETED);
+    }
+    assertEquals(Set.of(delay), Set.copyOf(world.told));
+  }
+
+  /** Her own clock agrees with the tickets, but it may be wrong. */
+  @ParameterizedTest
+  @CsvSource({"1, 9", "0, 0"})
+  void aReaderWhoseTicketIsOutOfHoursAsksFourSealers(long opens, long deadline) {
+    world.opens = opens;
+    world.votingEnds = deadline;
+    maker.wake();
+    for (int sealers = 1; sealers <= 4; sealers++) {
+      assertEquals(List.of(), world.told);
+      assertEquals(sealers, world.asks.stream().map(ask -> ask.to).distinct().count());
+      world.answer(maker, GREETED);
+    }
+    assertEquals(opens > 0, world.told.contains(Observer.Delay.AUTHORITIES_SAY_EARLY));
+    world.pass(60_000, maker);
+    assertEquals(4, world.asks.size());
   }
 
   /** Takes her as far as her open, and gives her sealer. */

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.protocol.line.Beat;
-import org.quorate.protocol.line.Ticket;
 
 /**
  * One member among {@link TracedNodes}, in virtual time. It writes down each event that she is
@@ -39,6 +38,7 @@ final class Trace implements World {
   private final TracedNodes nodes;
   private final int member;
   private final int roundTrip;
+  private final long opens;
   private final long votingEnds;
   private Errand<?> errand;
   private long now = START;
@@ -55,10 +55,11 @@ final class Trace implements World {
     member = dice.nextInt(1000);
     roundTrip = List.of(0, 0, 150, 3000).get(dice.nextInt(4));
     votingEnds = START + (dice.nextBoolean() ? 20_000 : 10_000_000);
+    opens = START + (seed % 4 == 0 ? 3_000 : -500_000);
     servers = 1 + dice.nextInt(2);
     event("sizes", sizes.authorities(), sizes.threshold(), sizes.maxStandby());
     event("board", sizes.replicas(), sizes.faults());
-    event("member", member, roundTrip, votingEnds, deadline());
+    event("member", member, roundTrip, votingEnds, deadline(), opens);
     event("servers", servers);
     errand = seed % 5 == 4 ? askBoard(dice.nextBoolean()) : arrive();
   }
@@ -297,8 +298,8 @@ final class Trace implements World {
   }
 
   @Override
-  public boolean looksPostDated(Ticket ticket) {
-    return ticket.time() % 2 == 1;
+  public long opens() {
+    return opens;
   }
 
   private int number(Ask ask) {

@@ -104,7 +104,7 @@ final class TracedNodes {
     if (dice.nextInt(8) == 0) {
       trace.addServer();
     }
-    long time = has(Fault.LIES, 50) ? dice.nextInt(2_000_000) : trace.now() / 2 * 2;
+    long time = has(Fault.LIES, 50) ? dice.nextInt(2_000_000) : trace.now();
     return new Answer.Greeted(new Ticket(sealer, time, NONE), sorted(some(25)));
   }
 

@@ -17,7 +17,6 @@ import org.quorate.client.member.Verdict;
 import org.quorate.client.member.World;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.line.Beat;
-import org.quorate.protocol.line.Ticket;
 
 /** One member at home: her device and her connections, around the product's errands. */
 final class CrowdMember implements World {
@@ -239,8 +238,8 @@ final class CrowdMember implements World {
   }
 
   @Override
-  public boolean looksPostDated(Ticket ticket) {
-    return false;
+  public long opens() {
+    return 0;
   }
 
   private void at(long time, Runnable event) {

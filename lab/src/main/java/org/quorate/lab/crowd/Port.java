@@ -28,6 +28,7 @@ final class Port {
   final Processor machine;
   final Processor.Strand loops;
   final Held held = new Held();
+  long shed;
 
   private final Crowd crowd;
   private final Consumer<HeldCall> handler;
@@ -223,6 +224,7 @@ final class Port {
 
   private void shed(Connection connection) {
     crowd.counts.add(Count.SHED, 1);
+    shed++;
     cut(connection, false);
   }
 

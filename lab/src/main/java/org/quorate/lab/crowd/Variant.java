@@ -10,7 +10,7 @@ public enum Variant {
   NO_AHEAD_GATHER,
   /** A server accepts every connection, and closes those that it cannot pay for. */
   ACCEPTS_ALL,
-  /** A bug: after two seconds of waiting she starts afresh, with a new budget. */
+  /** A bug: after two seconds of waiting she starts afresh, with no memory of her tries. */
   NO_BUDGET,
   /** A bug: a server does every handshake, at once. */
   PAYS_FOR_EVERY_HANDSHAKE,

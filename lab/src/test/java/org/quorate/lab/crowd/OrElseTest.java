@@ -137,14 +137,54 @@ final class OrElseTest {
   }
 
   @Test
-  void tenMinutesWithFourDownAndNoSocketsToSpareCostThirtyConnectionsAtMost() {
+  void tenMinutesWithFourDownAndNoSocketsToSpareCostAHundredConnectionsAtMost() {
     Setting setting = Runs.outage(5_000, 600);
     setting.sockets = 700;
     setting.at(0, Scenarios::toggleFour).at(600, Scenarios::toggleFour);
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
     assertTrue(run.count(Count.COME_BACKS) > 0);
-    assertAtMost(30, run.mostConnectionsInTenMinutes());
+    // At most 73 tries, and her returns to a server that sent her away.
+    assertAtMost(100, run.mostConnectionsInTenMinutes());
+  }
+
+  @Test
+  void aCloseAfterALongOutageReachesEveryoneInTwoMinutesWithThreeOfEachKindSilent() {
+    Setting setting = Scenarios.setting("close-after-outage", Runs.small());
+    setting.phases.clear();
+    CrowdFigures run = Crowd.run(setting.arrive(20, 100));
+    assertEquals(0, run.lost());
+    assertAtMost(300_000 + 120_000, run.lastAnswer());
+  }
+
+  @Test
+  void threeSealersThatHoldHerAfterAnOutageDoNotCostHerTheVote() {
+    Setting setting = Scenarios.setting("held-opens-at-deadline", Runs.small());
+    setting.phases.clear();
+    CrowdFigures run = Crowd.run(setting.arrive(20, 25));
+    assertEquals(run.members(), run.receipts());
+  }
+
+  @Test
+  void thoseWhomOverloadedServersDidNotGreetInTimeVoteInTheGracePeriod() {
+    Setting setting = Scenarios.burst(Runs.small(), 3, 3);
+    setting.deadline = 3_000;
+    setting.grace = 90_000;
+    CrowdFigures run = Crowd.run(setting);
+    assertTrue(run.count(Count.SHED) > 0);
+    assertEquals(run.members(), run.receipts());
+  }
+
+  @Test
+  void aLatecomerAtAnIdleServiceIsRefused() {
+    Setting setting = Runs.small().arrive(5, 0).arrive(5, 10);
+    setting.reading = 0;
+    setting.deadline = 4_000;
+    setting.grace = 60_000;
+    CrowdFigures run = Crowd.run(setting);
+    assertTrue(run.members() > 0);
+    assertEquals(0, run.receipts());
+    assertEquals(0, run.lost());
   }
 
   @Test

@@ -12,7 +12,7 @@ import org.quorate.lab.crowd.Counts.Count;
 final class PlantedLoopsTest {
   @Test
   void answeringSlownessWithNewConnections() {
-    assertFinds(Variant.NO_BUDGET, () -> Runs.outage(100, 600), run -> run.mostConnections() <= 30);
+    assertFinds(Variant.NO_BUDGET, () -> Runs.outage(100, 600), run -> run.mostConnections() <= 73);
   }
 
   @Test
@@ -26,7 +26,7 @@ final class PlantedLoopsTest {
   @Test
   void fallBacksThatUndoTheRelay() {
     assertFinds(
-        Variant.HEDGES_POSTS, () -> Runs.outage(300, 15), run -> run.mostConnections() <= 5);
+        Variant.HEDGES_POSTS, () -> Runs.outage(300, 15), run -> run.mostConnections() <= 8);
   }
 
   @Test

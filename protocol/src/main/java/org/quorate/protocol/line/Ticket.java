@@ -50,12 +50,4 @@ public record Ticket(int authority, long time, byte[] signature) {
   private static byte[] statement(Manifest manifest, int member, long time) {
     return new ByteWriter().raw(manifest.id()).u32(member).u64(time).bytes();
   }
-
-  /**
-   * Whether it makes her late, though her own clock says otherwise. The deadline is the latest that
-   * she has proof of, and a liar may be hiding an extension, so her clock may be past it.
-   */
-  public boolean looksPostDated(long deadline, long now) {
-    return time >= deadline && now < Math.max(deadline, time - CastingLimits.CLOCK_SLACK);
-  }
 }

@@ -1,0 +1,194 @@
+// What somebody finds who comes to her device after her.
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, statSync } from "node:fs";
+import { join } from "node:path";
+import { before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import puppeteer from "puppeteer-core";
+import { at, concat, u32 } from "../src/protocol/bytes.ts";
+import { hash } from "../src/protocol/hash.ts";
+import { watchBallots } from "./support/ballots.ts";
+import {
+  answer,
+  cast,
+  heading,
+  launch,
+  launchOnDisk,
+  newDevice,
+  PATIENCE,
+  press,
+  settings,
+  tidyAfterTests,
+} from "./support/browser.ts";
+import { Cluster } from "./support/cluster.ts";
+import { manifestOf } from "./support/member.ts";
+import { eventually } from "./support/programs.ts";
+
+const cluster = new Cluster();
+let browser: Browser;
+let lastMember = -1;
+
+const nextCode = () => at(cluster.codes, ++lastMember);
+const title = (page: Page) => page.getByRole("heading", { level: 1 }).innerText();
+
+async function type(page: Page, code: string): Promise<void> {
+  await page.getByLabel("Voting code").fill(code);
+  await press(page, "Continue");
+}
+
+/** A code with this roll index and a secret of zeros, which passes the check for typing errors. */
+function madeUp(member: number): string {
+  const body = concat(u32(member), new Uint8Array(16));
+  const bytes = concat(body, hash("code-check", manifestOf(cluster).id, body).slice(0, 5));
+  const bits = [...bytes].map((byte) => byte.toString(2).padStart(8, "0")).join("");
+  return bits.replace(/.{5}/g, (five) =>
+    "0123456789ABCDEFGHJKMNPQRSTVWXYZ".charAt(Number.parseInt(five, 2)),
+  );
+}
+
+/** The files that hold this text, in one byte a letter or in two, with or without its dashes. */
+function filesWith(folder: string, text: string): string[] {
+  const plain = (bytes: string) => bytes.replaceAll("\0", "").replaceAll("-", "");
+  return readdirSync(folder, { recursive: true, encoding: "utf8" })
+    .filter((name) => statSync(join(folder, name), { throwIfNoEntry: false })?.isFile())
+    .filter((name) => plain(readFileSync(join(folder, name), "latin1")).includes(plain(text)));
+}
+
+before(async () => {
+  const plan = { title: "Shared", questions: ["Agreed?"], members: 16, authorities: 2 };
+  await cluster.setUp({ ...plan, replicas: 1 });
+  await cluster.start(...cluster.addresses.keys());
+  browser = await launch(cluster.certificateHash);
+});
+
+tidyAfterTests(cluster, () => browser);
+
+test("Back asks for a code, though the browser has kept the whole page", async (t) => {
+  // Playwright turns the back/forward cache off.
+  const own = await puppeteer.launch(settings(cluster.certificateHash, ["--no-sandbox"]));
+  t.after(() => own.close());
+  const page = await own.newPage();
+  page.setDefaultTimeout(PATIENCE);
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await page.waitForSelector("input[type=radio]");
+  const sealed = page.waitForResponse((response) => response.url().endsWith("/respond"));
+  await page.evaluate(`document.querySelector("input[type=radio]").click();
+    document.querySelector("form button").click();
+    addEventListener("pageshow", () => (localStorage.restored = document.body.innerText))`);
+  await (await sealed).buffer();
+  await page.goto(`${cluster.site}page.css`);
+  await page.evaluate("history.back()");
+  const read = async (script: string) => String((await page.evaluate(script)) ?? "");
+  const restored = await eventually("the cached page", () => read("localStorage.restored"));
+  assert.doesNotMatch(restored, /Agreed/);
+  await eventually("the code's form", async () =>
+    /Enter your voting code/.test(await read("document.body.innerText")),
+  );
+});
+
+test("Back asks for a code when the page is loaded anew, and so does a reload after it", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await answer(page, () => true);
+  await page.goto("about:blank");
+  for (const load of [() => page.goBack(), () => page.reload()]) {
+    await load();
+    await page.getByRole("heading", { name: /Your ballot|Enter your/ }).waitFor();
+    assert.equal(await title(page), "Enter your voting code");
+  }
+});
+
+test("a made-up code with her roll index does not open her hidden ballot", async () => {
+  const page = await newDevice(browser);
+  const ballots = watchBallots(page);
+  await page.clock.install();
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
+  await page.clock.fastForward("16:00");
+  await page.getByText("left alone").waitFor();
+  await type(page, madeUp(lastMember));
+  await page.getByText("This ballot is for the code").waitFor();
+  assert.equal(await title(page), "Your ballot");
+  assert.equal(await page.getByRole("radio", { checked: true }).count(), 0);
+  await page.getByRole("radio", { name: "No" }).check();
+  await press(page, "Review my answers");
+  await heading(page, "This code is not recognised");
+  assert.equal(ballots.size, 0);
+});
+
+test("a code that was typed is in none of the browser's files", async () => {
+  const profile = cluster.path("profile");
+  const page = await launchOnDisk(profile, cluster.certificateHash);
+  const [leaves, finishes, walksAway] = [nextCode(), nextCode(), nextCode()];
+  // The browser writes a tab's storage some seconds late, so this shows when it has.
+  const written = async (mark: string) => {
+    await page.evaluate((text) => sessionStorage.setItem("mark", text), mark);
+    await eventually("the tab's storage", async () => filesWith(profile, mark).length > 0);
+  };
+  try {
+    page.on("dialog", (dialog) => dialog.accept());
+    await page.goto(cluster.site);
+    await type(page, leaves);
+    await answer(page, () => true);
+    await written("qzjxkvwfirst");
+    await press(page, "Leave without voting");
+    await type(page, finishes);
+    await answer(page, () => true);
+    await cast(page);
+    await press(page, "Finish");
+    await type(page, walksAway);
+    await answer(page, () => true);
+    await written("wvkxjzqsecond");
+  } finally {
+    await page.context().close();
+  }
+  for (const code of [leaves, finishes, walksAway]) assert.deepEqual(filesWith(profile, code), []);
+});
+
+test("a reload asks for a typed code again, and says that nothing was cast", async () => {
+  const page = await newDevice(browser);
+  await page.goto(cluster.site);
+  const code = nextCode();
+  await type(page, code);
+  await answer(page, () => true);
+  await page.reload();
+  await page.getByText("You have not cast them").waitFor();
+  assert.equal(await title(page), "Enter your voting code");
+  await type(page, code);
+  await answer(page, () => true);
+  await cast(page);
+});
+
+test("a reload while she is offline does not hide that nothing was cast", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await heading(page, "Your ballot");
+  await page.context().setOffline(true);
+  await answer(page, () => true);
+  await press(page, "Cast my ballot");
+  await assert.rejects(page.reload());
+  await page.context().setOffline(false);
+  await page.goto(cluster.site).catch(() => {});
+  await page.getByText("You have not cast them").waitFor();
+});
+
+for (const refused of [["indexedDB"], ["indexedDB", "localStorage", "sessionStorage"]]) {
+  test(`a browser that refuses ${refused.join(", ")} posts the same ballot after a reload`, async () => {
+    const page = await newDevice(browser);
+    await page.addInitScript(`for (const name of ${JSON.stringify(refused)})
+      Object.defineProperty(window, name, { get() { throw new Error("refused"); } });`);
+    const ballots = watchBallots(page);
+    await page.goto(`${cluster.site}#${nextCode()}`);
+    await answer(page, () => true);
+    await page.route("**/ballots", (route) => route.abort());
+    await Promise.all([page.waitForRequest("**/ballots"), press(page, "Cast my ballot")]);
+    await page.getByRole("link", { name: "Status" }).click();
+    await page.goBack();
+    await page.reload();
+    await heading(page, "Waiting for your receipt");
+    await page.unrouteAll();
+    await heading(page, "Your ballot is cast");
+    assert.equal(ballots.size, 1);
+  });
+}
