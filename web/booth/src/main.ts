@@ -1,5 +1,6 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
 import { isTooOld, ownAddress } from "./device/browser.ts";
+import { mayBeCached, reloadIfReplaced } from "./device/fresh-page.ts";
 import { wordFiles } from "./device/language-choice.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
@@ -21,6 +22,7 @@ async function ownFile(address: string): Promise<Response> {
 
 async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
+  if (mayBeCached()) void reloadIfReplaced(location.hash);
   const prefix = relay || "https://";
   const bytes = ownFile(ownAddress("manifest")).then(
     async (file) => new Uint8Array(await file.arrayBuffer()),

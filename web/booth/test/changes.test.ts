@@ -37,8 +37,10 @@ test("in the grace period voting is not called open, until the deadline is moved
   await status.getByText("The deadline has passed. No new ballot").waitFor();
   await scan(status, "grace-phone");
   const late = await follow(0);
-  await heading(late, "Voting has closed");
-  assert.equal(await late.getByRole("radio").count(), 0);
+  // Only the log can say that voting has closed, and it may yet show an extension.
+  const warning = late.getByText("the deadline has passed. A ballot that was begun in time");
+  await warning.waitFor();
+  assert.equal(await late.getByText("Voting has closed").count(), 0);
 
   const day = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
   for (const name of ["authority-1", "authority-2"] as const) {
@@ -48,6 +50,7 @@ test("in the grace period voting is not called open, until the deadline is moved
   const extended = /^Deadline, extended: .* 10:00\sPM UTC$/;
   await answer(late, () => true);
   await late.getByText(extended).waitFor();
+  await warning.waitFor({ state: "detached" });
   await cast(late);
   await status.reload();
   await status.getByText("Voting is open.").waitFor();

@@ -47,7 +47,8 @@ for (const version of [1, 2]) {
     const sameButSignature = (format: string, bytes: Bytes) =>
       assert.equal(
         bytesToHex(bytes.slice(0, -64)),
-        bytesToHex(frozen(format).slice(0, -64)),
+        bytesToHex(frozen(format).slice(0, -64)) +
+          ((format === "commit_request" && vectors.formats.table_proof) || ""),
         format,
       );
     const member = readCode(manifest, vectors.code);

@@ -1,7 +1,7 @@
 // What the pages read of the board. A certified entry is proof by itself; a replica's own word
 // counts only once f + 1 have given it. An honest one says "not yet" only after a quorum has shown
 // it to be up to date.
-import { at, type Bytes, check, equal, Reader, unlessInvalid } from "../protocol/bytes.ts";
+import { type Bytes, check, equal, Reader, unlessInvalid } from "../protocol/bytes.ts";
 import { type Close, readClose, readExtension } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { checkConsistency, leafHash, splitHashes, type TreeHead } from "../tlog/merkle.ts";
@@ -96,17 +96,25 @@ export class Board {
     return (await this.tryOnce(path, judge)) ?? "unproven";
   }
 
-  /** Asks each replica at most once. At most f + 1 requests are in flight, since one is then honest. */
+  /**
+   * Takes at most one answer from each replica, whose next worker is asked if one gives none. At most
+   * f + 1 requests are in flight, since one is then honest.
+   */
   private async tryOnce<T>(path: string, judge: (reply: Reply) => Ruling<T>) {
-    const left = shuffled(this.manifest.replicas).map(({ workers }) => at(shuffled(workers), 0));
+    const left = shuffled(this.manifest.replicas).map(({ workers }) => shuffled(workers));
     const mail = new Mailbox<Reply>();
     const done = new AbortController();
     const mayAsk = () => left.length > 0 && mail.expected <= this.manifest.faults;
+    const ask = async ([address = "", ...siblings]: string[]) => {
+      const reply = await this.network({ address, path, timeout: REQUEST, signal: done.signal });
+      if (siblings.length > 0 && (reply.status === 0 || reply.status >= 500))
+        left.unshift(siblings);
+      return reply;
+    };
     try {
       while (left.length > 0 || mail.expected > 0) {
-        const address = mayAsk() && left.pop();
-        if (address)
-          mail.expect(this.network({ address, path, timeout: REQUEST, signal: done.signal }));
+        const workers = mayAsk() && left.pop();
+        if (workers) mail.expect(ask(workers));
         const letter = await mail.next(performance.now() + (mayAsk() ? NEXT_REPLICA : REQUEST));
         const ruling = letter && unlessInvalid(() => judge(letter.value));
         if (ruling) return ruling.final;

@@ -1,5 +1,5 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
-import { at, type Bytes, equal, Reader, unlessInvalid } from "../protocol/bytes.ts";
+import { at, type Bytes, equal, Reader, unlessInvalid, utf8 } from "../protocol/bytes.ts";
 import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
@@ -20,6 +20,7 @@ import type { World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
+import { PublicRecord } from "./record.ts";
 import { ReplyJudge } from "./reply-judge.ts";
 import { type Ending, fetchEnding, fetchMirroredEnding } from "./result.ts";
 import { SessionSteps } from "./session-steps.ts";
@@ -189,6 +190,14 @@ export class Client {
     const end = await Promise.race([runner.result, sleep(GIVE_UP + turns)]);
     runner.stop();
     return end ? verdictOf(end) : undefined;
+  }
+
+  /** Her ballot, if the site's copy of the record has it. */
+  async findInMirror(member: number): Promise<Verdict | undefined> {
+    const { manifest, network } = this.board;
+    const found = await new PublicRecord(manifest, network).ballotInMirror(member);
+    const logged = found && unlessInvalid(() => this.board.logged(found.entry, utf8(found.proof)));
+    return logged && { kind: "already-voted", logged };
   }
 
   /** Lets a post go only just after the board has said that she has not voted, however long the tries go on. */

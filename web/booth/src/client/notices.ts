@@ -4,6 +4,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { at, type Bytes, check, concat, Reader, times } from "../protocol/bytes.ts";
 import { checkSignature } from "../protocol/group.ts";
 import type { Manifest } from "../protocol/manifest.ts";
+import { shuffled } from "./member/turns.ts";
 import type { Call, Network, Reply } from "./network.ts";
 
 const NOTICE = 0x40;
@@ -27,6 +28,8 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   const applied = new Map<string, number>();
   const seen = new Set<string>();
   const askedAt = new Map<string, number>();
+  /** Requests to replicas since one last answered. */
+  let unanswered = 0;
 
   function send(call: Call): Promise<Reply> {
     const address = places.get(call.address);
@@ -79,12 +82,12 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     applied.set(party, changes.length);
   }
 
-  async function ask(address: string): Promise<void> {
+  async function ask(address: string): Promise<boolean> {
     askedAt.set(address, performance.now());
     const parties = manifest.authorities.length + manifest.replicas.length;
     const limit = parties * (2 + MAX_NOTICE_BYTES);
     const { status, body } = await send({ address, path: "/notices", timeout: ASK_EVERY, limit });
-    if (status !== 200) return;
+    if (status !== 200) return false;
     try {
       const input = new Reader(body);
       for (let left = body.length, count = 0; left > 0 && count < parties; count++) {
@@ -96,11 +99,23 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     } catch {
       // Another server will have them.
     }
+    return true;
+  }
+
+  /** Where no replica answers, all may have moved. Only an authority can say so. */
+  async function askAuthorities(): Promise<void> {
+    for (const { servers } of shuffled(manifest.authorities)) {
+      if (await ask(at(shuffled(servers), 0))) return;
+    }
   }
 
   // An answer that names new notices is held until they are in, so that its reader can use them.
   return async (call) => {
     const reply = await send(call);
+    if (manifest.replicas.some(({ workers }) => workers.includes(call.address))) {
+      unanswered = reply.status === 0 ? unanswered + 1 : 0;
+      if (unanswered > 0 && unanswered % manifest.replicas.length === 0) void askAuthorities();
+    }
     const lately = performance.now() - (askedAt.get(call.address) ?? -ASK_EVERY) < ASK_EVERY;
     if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address);
     return reply;

@@ -1,8 +1,8 @@
 // Reads the public record from whoever has it: a replica, or the mirror beside the pages.
-import { at, Invalid, Tag } from "../protocol/bytes.ts";
+import { at, type Bytes, check, Invalid, Reader, Tag, u8 } from "../protocol/bytes.ts";
 import { type Close, readClose } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { certifiedHead, signedText } from "../tlog/receipt.ts";
+import { certifiedHead, signedText, writeReceipt } from "../tlog/receipt.ts";
 import { type Files, TiledLog } from "../tlog/tiles.ts";
 import { Mailbox } from "./mailbox.ts";
 import { shuffled } from "./member/turns.ts";
@@ -15,6 +15,12 @@ const MAX_BUNDLE_BYTES = 256 * 65_537;
 /** A bundle of Kestrel's size takes this long on a poor mobile link. */
 const BUNDLE_TIMEOUT = 30_000;
 
+/** Members in each of a mirror's files of positions. */
+const POSITIONS = 4096;
+
+/** Reads one source, whose head is `note`. */
+type Read<T> = (log: TiledLog, note: string, files: Files) => Promise<T>;
+
 export class PublicRecord {
   constructor(
     private readonly manifest: Manifest,
@@ -22,13 +28,29 @@ export class PublicRecord {
   ) {}
 
   /** The first answer that `read` proves from any source. It throws Invalid to reject a source. */
-  anywhere<T>(read: (log: TiledLog) => Promise<T>): Promise<T | undefined> {
-    const replicas = this.manifest.replicas.map(({ workers }) => at(shuffled(workers), 0));
-    return this.firstOf([MIRROR, ...shuffled(replicas)], read);
+  anywhere<T>(read: Read<T>): Promise<T | undefined> {
+    const replicas = this.manifest.replicas.map(({ workers }) => shuffled(workers));
+    return this.firstOf([[MIRROR], ...shuffled(replicas)], read);
   }
 
-  inMirror<T>(read: (log: TiledLog) => Promise<T>): Promise<T | undefined> {
-    return this.firstOf([MIRROR], read);
+  inMirror<T>(read: Read<T>): Promise<T | undefined> {
+    return this.firstOf([[MIRROR]], read);
+  }
+
+  /** Her ballot and a receipt for it, by the mirror's list of positions. */
+  ballotInMirror(member: number): Promise<{ entry: Bytes; proof: string } | undefined> {
+    return this.inMirror(async (log, note, files) => {
+      const list = new Reader(
+        (await files(`/positions/${Math.floor(member / POSITIONS)}`)) ?? u8(0),
+      );
+      check(list.u8() === 1, "no list of this version");
+      list.raw(4 * (member % POSITIONS));
+      const position = list.u32();
+      if (position === 0) return undefined;
+      const entry = await log.entry(position);
+      check(Reader.of(Tag.ballot, entry).u32() === member, "another member's ballot");
+      return { entry, proof: writeReceipt(position, await log.path(position), note) };
+    });
   }
 
   /** The close entry and the openings that follow it, if the log has closed. */
@@ -42,30 +64,36 @@ export class PublicRecord {
     }
   }
 
-  /** Tries the next source as well when one fails or has not shown its head in time. */
-  private async firstOf<T>(addresses: string[], read: (log: TiledLog) => Promise<T>) {
+  /**
+   * Tries the next source as well when one fails or has not shown its head in time. A source is the
+   * addresses of one replica's workers, of which the next is asked if one fails.
+   */
+  private async firstOf<T>(sources: string[][], read: Read<T>) {
     const done = new AbortController();
     const mail = new Mailbox<T | undefined>();
     let nextStart = 0;
-    const attempt = async (files: Files) => {
+    const attempt = async ([address = "", ...siblings]: string[]) => {
+      const files = this.files(address, done.signal);
       try {
-        const note = await files("/checkpoint");
-        if (note === undefined) return undefined;
-        const log = new TiledLog(certifiedHead(this.manifest, signedText(note)), files);
+        const bytes = await files("/checkpoint");
+        check(bytes !== undefined, "no head");
+        const note = signedText(bytes);
+        const log = new TiledLog(certifiedHead(this.manifest, note), files, address !== MIRROR);
         nextStart = performance.now() + REQUEST;
-        return await read(log);
+        return await read(log, note, files);
       } catch (error) {
-        if (error instanceof Invalid) return undefined;
-        throw error;
+        if (!(error instanceof Invalid)) throw error;
+        if (siblings.length > 0) sources.push(siblings);
+        return undefined;
       }
     };
     try {
-      while (addresses.length > 0 || mail.expected > 0) {
-        if (addresses.length > 0 && performance.now() >= nextStart) {
+      while (sources.length > 0 || mail.expected > 0) {
+        if (sources.length > 0 && performance.now() >= nextStart) {
           nextStart = performance.now() + NEXT_REPLICA;
-          mail.expect(attempt(this.files(at(addresses.splice(0, 1), 0), done.signal)));
+          mail.expect(attempt(at(sources.splice(0, 1), 0)));
         }
-        const letter = await mail.next(addresses.length > 0 ? nextStart : Number.POSITIVE_INFINITY);
+        const letter = await mail.next(sources.length > 0 ? nextStart : Number.POSITIVE_INFINITY);
         if (letter?.value !== undefined) return letter.value;
         if (letter) nextStart = 0;
       }

@@ -47,6 +47,7 @@ import {
   type Slot,
   standbyPads,
   standbySlots,
+  tableProof,
 } from "./slots.ts";
 
 /** The sealer revealed the session's true key, and it shows that these authorities lied. */
@@ -182,6 +183,9 @@ export class Session {
       encodeSlots(slots, false),
       ...points.map((point) => point.toBytes()),
       hash("voter-challenge", manifest.id, name, encodeScalars(blinds.c), salt).slice(0, 32),
+      ...slots
+        .filter(({ kind }) => kind === "clear")
+        .map(({ authority }) => tableProof(manifest, this.key, authority)),
     );
   }
 

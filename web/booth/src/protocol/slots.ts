@@ -7,6 +7,7 @@ import {
   checkSignature,
   decodePoint,
   decodeScalar,
+  encodeScalars,
   expand,
   hashToScalar,
   mod,
@@ -140,6 +141,17 @@ export function standbySlots(
       ? { ...common, kind: "standby", commitments, pads }
       : { ...common, kind: "clear", commitments: [], pads: [times(manifest.lanes + 1, () => 0n)] };
   });
+}
+
+/** For a clear slot: the point that her pads derive from, and a proof that it is hers. */
+export function tableProof(manifest: Manifest, key: MemberKey, authority: number): Bytes {
+  const base = decodePoint(authorityOf(manifest, authority).standbyKey);
+  const statement = concat(manifest.id, u32(key.member), u8(authority));
+  const shared = secretSum([key.secret, base]).toBytes();
+  const w = hashToScalar("table-nonce", statement, encodeScalars(key.secret));
+  const first = [Point.BASE, base].map((point) => secretSum([w, point]).toBytes());
+  const c = hashToScalar("table-proof", statement, shared, ...first);
+  return concat(shared, encodeScalars(c, w + c * key.secret));
 }
 
 /** Whether a fresh slot's residue is sigma H, given the session's revealed key. */

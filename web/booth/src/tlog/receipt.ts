@@ -148,6 +148,12 @@ export function readReceipt(policy: Policy, text: string): Receipt {
   return { position, path: path.map(hashOf), head };
 }
 
+/** `note` is the head as its signers wrote it. */
+export function writeReceipt(position: number, path: Bytes[], note: string): string {
+  const hashes = path.map((hash) => btoa(String.fromCharCode(...hash)));
+  return [RECEIPT_HEADER, `index ${position}`, ...hashes, "", note].join("\n");
+}
+
 export function checkLeaf(receipt: Receipt, leaf: Bytes): void {
   checkInclusion(receipt.head, receipt.position, leaf, receipt.path);
 }

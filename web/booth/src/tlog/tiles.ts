@@ -19,9 +19,11 @@ export function tilePath(level: number | "entries", index: number, width: number
 export class TiledLog {
   private readonly tiles = new Map<string, Promise<Bytes>>();
 
+  /** With `singly`, the source gives one entry by itself, as a replica does. A bundle is large. */
   constructor(
     readonly head: TreeHead,
     private readonly files: Files,
+    private readonly singly = false,
   ) {}
 
   /** The root that the log had at this size. */
@@ -31,14 +33,26 @@ export class TiledLog {
 
   async entry(position: number): Promise<Bytes> {
     const [bundle, leaf] = await Promise.all([
-      this.tile("entries", Math.floor(position / WIDTH)),
+      this.singly
+        ? this.files(`/entries/${position}/${position + 1}`)
+        : this.tile("entries", Math.floor(position / WIDTH)),
       this.provenHash(position, position + 1),
     ]);
+    check(bundle !== undefined, "an entry is missing");
     const input = new Reader(bundle);
-    for (let i = 0; i < position % WIDTH; i++) input.raw(input.u16());
+    for (let i = 0; !this.singly && i < position % WIDTH; i++) input.raw(input.u16());
     const entry = input.raw(input.u16());
     check(equal(leafHash(entry), leaf), "an entry differs from its hash");
     return entry;
+  }
+
+  /** The hashes that lead from an entry to the head, lowest first. The caller checks them. */
+  async path(position: number, start = 0, end = this.head.size): Promise<Bytes[]> {
+    if (end - start === 1) return [];
+    const middle = start + leftSize(end - start);
+    return position < middle
+      ? [...(await this.path(position, start, middle)), await this.hash(middle, end, [])]
+      : [...(await this.path(position, middle, end)), await this.hash(start, middle, [])];
   }
 
   /** The head's root is made of the same stored hashes as the range's, which proves them. */

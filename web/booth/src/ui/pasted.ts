@@ -45,6 +45,8 @@ const HEAD = ` ([^ ]+) (\\d+)${HASH}`;
 /** Mail programs change the dash, and may break the line anywhere in the signature. */
 const SIGNATURE = " [^A-Za-z0-9 ]{1,3} ([^ ]+) ([A-Za-z0-9+/ ]{88,120}=(?: ?=)?)";
 
+export const hasSeveralReceipts = (pasted: string) => pasted.split(RECEIPT_HEADER).length > 2;
+
 /**
  * The first receipt in a text, as it was written, whatever became of its line ends, indents, quoting
  * and dashes. Or else the first of its parts that is missing or damaged. It finds just what

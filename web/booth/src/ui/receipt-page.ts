@@ -1,6 +1,6 @@
 import { hasEnded } from "../device/known-ending.ts";
 import { actions, form, h, hint, notice, submit } from "./dom.ts";
-import { findReceipt, MAX_PASTED_RECEIPT } from "./pasted.ts";
+import { findReceipt, hasSeveralReceipts, MAX_PASTED_RECEIPT } from "./pasted.ts";
 import type { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
@@ -44,7 +44,11 @@ export function receiptPage(site: Site, screen: Screen): void {
     const text = file.files?.[0]?.slice(0, MAX_PASTED_RECEIPT).text() ?? pasted.value;
     const turn = ++latest;
     outcome.replaceChildren(hint(t("check.working")));
-    const found = await (async () => findings(site, await text))().catch((error: unknown) => {
+    const all = async () => [
+      ...(await findings(site, await text)),
+      ...(hasSeveralReceipts(await text) ? [notice("warn", t("check.several"))] : []),
+    ];
+    const found = await all().catch((error: unknown) => {
       console.error(error);
       return [notice("bad", t("error.other"))];
     });
@@ -62,6 +66,8 @@ export function receiptPage(site: Site, screen: Screen): void {
   // The button checks whichever she gave last.
   pasted.addEventListener("input", () => {
     file.value = "";
+    latest++;
+    outcome.replaceChildren();
   });
   site.checkHours().catch(console.error);
   screen.show({

@@ -21,18 +21,21 @@ export class Screen {
   readonly element = h("main");
   private title: Key = "error.title";
   private heading: HTMLElement | undefined;
+  /** The view has Cast, so it waits until her tapping has stopped. */
+  private guarded = false;
   private settled: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly electionTitle: string) {
     for (const type of ["pointerdown", "keydown"]) {
       this.element.addEventListener(type, () => {
-        if (this.element.classList.contains("settling")) this.settle();
+        if (this.guarded && this.element.classList.contains("settling")) this.settle();
       });
     }
   }
 
   show({ title, step, mark, body }: View): void {
     this.title = title;
+    this.guarded = step === "review";
     this.heading = h("h1", { tabindex: "-1" }, t(title));
     const symbol = mark && h("div", { class: `mark ${mark}` });
     const card = h("div", { class: "card" }, symbol, this.heading, ...body);

@@ -8,10 +8,13 @@ import { type Child, h, hint, notice, present, setText, type Tone } from "./dom.
 import { resultParts, turnoutParts } from "./result-view.ts";
 import type { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { type Key, listOf, t } from "./texts.ts";
+import { type Key, listOf, t, withConnection } from "./texts.ts";
 
 /** Milliseconds between updates: each asks every node, and many members may be watching. */
 const REFRESH = 15_000;
+
+/** Milliseconds between looks at whether an update is due. */
+const GLANCE = 500;
 
 const TONES: Record<Health, Tone> = {
   up: "good",
@@ -101,12 +104,14 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   const [hours, count, health] = [hint(""), h("div"), h("div")];
   const live = h("input", { type: "checkbox", checked: "" });
   const toggle = h("label", { class: "toggle hint" }, live, t("status.pause"));
+  const age = hint("");
+  let updated = 0;
   let ending = site.ended;
   let nodes: Nodes | undefined;
   let turnout: Turnout | undefined;
   const draw = () => {
     const [tone, key] = headline(site, ending, nodes);
-    setText(state, t(key));
+    setText(state, key === "status.unknown" ? withConnection(t(key)) : t(key));
     state.className = `notice ${tone}`;
     hours.textContent = site.hours();
     count.replaceChildren(...present(ending ? countParts(site, ending, turnout) : []));
@@ -115,18 +120,27 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
     health.replaceChildren(...present(matter));
   };
   draw();
-  screen.show({ title: "status.title", body: [state, hours, count, health, toggle] });
+  screen.show({ title: "status.title", body: [state, hours, count, health, toggle, age] });
   for (let first = true; first || !ending?.count.result; first = false) {
-    if (first || (live.checked && !document.hidden && live.isConnected)) {
+    // Another of the site's pages may have learnt of the close meanwhile.
+    if (site.ended && !(ending && hasEnded(ending))) {
+      ending = site.ended;
+      draw();
+    }
+    const isDue = Math.abs(Date.now() - updated) >= REFRESH;
+    if (first || (isDue && live.checked && !document.hidden && live.isConnected)) {
       const ended = site.refreshEnding().then((news) => {
         ending = news;
         if (hasEnded(news)) draw();
       });
       [nodes] = await Promise.all([(await site.client).nodes(), site.refreshDeadline(), ended]);
       turnout = nodes.turnout ?? (turnout && { ...turnout, confirmed: false });
+      updated = Date.now();
       draw();
     }
-    if (!ending?.count.result) await sleep(REFRESH);
+    setText(age, live.checked ? "" : t("status.age", { time: site.moment(updated) }));
+    if (!ending?.count.result) await sleep(GLANCE);
   }
   toggle.remove();
+  age.remove();
 }

@@ -89,3 +89,7 @@ export function closingMoment(millis: number, timeZone: string, device = DEVICE_
   const zone = parts.find(({ type }) => type === "timeZoneName")?.value ?? timeZone;
   return t("hours.midnight", { day, zone });
 }
+
+/** Puts a word about her own connection before one about silent servers, if the browser has none. */
+export const withConnection = (silence: string) =>
+  navigator.onLine ? silence : `${t("wait.offline")} ${silence}`;

@@ -1,6 +1,7 @@
 // From her code to her receipt, and who may use this tab on the way.
 import type { Delay } from "../client/visit.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
+import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
@@ -133,6 +134,7 @@ export class VotePage {
     this.checked = Date.now();
     // The post itself would hear of a close from any server that is up.
     await (posting && !site.overdue ? site.askMirror() : site.checkHours());
+    if (this.stage === "posting") return this.searchMirror();
     if (!site.ended || this.stage !== "answering") return;
     const outcome = await this.casting?.lookUp();
     if (this.stage !== "answering") return;
@@ -146,6 +148,8 @@ export class VotePage {
     for (const one of possibleCodes(code)) this.linked.add(plain(one));
     const mistyped = this.enter(code);
     if (mistyped === undefined) return;
+    // This tab may have been open since the last election.
+    if (mistyped.slip === "check") void reloadIfReplaced(code);
     const dropped = this.form?.sealing && notice("warn", t("questions.cleared"));
     this.hideMember();
     this.askCode([dropped], { code: possibleCodes(code)[0], mistyped });
@@ -154,7 +158,12 @@ export class VotePage {
   private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
     this.drawHours();
     const about = explained(this.site.explanations?.election);
-    this.screen.show(codeView([...above, about, this.hours], (code) => this.enter(code), tried));
+    const enter = (code: string) => {
+      const mistyped = this.enter(code);
+      if (mistyped?.slip === "check") void reloadIfReplaced();
+      return mistyped;
+    };
+    this.screen.show(codeView([...above, about, this.hours], enter, tried));
   }
 
   private enter(typed: string): Mistyped | undefined {
@@ -257,19 +266,28 @@ export class VotePage {
     this.run(casting.run(code).then((outcome) => this.conclude(outcome)));
   }
 
-  /** Where no server answers, the mirror may know that voting has ended. */
+  /** Where no server answers, the mirror may know that voting has ended, and hold her ballot. */
   private async delayed(delay: Delay | undefined, seconds?: number): Promise<void> {
     this.form?.delayed(delay, seconds);
     this.posting?.inLine(delay === "busy", seconds);
-    if ((delay !== "unreachable" && delay !== "few") || this.site.ended) return;
-    await this.site.askMirror();
+    if (delay !== "unreachable" && delay !== "few") return;
+    if (!this.site.ended) await this.site.askMirror();
     this.form?.draw();
+    await this.searchMirror();
+  }
+
+  /** It can show that she has a ballot, but not that she has none. */
+  private async searchMirror(): Promise<void> {
+    const outcome = this.site.ended && (await this.casting?.findInMirror());
+    if (outcome) this.conclude(outcome);
   }
 
   private showForm(view: View): void {
     if (this.stage !== "answering") return;
     const whose = h("span", {}, t("leave.whose", { ending: this.ending.toUpperCase() }));
-    const leave = button(t("leave.button"), () => this.restart({}), true);
+    // After Cast this button may lie where Cast was.
+    const isSure = () => !this.form?.sealing || confirm(t("leave.sure"));
+    const leave = button(t("leave.button"), () => isSure() && this.restart({}), true);
     const cleared = this.cleared && notice("warn", t("questions.cleared"));
     const result = this.site.ended && this.resultLink();
     const body = [cleared, ...view.body, result, h("div", { class: "leave hint" }, whose, leave)];

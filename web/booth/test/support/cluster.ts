@@ -53,6 +53,7 @@ export class Cluster {
   readonly addresses = new Map<NodeName, string>();
   /** For a process that a notice adds: its options in place of --keys. */
   readonly added = new Map<NodeName, string[]>();
+  readonly siteHeaders = new Map<string, Record<string, string>>();
   private readonly folder = mkdtempSync(join(tmpdir(), "quorate-booth-"));
   private readonly running = new Map<NodeName, ChildProcess>();
   private server: Awaited<ReturnType<typeof serve>> | undefined;
@@ -92,7 +93,7 @@ export class Cluster {
 
     await quorate("site", "--election", this.election, "--out", this.path("site"));
     await bundleInto(this.path("site"));
-    this.server = await serve(this.path("site"));
+    this.server = await serve(this.path("site"), this.siteHeaders);
     this.site = this.server.address;
   }
 

@@ -19,6 +19,7 @@ const client: Partial<Client> = {
   review() {},
   cast() {},
   post: finished,
+  findInMirror: async () => undefined,
   showsFork: async () => false,
   hoursMayHaveChanged: async () => false,
   deadline: async () => 0,

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.PublicRecord;
@@ -243,7 +244,10 @@ class VectorsTest {
   /** A signature's nonce is new every time. */
   private void sameButSignature(String format, byte[] bytes) {
     byte[] frozen = vectors.bytes(format);
-    assertArrayEquals(
-        Arrays.copyOf(frozen, frozen.length - 64), Arrays.copyOf(bytes, bytes.length - 64), format);
+    ByteWriter expected = new ByteWriter().raw(Arrays.copyOf(frozen, frozen.length - 64));
+    if (format.equals("commit_request") && vectors.formats().containsKey("table_proof")) {
+      expected.raw(vectors.bytes("table_proof"));
+    }
+    assertArrayEquals(expected.bytes(), Arrays.copyOf(bytes, bytes.length - 64), format);
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.terminal.PinnedManifest;
-import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Option;
 
@@ -25,7 +24,7 @@ final class PinnedElection {
   String id;
 
   /** A network that knows the folder's notices at once. It learns of any others from the nodes. */
-  Network network(Manifest manifest) throws IOException {
+  Directory network(Manifest manifest) throws IOException {
     return Directory.open(manifest, Path.of(source));
   }
 

@@ -5,6 +5,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.quorate.base.PendingFile;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.BoardSearch;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.terminal.Pasted;
@@ -71,15 +74,30 @@ final class ReceiptCommand {
     /** Once the nodes are stopped, the site's copy answers, as it does for the page. */
     private void checkBoard(byte[] receipt, Manifest manifest)
         throws IOException, ReceiptCheck.Forked {
-      try (Network network = election.network(manifest);
-          PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
-        print(ReceiptCheck.of(receipt, manifest, record), false);
+      try (Directory network = election.network(manifest)) {
+        try {
+          checkReplicas(receipt, manifest, network);
+        } catch (IOException failure) {
+          AddressBook before = network.book();
+          var _ = BoardSearch.askAuthorities(network, manifest.definition()).join();
+          if (network.book().equals(before)) {
+            throw failure;
+          }
+          checkReplicas(receipt, manifest, network);
+        }
       } catch (BadRecordException wrongAnswer) {
         throw wrongAnswer;
       } catch (IOException unanswered) {
         String copy = VotingSite.recordAt(election.source).orElseThrow(() -> unanswered);
         System.err.println("note: the replicas do not answer, so this reads " + copy);
         checkCopy(receipt, manifest, copy);
+      }
+    }
+
+    private void checkReplicas(byte[] receipt, Manifest manifest, Network network)
+        throws IOException, ReceiptCheck.Forked {
+      try (PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
+        print(ReceiptCheck.of(receipt, manifest, record), false);
       }
     }
 

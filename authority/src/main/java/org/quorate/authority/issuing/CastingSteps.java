@@ -83,7 +83,7 @@ final class CastingSteps implements AutoCloseable {
     this.peers = peers;
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
     this.masks = new MaskIssuer(self.manifest(), self.number(), self.secrets());
-    this.sealer = new Sealer(self.manifest(), self.number(), self.secrets());
+    this.sealer = new Sealer(self.manifest(), self.number(), self.election(), self.secrets());
     this.stock = new SessionStock(sealer);
     this.sessions = sessions;
     this.seals = seals;

@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.PublicRecord;
@@ -32,6 +34,7 @@ import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.client.terminal.TerminalVote;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Ticket;
 
@@ -216,6 +219,46 @@ class TerminalTest extends ClientFixture {
       Files.deleteIfExists(own.resolve("ballot"));
       assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
     }
+  }
+
+  @Test
+  void aDamagedBallotIsNamedAndAUsedCodeIsNotCalledUnused() throws Exception {
+    Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
+    byte[] damaged = prepare(7);
+    damaged[100] ^= 1;
+    Files.write(own.resolve("ballot"), damaged);
+    var refusal =
+        assertThrows(
+            IllegalStateException.class, () -> session(client, "").run(code, null, folder));
+    assertTrue(refusal.getMessage().startsWith(own.resolve("ballot") + " is damaged"));
+
+    cast(7);
+    Files.write(own.resolve("ballot"), new byte[0]);
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class, session(client, "").run(code, null, folder).verdict());
+  }
+
+  @Test
+  void aSavedBallotReachesABoardThatHasMoved() throws Exception {
+    Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
+    Files.write(own.resolve("ballot"), prepare(7));
+    AddressBook book = new AddressBook(parties.manifest.definition());
+    for (int r : Parties.ALL) {
+      List<Notice.Change> move = List.of(new Notice.Move("r" + r + ":1", "r" + r + ":9"));
+      var key = parties.election.replicaKeys(r).signing();
+      book = book.with(Notice.sign(parties.manifest, new Notice.Party(false, r), move, key));
+    }
+    Response notices = Response.ok(book.encode());
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.toAuthority()) {
+            return call.is(Directory.PATH)
+                ? notices.now()
+                : honest.get().thenApply(reply -> reply.withHeader("notices", "some"));
+          }
+          return call.to().address().endsWith(":9") ? honest.get() : Cluster.dead();
+        };
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
   }
 
   @Test

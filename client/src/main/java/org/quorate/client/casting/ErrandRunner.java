@@ -11,12 +11,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.BoardSearch;
 import org.quorate.client.casting.ClientTotals.Event;
 import org.quorate.client.casting.SessionSteps.Exchange;
 import org.quorate.client.member.Answer;
@@ -67,6 +69,10 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   private final Mailbox mailbox = new Mailbox(result::completeExceptionally);
   private final Map<Ask, Hold> holds = new HashMap<>(2);
   private final Map<Integer, SessionSteps> sessions = new HashMap<>(2);
+
+  /** Requests to replicas since one last answered. */
+  private final AtomicInteger unanswered = new AtomicInteger();
+
   private final E errand;
   private Supplier<CompletableFuture<Optional<Verdict>>> beforePost = ErrandRunner::noVerdict;
   private @Nullable CompletableFuture<MemberKey> key;
@@ -184,6 +190,9 @@ final class ErrandRunner<E extends Errand<?>> implements World {
         .thenCompose(
             reply -> {
               tell(hers -> hers.landed(ask));
+              if (!ask.to.isAuthority()) {
+                heardFromReplica(!reply.equals(NO_REPLY));
+              }
               if (reply.equals(NO_REPLY) || hold.hasLeft()) {
                 return completedFuture(new Answer.Failed());
               }
@@ -191,6 +200,14 @@ final class ErrandRunner<E extends Errand<?>> implements World {
                   ? exchange.read().apply(reply.body())
                   : judged(ask, reply);
             });
+  }
+
+  private void heardFromReplica(boolean answered) {
+    if (answered) {
+      unanswered.set(0);
+    } else if (unanswered.incrementAndGet() % sizes().replicas() == 0 && !result.isDone()) {
+      var _ = BoardSearch.askAuthorities(parts.network(), parts.manifest().definition());
+    }
   }
 
   private CompletableFuture<Answer> judged(Ask ask, Response reply) {

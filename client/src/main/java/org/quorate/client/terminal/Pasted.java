@@ -47,11 +47,21 @@ public final class Pasted {
     return afterMark.split("[?&]", 2)[0].replaceAll("[\\p{P}<>`&&[^\\p{Pd}]]", "");
   }
 
-  /** Every different code in the text, or else what {@link #code} makes of it. */
+  /** Every different code in the text, or else what {@link #code} makes of each of its lines. */
   public static List<String> codes(String pasted) {
     List<String> found =
         CODE.matcher(plain(pasted)).results().map(MatchResult::group).distinct().toList();
-    return found.size() > 1 ? found : List.of(code(pasted));
+    if (found.size() > 1) {
+      return found;
+    }
+    List<String> lines =
+        pasted
+            .lines()
+            .map(Pasted::code)
+            .filter(line -> line.replaceAll("[\\s\\p{Pd}]", "").matches("\\p{Alnum}{40}"))
+            .distinct()
+            .toList();
+    return lines.size() > 1 ? lines : List.of(code(pasted));
   }
 
   private static String plain(String pasted) {

@@ -28,10 +28,13 @@ import org.quorate.election.Zones;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.tlog.ForkEvidence;
 
 /**
@@ -117,8 +120,11 @@ public final class TerminalVote {
       throws IOException, InterruptedException {
     int member = credential.member();
     if (Files.exists(folder.resolve(BALLOT))) {
-      dialogue.say("This computer has already made your ballot. Its answers stand.");
       byte[] saved = Files.readAllBytes(folder.resolve(BALLOT));
+      if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
+        return withoutBallot(member, folder.resolve(BALLOT));
+      }
+      dialogue.say("This computer has already made your ballot. Its answers stand.");
       return postAgain(member, saved, folder);
     }
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
@@ -150,6 +156,22 @@ public final class TerminalVote {
     } finally {
       visit.leave();
     }
+  }
+
+  private MemberKey key(Credential credential) {
+    return MemberKey.derive(manifest, List.of(credential)).getFirst();
+  }
+
+  /** The ballot may have been posted before its file was damaged. */
+  private Verdict withoutBallot(int member, Path damaged) throws InterruptedException {
+    dialogue.say("The saved ballot is damaged. Asking the board whether this code has voted.");
+    return Futures.await(client.lookUp(member, client.anyReplica()))
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    damaged
+                        + " is damaged, and the board has no ballot for this code. Delete that file,"
+                        + " and run this command again"));
   }
 
   /** A board that was restored may lack her ballot, so a receipt is no reason not to post it. */

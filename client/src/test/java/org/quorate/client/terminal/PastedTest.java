@@ -43,6 +43,13 @@ class PastedTest {
   }
 
   @Test
+  void twoCodesOnLinesOfTheirOwnNeedNoDashes() {
+    String first = "ABCDE".repeat(8);
+    String second = "12345 ".repeat(8).strip();
+    assertEquals(List.of(first, second), Pasted.codes(first + "\r\n\n" + second + "\n"));
+  }
+
+  @Test
   void aCodeWithoutItsDashesLosesOnlyWhatSurroundsIt() {
     String spaced = CODE.replace('-', ' ');
     assertEquals(spaced, Pasted.code("(" + spaced.replace("1A", "1\u00adA") + ")."));

@@ -16,6 +16,8 @@ public enum Label {
   STANDBY,
   STANDBY_ENTRY,
   STANDBY_POINT,
+  TABLE_NONCE,
+  TABLE_PROOF,
   MASK,
   SIGMA,
   WRAP,

@@ -2,6 +2,7 @@ package org.quorate.protocol.masking;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
@@ -21,9 +22,14 @@ import org.quorate.protocol.encoding.Sizes;
  * @param residues R_j for each fresh slot, in order
  * @param first T~, X~, Y~ and Z~
  * @param challengeHash the salted hash of her own challenge c
+ * @param wrongTables one for each clear slot, in order
  */
 record CommitRequest(
-    List<Slot> slots, List<byte[]> residues, FirstMove first, byte[] challengeHash) {
+    List<Slot> slots,
+    List<byte[]> residues,
+    FirstMove first,
+    byte[] challengeHash,
+    List<TableProof> wrongTables) {
 
   static CommitRequest decode(Parameters parameters, byte[] body) {
     return ByteReader.whole(
@@ -35,13 +41,25 @@ record CommitRequest(
               slots,
               in.list(Slot.countFresh(slots), ByteReader::bytes32),
               FirstMove.read(in),
-              in.bytes32());
+              in.bytes32(),
+              in.list(clear(slots).size(), TableProof::read));
         });
+  }
+
+  /** The authorities whose slots are clear. */
+  static List<Integer> clear(List<Slot> slots) {
+    return IntStream.rangeClosed(1, slots.size())
+        .filter(j -> slots.get(j - 1).kind() == Slot.Kind.CLEAR)
+        .boxed()
+        .toList();
   }
 
   static int maxBytes(Parameters parameters) {
     int slotAndResidue =
-        1 + Math.max(Sizes.SERIAL + 2 * Sizes.POINT, parameters.pads() * Sizes.POINT);
+        1
+            + Math.max(
+                Math.max(Sizes.SERIAL + 2 * Sizes.POINT, TableProof.BYTES),
+                parameters.pads() * Sizes.POINT);
     return parameters.authorities() * slotAndResidue + FirstMove.POINTS * Sizes.POINT + Sizes.HASH;
   }
 
@@ -52,6 +70,8 @@ record CommitRequest(
 
   byte[] encode() {
     ByteWriter out = Slot.writeAll(new ByteWriter(Format.REQUEST.typicalBytes()), slots, false);
-    return out.raw(residues).raw(first.points()).raw(challengeHash).bytes();
+    out.raw(residues).raw(first.points()).raw(challengeHash);
+    wrongTables.forEach(proof -> proof.write(out));
+    return out.bytes();
   }
 }

@@ -25,6 +25,7 @@ import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.masking.CastingRequest.Step;
 import org.quorate.protocol.masking.SealerSession.BeforeCommit;
 import org.quorate.protocol.masking.SealerSession.BeforeResponse;
+import org.quorate.protocol.roll.PublicFiles;
 
 /**
  * Steps 1, 3 and 4 on the sealer's side: it re-randomises a voter's shares and proof without
@@ -54,21 +55,27 @@ public final class Sealer {
 
   private final Manifest manifest;
   private final int authority;
+  private final PublicFiles files;
   private final AuthoritySecrets secrets;
   private final PreparedSession.Maker maker;
   private final BlockingQueue<PreparedSession> stock = new LinkedBlockingQueue<>();
 
-  public Sealer(Manifest manifest, int authority, AuthoritySecrets secrets) {
-    this(manifest, authority, secrets, Entropy.secure());
+  public Sealer(Manifest manifest, int authority, PublicFiles files, AuthoritySecrets secrets) {
+    this(manifest, authority, files, secrets, Entropy.secure());
   }
 
   /**
    * Draws each session's k and then its seed from a generator, which must be secure for real use.
    */
   public Sealer(
-      Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
+      Manifest manifest,
+      int authority,
+      PublicFiles files,
+      AuthoritySecrets secrets,
+      RandomGenerator random) {
     this.manifest = manifest;
     this.authority = authority;
+    this.files = files;
     this.secrets = secrets.requireOf(manifest.definition(), authority);
     this.maker = new PreparedSession.Maker(manifest, random);
   }
@@ -136,6 +143,13 @@ public final class Sealer {
     byte[] body = own(call, Step.COMMIT).body();
     CommitRequest commit = CommitRequest.decode(manifest.parameters(), body);
     call.session.requireSlots(commit.slots());
+    List<Integer> clear = CommitRequest.clear(commit.slots());
+    for (int i = 0; i < clear.size(); i++) {
+      int j = clear.get(i);
+      if (!commit.wrongTables().get(i).showsWrongEntry(manifest, files, call.session.member(), j)) {
+        throw Refusal.INVALID.because("nothing shows that authority " + j + "'s table is wrong");
+      }
+    }
     return new Parsed(call.session, commit);
   }
 

@@ -43,6 +43,17 @@ public final class MemberMessage {
     return messages;
   }
 
+  /** Whether this message is whole, and hers. */
+  public static boolean isSigned(Manifest manifest, Label label, MemberKey key, byte[] message) {
+    int length = message.length - Sizes.SIGNATURE;
+    return length >= 0
+        && VerifyingKey.decode(key.publicKey())
+            .verifies(
+                label.text(),
+                manifest.statement(message, length),
+                Arrays.copyOfRange(message, length, message.length));
+  }
+
   /**
    * Keeps the items whose messages are signed by their members, and hands each its member's key. It
    * costs two points an item, so it goes before any dearer check.

@@ -38,7 +38,7 @@ final class Attempt {
     key = election.key(member);
     voter = new Voter(manifest);
     session = voter.begin(key, SEALER);
-    sealer = new Sealer(manifest, SEALER, election.secrets(SEALER));
+    sealer = new Sealer(manifest, SEALER, election, election.secrets(SEALER));
     openRequest = step(voter::open, Unwrapped.open(1, SEALER)).value();
     opened = sealer.open(List.of(authentic(SEALER, openRequest).value())).getFirst().value();
     var _ = step(voter::takeOpen, opened.reply().encode()).value();

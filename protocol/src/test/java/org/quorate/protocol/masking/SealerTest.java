@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.Responses;
+import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.batch.StagedBatch;
@@ -203,13 +204,39 @@ class SealerTest {
     residues.set(0, Point.BASE.encode());
     return attempt.withBody(
         request,
-        new CommitRequest(commit.slots(), residues, commit.first(), commit.challengeHash())
+        new CommitRequest(
+                commit.slots(), residues, commit.first(), commit.challengeHash(), List.of())
             .encode());
   }
 
   private static RespondRequest with(RespondRequest request, List<Scalar> f, Scalar z1) {
     return new RespondRequest(
         new Responses(f, z1, request.responses().z2()), request.c(), request.salt());
+  }
+
+  @Test
+  void itSealsNoClearSlotForATableThatIsRight() {
+    Attempt hers = new Attempt(1);
+    var _ = hers.standby(Set.of(3));
+    byte[] request = hers.commit(ANSWERS);
+    CommitRequest honest = CommitRequest.decode(STANDARD, hers.decode(request).body());
+    List<Slot> slots = new ArrayList<>(honest.slots());
+    slots.set(2, Slot.clear());
+    TableProof right = TableProof.of(hers.manifest, hers.key, 3);
+    for (List<TableProof> shown :
+        List.of(
+            List.<TableProof>of(),
+            List.of(right),
+            List.of(TableProof.of(hers.manifest, hers.key, 4)),
+            List.of(TableProof.of(hers.manifest, hers.election.key(2), 3)),
+            List.of(new TableProof(Point.BASE.encode(), right.c(), right.z())),
+            List.of(new TableProof(Scalar.ONE.encode(), right.c(), right.z())))) {
+      var clear =
+          new CommitRequest(
+              slots, honest.residues(), honest.first(), honest.challengeHash(), shown);
+      assertFalse(hers.sendCommit(hers.withBody(request, clear.encode())).ok());
+    }
+    assertInstanceOf(CommitReply.Accepted.class, hers.sendCommit(request).value());
   }
 
   @Test

@@ -74,7 +74,8 @@ class VoterTest {
     Point g = MANIFEST.generators().g.getFirst().point();
     residues.set(4, Point.decode(residues.get(4)).add(g).encode());
     byte[] covered =
-        new CommitRequest(commit.slots(), residues, commit.first(), commit.challengeHash())
+        new CommitRequest(
+                commit.slots(), residues, commit.first(), commit.challengeHash(), List.of())
             .encode();
     CommitReply reply = attempt.sendCommit(attempt.withBody(request, covered)).value();
     SealReply seal = attempt.sendResponse(attempt.respond(reply).value()).value();

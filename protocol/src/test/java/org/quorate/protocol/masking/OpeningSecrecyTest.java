@@ -1,0 +1,49 @@
+package org.quorate.protocol.masking;
+
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.quorate.base.testing.KnownBug;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.Pads;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.tally.Opening;
+
+/** What the tally shows to somebody who has the members' codes, and no authority's key. */
+class OpeningSecrecyTest {
+  private static final int AWAY = 4;
+
+  @Test
+  @KnownBug(id = "B99", failsWith = "another member's code gives her fresh mask")
+  void anAuthorityThatGaveOneFreshMaskDoesNotGiveItAway() {
+    Rehearsal election = Fixtures.ELECTION;
+    Manifest manifest = election.manifest();
+    boolean[] answers = manifest.parameters().layout().unmarked();
+    List<byte[]> ballots = new ArrayList<>(List.of(election.ballot(0, answers)));
+    ballots.addAll(election.ballots(1, List.of(answers), Set.of(AWAY)));
+    Opening opening =
+        Opening.decode(manifest, election.openings(ballots, 4, new byte[32]).get(AWAY - 1));
+
+    Ballot his = Ballot.decode(manifest.parameters(), ballots.get(1));
+    Point shared = manifest.standbyKey(AWAY).multiply(election.key(1).signing().scalar());
+    Mask standby =
+        Mask.ofPads(
+            Mask.standby(manifest.definitionHash(), manifest.parameters(), 1, AWAY, shared),
+            Pads.x(manifest, his.name(), his.slots()));
+    Mask rest =
+        new Mask(opening.masks(), opening.blinding()).plus(standby.times(Scalar.ONE.negate()));
+
+    Ballot hers = Ballot.decode(manifest.parameters(), ballots.get(0));
+    byte[] serial = hers.slots().get(AWAY - 1).serial();
+    assertNotEquals(
+        Mask.fresh(manifest, election.secrets(AWAY), hers.name(), serial).values(),
+        rest.values(),
+        "another member's code gives her fresh mask");
+  }
+}

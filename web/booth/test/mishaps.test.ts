@@ -1,0 +1,207 @@
+// Stray taps, stale pages, poor links and nodes that have moved. The tests run in order.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { Board } from "../src/client/board.ts";
+import { type Network, NO_REPLY } from "../src/client/network.ts";
+import { checkReceipt } from "../src/client/receipt-check.ts";
+import { at } from "../src/protocol/bytes.ts";
+import {
+  answer,
+  cast,
+  heading,
+  launch,
+  newDevice,
+  PHONE,
+  press,
+  tidyAfterTests,
+} from "./support/browser.ts";
+import { Cluster } from "./support/cluster.ts";
+import { knownBug } from "./support/known-bug.ts";
+import { manifestOf, nodeNetwork } from "./support/member.ts";
+import { eventually, freeAddresses, quorate } from "./support/programs.ts";
+
+const cluster = new Cluster();
+let browser: Browser;
+let lastMember = 0;
+let voter = { code: "", receipt: "" };
+
+const nextCode = () => at(cluster.codes, lastMember++);
+const findings = (page: Page) => page.locator(".findings").innerText();
+
+async function check(page: Page, receipt: string): Promise<void> {
+  await page.getByLabel("Or paste the receipt").fill(receipt);
+  await press(page, "Check the receipt");
+  await page.locator(".findings .notice").first().waitFor();
+}
+
+before(async () => {
+  const plan = { title: "Mishaps", questions: ["Agreed?"], members: 12, authorities: 2 };
+  await cluster.setUp({ ...plan, replicas: 1 });
+  await cluster.start(...cluster.addresses.keys());
+  browser = await launch(cluster.certificateHash);
+  const [page, code] = [await newDevice(browser), nextCode()];
+  await page.goto(`${cluster.site}#${code}`);
+  await answer(page, () => true);
+  await cast(page);
+  voter = { code, receipt: await page.locator("details textarea").inputValue() };
+});
+
+tidyAfterTests(cluster, () => browser);
+
+test("a page of the last election, from the browser's cache, gives way to this one's", async () => {
+  const html = readFileSync(cluster.path("site", "index.html"), "utf8");
+  const [file, address] = [cluster.path("site", "kept.html"), `${cluster.site}kept.html`];
+  cluster.siteHeaders.set("/kept.html", { "cache-control": "max-age=86400" });
+  writeFileSync(file, html.replace(cluster.id, "0".repeat(64)));
+  const page = await newDevice(browser);
+  await page.goto(address);
+  await page.getByText("holds a different election").waitFor();
+  await page.goto("about:blank");
+  writeFileSync(file, html);
+  await page.goto(`${address}#${nextCode()}`);
+  await heading(page, "Your ballot");
+});
+
+test("once she has pressed Cast, she is asked before she leaves", async () => {
+  const context = await browser.newContext(PHONE);
+  const page = await context.newPage();
+  const asked: string[] = [];
+  page.on("dialog", (dialog) => {
+    asked.push(dialog.type());
+    void dialog.dismiss();
+  });
+  await page.route("**/respond", () => {});
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await answer(page, () => true);
+  await press(page, "Cast my ballot");
+  await press(page, "Leave without voting");
+  assert.deepEqual(asked, ["confirm"]);
+  await page.unrouteAll();
+  await heading(page, "Your ballot is cast");
+});
+
+test("taps that go on and on are not all ignored", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.clock.install();
+  await page.goto(cluster.site);
+  await page.getByLabel("Voting code").fill(nextCode());
+  await page.getByRole("button", { name: "Continue" }).click({ trial: true });
+  await page.clock.pauseAt(Date.now() + 60_000);
+  await press(page, "Continue");
+  for (let tap = 0; tap < 3; tap++) {
+    await page.getByText("Yes").tap({ force: true });
+    await page.clock.runFor(500);
+  }
+  assert.equal(await page.getByRole("radio", { checked: true }).count(), 1);
+});
+
+test("one who is offline is told so", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await heading(page, "Your ballot");
+  await page.context().setOffline(true);
+  await answer(page, () => true);
+  await page.getByText("This device is offline").waitFor();
+});
+
+test("a verdict goes when the receipt is changed, and a second receipt is not passed over", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}receipt.html`);
+  await check(page, voter.receipt);
+  await page.getByLabel("Or paste the receipt").fill("something else");
+  assert.equal(await findings(page), "");
+  await check(page, voter.receipt + voter.receipt);
+  assert.match(await findings(page), /Only the first was checked/);
+});
+
+test("a receipt is confirmed on a link too thin for a whole bundle", async () => {
+  const page = await newDevice(browser);
+  await page.route("**/tile/entries/**", (route) => route.abort("timedout"));
+  await page.goto(`${cluster.site}receipt.html`);
+  await check(page, voter.receipt);
+  assert.match(await findings(page), /in the public record, at position 1/);
+});
+
+test("a replica's second worker is asked when its first is dead", async () => {
+  const real = manifestOf(cluster);
+  const dead = "dead.example:443";
+  const replicas = real.replicas.map((one) => ({ ...one, workers: [...one.workers, dead] }));
+  const send = nodeNetwork(cluster);
+  const network: Network = async (call) =>
+    [...cluster.addresses.values()].includes(call.address) ? send(call) : NO_REPLY;
+  const board = new Board({ ...real, replicas }, network);
+  const proof = voter.receipt.slice(voter.receipt.indexOf("c2sp.org"));
+  // Each draws its first worker at random.
+  for (let i = 0; i < 12; i++) {
+    const finding = await checkReceipt(board, proof);
+    assert.equal(finding.kind === "held" && finding.ending.close, "open");
+  }
+});
+
+knownBug(
+  "B48",
+  /not a valid receipt/,
+  "a receipt that was wrapped at 72 columns is read",
+  async () => {
+    const page = await newDevice(browser);
+    await page.goto(`${cluster.site}receipt.html`);
+    await check(page, voter.receipt.replace(/.{72}(?=.)/g, "$&\n"));
+    assert.match(await findings(page), /in the public record, at position 1/);
+  },
+);
+
+test("a saved ballot reaches a board that has moved", async () => {
+  const [page, code] = [await newDevice(browser), nextCode()];
+  await page.goto(`${cluster.site}#${code}`);
+  await answer(page, () => true);
+  await page.route("**/ballots", (route) => route.abort());
+  await Promise.all([page.waitForRequest("**/ballots"), press(page, "Cast my ballot")]);
+  const device = page.context();
+  await page.close();
+
+  const [from, to] = [String(cluster.addresses.get("replica-1")), at(await freeAddresses(1), 0)];
+  await quorate("notice", "move", from, to, ...cluster.asOperator("replica-1"));
+  await cluster.kill("replica-1");
+  cluster.addresses.set("replica-1", to);
+  await cluster.start("replica-1");
+  const again = await device.newPage();
+  await again.goto(`${cluster.site}#${code}`);
+  await heading(again, "Your ballot is cast");
+
+  writeFileSync(cluster.path("receipt.txt"), voter.receipt);
+  const pinned = ["--election", cluster.site, "--id", cluster.id];
+  const checked = await quorate("receipt", "check", cluster.path("receipt.txt"), ...pinned);
+  assert.match(checked, /On the board: yes/);
+});
+
+test("the status page is not stale when she returns to it after the close", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}status.html`);
+  await page.getByText("Voting is open.").waitFor();
+  await page.getByLabel("Update automatically").uncheck();
+  await page.getByText("Last updated").waitFor();
+  await quorate("close", ...cluster.asOperator("officer"), "--yes");
+  await page.getByRole("link", { name: "Check a receipt" }).click();
+  await check(page, voter.receipt);
+  await page.getByRole("banner").getByText("The returning officer closed").waitFor();
+  await page.getByRole("link", { name: "Status" }).click();
+  await page.getByText("Voting is open.").waitFor({ state: "detached" });
+});
+
+test("with the nodes off, her code gets her receipt from the site's copy", async () => {
+  await eventually("the tally", async () => {
+    return JSON.parse(await quorate("audit", cluster.election, "--replicas", "--json")).yes;
+  });
+  await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("site", "record"));
+  await cluster.kill(...cluster.addresses.keys());
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${voter.code}`);
+  await heading(page, "You have already voted");
+  await page.getByText("it is part of the count").waitFor();
+  writeFileSync(cluster.path("again.txt"), await page.locator("details textarea").inputValue());
+  const pinned = ["--election", cluster.site, "--id", cluster.id, "--record"];
+  const checked = await quorate("receipt", "check", cluster.path("again.txt"), ...pinned);
+  assert.match(checked, /position 1 of.*In the count: yes/s);
+});
