@@ -4,6 +4,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
@@ -32,6 +33,13 @@ final class Twin {
     Duration roundTrip = Duration.ofMillis(Long.parseLong(args[2]));
     try (HttpNetwork real = HttpNetwork.client(1);
         VotingClient client = new VotingClient(manifest, real, 1)) {
+      // A cold JVM's first handshake can outlast her patience, which a browser's does not.
+      AddressBook book = new AddressBook(manifest.definition());
+      for (int j = 1; j <= manifest.parameters().authorities(); j++) {
+        real.send(book.server(j, 0), Request.get("/hello/0"), Duration.ofMinutes(1))
+            .exceptionally(_ -> null)
+            .join();
+      }
       SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
       VotingClient home = client.atHome(link, roundTrip, new Standing());
       boolean[] answers = manifest.parameters().layout().unmarked();
