@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -29,7 +29,7 @@ record SheetRows(
     Sheet sheet,
     List<Cells> top,
     List<Sheet> all,
-    SortedSet<Long> emptyFormulas)
+    NavigableSet<Long> emptyFormulas)
     implements RowSource {
   private static final int TOP_ROWS = 1000;
 

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CredentialStates;
@@ -53,7 +53,7 @@ final class ChangePlan {
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
   List<String> begin(List<Holder> members) throws IOException {
     Likeness like = likenessFor(members);
-    SortedSet<Integer> spares =
+    NavigableSet<Integer> spares =
         new TreeSet<>(
             register.freeSpares().filter(index -> !states.activated().get(index)).toList());
     Problems mistakes = new Problems();
@@ -212,7 +212,7 @@ final class ChangePlan {
     }
   }
 
-  private int takeSpare(Holder holder, SortedSet<Integer> spares) {
+  private int takeSpare(Holder holder, NavigableSet<Integer> spares) {
     int spare =
         requests != null
             ? requested(requests, holder).amendment().activate()
