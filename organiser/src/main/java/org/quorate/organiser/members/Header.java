@@ -153,8 +153,8 @@ public final class Header {
   private static boolean holds(String whole, String part) {
     return part.isEmpty()
         || (whole.contains(part)
-            && Words.of(whole).size() > Words.of(part).size()
-            && Words.of(whole).containsAll(Words.of(part)));
+            && TypedWords.of(whole).size() > TypedWords.of(part).size()
+            && TypedWords.of(whole).containsAll(TypedWords.of(part)));
   }
 
   /** The columns that are not copied into the id, the name or the address as they stand. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
-import org.quorate.organiser.members.Words;
+import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Definition;
@@ -124,7 +124,8 @@ final class ChangePlan {
     }
     return register
         .find(asked.id())
-        .filter(earlier -> earlier.hasCode() || Words.mayBeOneName(asked.name(), earlier.name()))
+        .filter(
+            earlier -> earlier.hasCode() || TypedWords.mayBeOneName(asked.name(), earlier.name()))
         .orElse(register.newcomer(asked.id()));
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Repeats;
-import org.quorate.organiser.members.Words;
+import org.quorate.organiser.members.TypedWords;
 
 /**
  * Finds the member whom a newcomer may be: one with a like id, or with her name and her e-mail or
@@ -70,13 +70,13 @@ final class Likeness {
 
   private static List<String> addressesOf(Holder member) {
     String email = MailAddress.in(member.email()).orElse("").toLowerCase(Locale.ROOT);
-    String street = String.join("", Words.of(member.details().street()));
+    String street = String.join("", TypedWords.of(member.details().street()));
     return Stream.of(email, street).filter(address -> !address.isEmpty()).toList();
   }
 
   /** A name's words may come in any order. */
   private static String person(Holder member, String address) {
-    String[] words = Words.of(member.name()).toArray(String[]::new);
+    String[] words = TypedWords.of(member.name()).toArray(String[]::new);
     Arrays.sort(words);
     return address + "\n" + String.join(" ", words);
   }

@@ -3,7 +3,7 @@ package org.quorate.organiser.registrar;
 import java.util.List;
 import java.util.function.Predicate;
 import org.quorate.organiser.members.MailAddress;
-import org.quorate.organiser.members.Words;
+import org.quorate.organiser.members.TypedWords;
 
 /**
  * Matches the members who have every word of a query in their id, name, address or other cells. The
@@ -15,7 +15,7 @@ final class MemberSearch implements Predicate<Holder> {
 
   MemberSearch(String query) {
     email = MailAddress.in(query.strip()).orElse("");
-    wanted = Words.of(query);
+    wanted = TypedWords.of(query);
   }
 
   @Override
@@ -26,7 +26,7 @@ final class MemberSearch implements Predicate<Holder> {
     }
     String cells = String.join(" ", member.details().cells());
     List<String> words =
-        Words.of(String.join(" ", member.id(), member.name(), member.email(), cells));
+        TypedWords.of(String.join(" ", member.id(), member.name(), member.email(), cells));
     for (String part : wanted) {
       boolean number = Character.isDigit(part.charAt(part.length() - 1));
       if (number ? !words.contains(part) : words.stream().noneMatch(w -> w.startsWith(part))) {

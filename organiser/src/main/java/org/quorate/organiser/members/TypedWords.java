@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Locale;
 
 /** The words of a name or an address, for comparing it with what someone has typed. */
-public final class Words {
+public final class TypedWords {
   /** Letters that Unicode does not take apart, and how an operator would type each. */
   private static final String STROKED = "łøđħıðß";
 
   private static final String[] TYPED = {"l", "o", "d", "h", "i", "d", "ss"};
 
-  private Words() {}
+  private TypedWords() {}
 
   /** Whether one of the names has all the other's words, in any order. */
   public static boolean mayBeOneName(String one, String other) {
