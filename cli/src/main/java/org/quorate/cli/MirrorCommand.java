@@ -1,14 +1,19 @@
 package org.quorate.cli;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.quorate.audit.Mirror;
 import org.quorate.client.reading.ForkException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.SavedRecord;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
+import org.quorate.replica.node.TailCopy;
 import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,15 +43,25 @@ final class MirrorCommand implements Callable<Integer> {
   @Option(
       names = "--saved",
       description =
-          "With --replicas, for restoring a board: copy up to the last head that each replica"
-              + " saved, even if it has no quorum.")
+          "With --replicas, for restoring a board: copy all that any replica has"
+              + " committed, even if it has no quorum.")
   private boolean saved;
+
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "REPLICA",
+      description = "With --saved: take nothing past the saved head from these, such as replica-2.")
+  private List<String> without = new ArrayList<>();
 
   @Override
   public Integer call() throws Exception {
     source.requireLog("mirror");
     if (saved && !source.readsReplicas()) {
       throw new IllegalArgumentException("--saved needs --replicas");
+    }
+    if (!saved && !without.isEmpty()) {
+      throw new IllegalArgumentException("--without needs --saved");
     }
     return source.use(
         (record, id) -> {
@@ -64,6 +79,16 @@ final class MirrorCommand implements Callable<Integer> {
       }
       SignedHead head = mirror.update();
       System.out.println(out + " holds " + head.size() + " entries, root " + head.root());
+      if (saved) {
+        TreeHead whole =
+            new TailCopy(ElectionFolder.readManifest(out), without, System.err::println)
+                .update(record, out);
+        if (whole.size() > head.size()) {
+          System.out.printf(
+              "With the file `tail`, which only a restore reads: %d entries, root %s%n",
+              whole.size(), whole.root());
+        }
+      }
       return 0;
     } catch (ForkException e) {
       throw new IllegalStateException(mirror.describe(e), e);

@@ -11,11 +11,12 @@ import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
-import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
       "from the others. Otherwise restore each replica from the same copy, compare the line",
       "that this prints, and restart them all on their new folders. Until then leave every",
       "node running: each is asked whether the copy is the newest, or is named in --without.",
+      "This retires your own running sequencer, which then takes no more ballots.",
       "%nExample:",
       "  quorate replica restore --election election --keys my.key --data new --from record"
     })
@@ -58,28 +60,37 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
       description = "A copy of the public record, as `quorate mirror` makes it.")
   private String from;
 
+  @Option(
+      names = "--era",
+      paramLabel = "N",
+      description =
+          "If the board was restored before, a higher number than then, and the same for every"
+              + " replica. Default: 0.")
+  private int era;
+
   @Mixin private AbsentNodes absent;
   @ArgGroup private ReplicaCommand.@Nullable OnePart only;
 
   @Override
   public Integer call() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(election);
-    int replica = ReplicaKeyring.read(keys).numberIn(manifest.definition());
+    ReplicaKeyring own = ReplicaKeyring.read(keys);
+    int replica = own.numberIn(manifest.definition());
     ReplicaPart part = only == null ? ReplicaPart.WHOLE : only.part();
     try (PublicRecord copy = PublicRecord.at(from);
-        Network network = Directory.open(manifest, election)) {
+        Network network = Directory.open(HttpNetwork.node(own.tls(), 1), manifest, election)) {
       ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
-      SignedHead head =
+      TreeHead head =
           ReplicaRestore.run(
-              manifest,
-              replica,
+              new ReplicaRestore.Order(election, replica, copy, era),
               part,
               data,
-              copy,
               absent.survey(manifest, network),
               Progress.to(System.err));
-      System.out.println("Restored " + head.size() + " entries, root " + head.root());
-      System.out.println("Every replica must be restored to this same root before it starts.");
+      System.out.println(
+          "Restored " + head.size() + " entries, root " + head.root() + ", era " + era);
+      System.out.println(
+          "Every replica must be restored to this same root and era before it starts.");
       return 0;
     }
   }

@@ -3,13 +3,16 @@ package org.quorate.consensus;
 import java.util.Iterator;
 import java.util.List;
 
-/** What consensus orders blocks for. It is called only from inside {@link Simplex#step}. */
+/** What consensus orders blocks for. It is called only from inside {@link Simplex}. */
 public interface Application {
   /** Tells whether anything waits to be ordered. With no work, no round starts. */
   boolean hasWork();
 
   /** While this holds, the replica's reports count towards no peer's readiness. */
   boolean isJoining();
+
+  /** The round of the latest restore, or 0. A peer that is short of it is on another board. */
+  long restoredRound();
 
   /** The last condition on becoming ready. It is asked only once all the others hold. */
   boolean mayGoOn();

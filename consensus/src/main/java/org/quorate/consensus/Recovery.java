@@ -1,6 +1,7 @@
 package org.quorate.consensus;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Finds the rounds in which a starting replica may have voted, without trusting its disk.
@@ -17,6 +18,7 @@ final class Recovery {
   private final Application application;
   private final long[] reportedRound;
   private final long[] reportedCommit;
+  private final BitSet goingOnElsewhere = new BitSet();
   private long abstainsThrough = Long.MAX_VALUE;
   private long graceEndsAt = Timing.NEVER;
 
@@ -43,9 +45,16 @@ final class Recovery {
     return abstainsThrough;
   }
 
+  /** Tells whether a quorum is ready without the restore that this replica comes from. */
+  boolean isRestoredAlone() {
+    return goingOnElsewhere.cardinality() >= members.quorum();
+  }
+
   /** Any fresh report will do, so the least is kept: the target does not move under load. */
   void report(int peer, Status status) {
-    if (status.echo() == incarnation) {
+    boolean elsewhere = status.committed() < application.restoredRound();
+    goingOnElsewhere.set(peer, elsewhere && status.abstainsThrough() != Long.MAX_VALUE);
+    if (status.echo() == incarnation && !elsewhere) {
       reportedRound[peer] = Math.min(reportedRound[peer], status.round());
       reportedCommit[peer] = Math.min(reportedCommit[peer], status.committed());
     }

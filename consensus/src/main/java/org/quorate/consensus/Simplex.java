@@ -87,6 +87,11 @@ public final class Simplex {
     return recovery.isReady();
   }
 
+  /** Tells whether a quorum is ready without the restore that this replica comes from. */
+  public boolean isRestoredAlone() {
+    return recovery.isRestoredAlone();
+  }
+
   /** Tells whether the chain has a first block. */
   public boolean hasCommitted() {
     return tree.committed().round() > 0;

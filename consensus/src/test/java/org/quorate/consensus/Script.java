@@ -163,6 +163,11 @@ final class Script implements Application, Signatures {
   }
 
   @Override
+  public long restoredRound() {
+    return 0;
+  }
+
+  @Override
   public boolean mayGoOn() {
     return true;
   }

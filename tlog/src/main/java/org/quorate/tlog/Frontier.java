@@ -27,6 +27,19 @@ public final class Frontier {
     this.peaks = new ArrayList<>(peaks);
   }
 
+  /** The frontier of a tree, from the hashes of its last tile at each level, from level 0 up. */
+  public static Frontier ofPartialTiles(List<List<Hash>> partial) {
+    Frontier frontier = new Frontier();
+    for (List<Hash> hashes : partial.reversed()) {
+      frontier.size = frontier.size * Tile.WIDTH + hashes.size();
+      for (int from = 0, width; from < hashes.size(); from += width) {
+        width = Integer.highestOneBit(hashes.size() - from);
+        frontier.peaks.add(Merkle.root(hashes.subList(from, from + width)));
+      }
+    }
+    return frontier;
+  }
+
   public void append(Hash leaf) {
     Hash peak = leaf;
     for (long carry = size; (carry & 1) == 1; carry >>= 1) {

@@ -11,6 +11,12 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
   /** The path of that head. */
   public static final String CHECKPOINT = "saved-checkpoint";
 
+  /** A header of a worker's answer to that: the size of the log that it has committed. */
+  public static final String COMMITTED = "committed";
+
+  /** Followed by {@code from/to}: as many of those entries as it has committed, head or no head. */
+  public static final String ENTRIES = "saved-entries/";
+
   /** The same replicas, each under its saved head. */
   public static PublicRecord of(PublicRecord replicas) {
     return new PublicRecord(

@@ -88,7 +88,7 @@ class LiveCommandsTest {
   }
 
   @Test
-  void aMirrorRestoresAReplicaAndMendsAStartingNodesRoll() throws IOException {
+  void aMirrorRestoresNoRunningBoardAndMendsAStartingNodesRoll() throws IOException {
     Path copy = dir.resolve("saved");
     run(0, "mirror", election, "--replicas", "--saved", "--out", copy);
     Object[] restore = {
@@ -103,8 +103,7 @@ class LiveCommandsTest {
       "--from",
       copy
     };
-    assertHolds("Restored 2 entries", run(0, restore));
-    assertHolds("Move it aside", run(1, restore));
+    assertHolds("Start this replica on an empty folder", run(1, restore));
 
     Files.write(copy.resolve("roll"), new byte[5]);
     assertArrayEquals(rig.election().folder().rollKey(1), NodeElection.open(copy).rollKey(1));

@@ -22,6 +22,7 @@ import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
+import org.quorate.replica.node.Tail;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
@@ -30,12 +31,14 @@ import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.HeadVote;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.sequencer.Payload;
+import org.quorate.replica.sequencer.Standing;
 import org.quorate.replica.sequencer.StretchMessage;
 import org.quorate.replica.worker.Batch;
 import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Frontier;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
@@ -146,6 +149,12 @@ final class BoardDecoders extends Samples {
             .encode(),
         Envelope::decode);
     add("look-ups", LookUps.encode(List.of(7, 4_200_000)), LookUps::decode);
+    canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
+    canonical(
+        "standing",
+        new Standing(new TreeHead(9, Hash.of(noise(32))), 5, 0, true),
+        Standing::encode,
+        Standing::decode);
     add(
         "stretch-message",
         new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),

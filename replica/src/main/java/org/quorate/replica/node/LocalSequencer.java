@@ -22,14 +22,15 @@ import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.sequencer.StartPermit;
+import org.quorate.replica.sequencer.StretchMessage;
 import org.quorate.replica.sequencer.TlogHeads;
 import org.quorate.replica.sequencer.Witnesses;
 import org.quorate.replica.worker.LateStart;
 import org.quorate.replica.worker.Ordering;
-import org.quorate.replica.worker.PathNumbers;
 import org.quorate.replica.worker.PeerPorts;
 import org.quorate.replica.worker.PeerProtocol;
 import org.quorate.replica.worker.Replica;
+import org.quorate.replica.worker.SequencerPaths;
 import org.quorate.replica.worker.SharedCall;
 import org.quorate.tlog.Merkle;
 import org.slf4j.LoggerFactory;
@@ -41,10 +42,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   /** Time for the smallest answer on the slowest link. The asker sizes them to take a second. */
   private static final Duration STRETCH_TIMEOUT = Duration.ofSeconds(30);
 
+  /** The round of the sender's latest restore follows it. */
+  private static final String STRETCHES = PeerProtocol.STRETCHES + "/";
+
   private static final Response DONE = Response.ok(new byte[0]);
 
   private final PeerPorts peers;
   private final List<Endpoint> others;
+  private final SequencerPaths paths;
+  private final String consensusPath;
   private final StartPermit permit;
   private final Witnesses witnesses = new Witnesses();
   private final Sequencer sequencer;
@@ -53,6 +59,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   LocalSequencer(Replica replica, Path folder) throws IOException {
     peers = replica.peers();
     others = IntStream.rangeClosed(1, peers.count()).mapToObj(peers::sequencer).toList();
+    paths = new SequencerPaths(replica.manifest());
+    consensusPath = paths.of(PeerProtocol.CONSENSUS);
     var keys = replica.keys();
     permit = new StartPermit(replica.election().definition().opens(), replica.clock());
     var config =
@@ -84,11 +92,11 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   }
 
   private void send(int to, byte[] message) {
-    peers.tell(others.get(to - 1), Request.post(PeerProtocol.CONSENSUS, message));
+    peers.tell(others.get(to - 1), Request.post(consensusPath, message));
   }
 
-  private void sendStretches(int to, byte[] message) {
-    Request request = Request.post(PeerProtocol.STRETCHES, message);
+  private void sendStretches(int to, byte[] message, long restoredRound) {
+    Request request = Request.post(paths.of(STRETCHES + restoredRound), message);
     Futures.then(peers.send(others.get(to - 1), request, STRETCH_TIMEOUT), (_, _) -> {});
   }
 
@@ -102,7 +110,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     return replica == peers.self()
         ? CompletableFuture.completedFuture(sequencer.committedSize())
         : peers
-            .send(others.get(replica - 1), Request.get(PeerProtocol.SIZE), SIZE_TIMEOUT)
+            .send(others.get(replica - 1), Request.get(paths.of(PeerProtocol.SIZE)), SIZE_TIMEOUT)
             .thenApply(reply -> PeerProtocol.decodeSize(RemoteSequencer.body(reply)));
   }
 
@@ -113,26 +121,35 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   void route(Routes routes) {
     // Until it is ready, its disk may hold less than it once signed.
     routes.get(
-        PeerProtocol.SIZE,
+        paths.of(PeerProtocol.SIZE),
         _ ->
             (sequencer.status().ready()
                     ? size(sequencer.committedSize())
                     : Response.busy(Duration.ZERO))
                 .now());
     routes.get(
-        PeerProtocol.CONFIRMED_SIZE, own(_ -> confirmedSize().thenApply(LocalSequencer::size)));
+        paths.of(PeerProtocol.CONFIRMED_SIZE),
+        own(_ -> confirmedSize().thenApply(LocalSequencer::size)));
     routes.post(
-        PeerProtocol.STRETCHES,
-        request -> {
-          sequencer.receiveStretches(peers.sender(request), request.body());
-          return DONE.now();
-        });
+        STRETCHES,
+        paths.withNumbers(
+            STRETCHES,
+            1,
+            (request, restored) -> {
+              // Replicas that missed a restore say nothing of the restored board's history.
+              if (!StretchMessage.offersDigests(request.body())
+                  || restored[0] >= sequencer.restoredRound()) {
+                sequencer.receiveStretches(peers.sender(request), request.body());
+              }
+              return DONE.now();
+            }));
     routes.post(
-        PeerProtocol.CONSENSUS,
+        consensusPath,
         request -> {
           sequencer.receive(peers.sender(request), request.body());
           return DONE.now();
         });
+    // A certificate's acks are bound to the election.
     routes.post(
         PeerProtocol.SUBMIT,
         own(
@@ -143,18 +160,26 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     routes.get(
         PeerProtocol.FEED,
         own(
-            request -> {
-              long[] asked = PathNumbers.after(PeerProtocol.FEED, request, 2);
-              return feed(asked[0], asked[1]).thenApply(feed -> Response.ok(feed.encode()));
-            }));
-    routes.get(PeerProtocol.STATUS, own(_ -> status().thenApply(Response::json)));
+            paths.withNumbers(
+                PeerProtocol.FEED,
+                2,
+                (_, asked) -> feed(asked[0], asked[1]).thenApply(this::answer))));
+    routes.get(paths.of(PeerProtocol.STATUS), own(_ -> status().thenApply(Response::json)));
     routes.post(
-        PeerProtocol.START,
+        paths.of(PeerProtocol.START),
         own(
             _ -> {
               permit.grant();
               return DONE.now();
             }));
+    routes.get(
+        paths.of(SequencerPaths.STANDING), _ -> Response.ok(sequencer.standing().encode()).now());
+    routes.post(paths.of(SequencerPaths.RETIRE), own(_ -> sequencer.retire().thenApply(_ -> DONE)));
+  }
+
+  private Response answer(Feed feed) {
+    return Response.ok(feed.encode())
+        .withHeader(SequencerPaths.RESTORED, Long.toString(sequencer.restoredRound()));
   }
 
   private Handler own(Handler handler) {
@@ -176,6 +201,13 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   }
 
   Health health() {
+    if (sequencer.isRetired()) {
+      return Health.halted("a restore has retired its data folder. Start it on the new one");
+    }
+    if (sequencer.isRestoredAlone()) {
+      return Health.joining(
+          "it was restored, and a quorum goes on without that. Start it on an empty folder");
+    }
     if (sequencer.isDamaged()) {
       return Health.damaged("its disk has lost history that no peer has sent yet");
     }

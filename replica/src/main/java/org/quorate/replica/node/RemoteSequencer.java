@@ -7,11 +7,14 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.replica.sequencer.Certificate;
+import org.quorate.replica.sequencer.Committee;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Ordering;
 import org.quorate.replica.worker.PeerPorts;
 import org.quorate.replica.worker.PeerProtocol;
+import org.quorate.replica.worker.Replica;
+import org.quorate.replica.worker.SequencerPaths;
 
 /** The replica's sequencer, when it runs in another process. */
 final class RemoteSequencer implements Ordering {
@@ -20,9 +23,13 @@ final class RemoteSequencer implements Ordering {
 
   private final PeerPorts peers;
   private final Endpoint sequencer;
+  private final SequencerPaths paths;
+  private final Committee committee;
 
-  RemoteSequencer(PeerPorts peers) {
-    this.peers = peers;
+  RemoteSequencer(Replica replica) {
+    this.peers = replica.peers();
+    this.paths = new SequencerPaths(replica.manifest());
+    this.committee = replica.committee();
     this.sequencer = peers.sequencer(peers.self());
   }
 
@@ -33,17 +40,27 @@ final class RemoteSequencer implements Ordering {
 
   @Override
   public CompletableFuture<Long> confirmedSize() {
-    return call(Request.get(PeerProtocol.CONFIRMED_SIZE)).thenApply(PeerProtocol::decodeSize);
+    return call(Request.get(paths.of(PeerProtocol.CONFIRMED_SIZE)))
+        .thenApply(PeerProtocol::decodeSize);
   }
 
   @Override
   public CompletableFuture<Feed> feed(long position, long headSize) {
-    return call(Request.get(PeerProtocol.FEED + position + "/" + headSize)).thenApply(Feed::decode);
+    Request request = Request.get(paths.of(PeerProtocol.FEED + position + "/" + headSize));
+    return peers
+        .send(sequencer, request, TIMEOUT)
+        .thenApply(
+            response -> {
+              Feed feed = Feed.decode(body(response));
+              committee.restoredTo(
+                  Long.parseLong(response.headers().getOrDefault(SequencerPaths.RESTORED, "0")));
+              return feed;
+            });
   }
 
   @Override
   public CompletableFuture<Sequencer.Status> status() {
-    return call(Request.get(PeerProtocol.STATUS))
+    return call(Request.get(paths.of(PeerProtocol.STATUS)))
         .thenApply(json -> Json.read(json, Sequencer.Status.class));
   }
 

@@ -129,7 +129,7 @@ public final class ReplicaNode implements AutoCloseable {
     }
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
-    Ordering ordering = new RemoteSequencer(replica.peers());
+    Ordering ordering = new RemoteSequencer(replica);
     Map<Endpoint, Handler> ownWorkers = new HashMap<>();
     WitnessPoll witnesses = null;
     if (hasSequencer) {

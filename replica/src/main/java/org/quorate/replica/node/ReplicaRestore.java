@@ -10,14 +10,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -29,8 +32,8 @@ import org.quorate.replica.worker.BundleFiles;
 import org.quorate.replica.worker.HeadSurvey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Merkle;
-import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
 
 /**
  * Fills an empty data folder from a copy of the public record, for a board that has lost more disks
@@ -40,11 +43,24 @@ public final class ReplicaRestore {
   private static final String STAGING = "restoring";
   private static final int THREADS = 4;
 
+  /**
+   * What a replica is restored from. All replicas need the same entries and the same era.
+   *
+   * @param election the election's folder
+   * @param era raises the round that the board goes on from, above an earlier restore's
+   */
+  public record Order(Path election, int replica, PublicRecord copy, int era) {
+    public Order {
+      Require.that(
+          era >= 0 && era <= RestoredLog.MAX_ERA, "the era is from 0 to " + RestoredLog.MAX_ERA);
+    }
+  }
+
   private final Manifest manifest;
   private final int self;
   private final int workerCount;
   private final Map<Integer, BundleFiles> bundles = new TreeMap<>();
-  private final List<Batch> tail = new ArrayList<>();
+  private final List<Batch> lastBundle = new ArrayList<>();
 
   private ReplicaRestore(Manifest manifest, int self) {
     this.manifest = manifest;
@@ -56,25 +72,24 @@ public final class ReplicaRestore {
    * Restores one process's folder, and returns the head that it holds. A run that is cut short
    * leaves nothing that a node would use.
    *
-   * @param survey asks the nodes whether they know of more than the copy holds
+   * @param survey asks the nodes whether they know of more than the copy holds. Its network must
+   *     present this replica's TLS key
    */
-  public static SignedHead run(
-      Manifest manifest,
-      int replica,
-      ReplicaPart part,
-      Path data,
-      PublicRecord copy,
-      HeadSurvey survey,
-      Progress progress)
+  public static TreeHead run(
+      Order order, ReplicaPart part, Path data, HeadSurvey survey, Progress progress)
       throws IOException {
-    ReplicaRestore restore = new ReplicaRestore(manifest, replica);
+    Manifest manifest = ElectionFolder.readManifest(order.election());
+    int self = order.replica();
+    boolean withSequencer = ReplicaPart.hasSequencerOf(part, manifest.definition().replica(self));
     try (DataFolder folder = DataFolder.open(data)) {
-      folder.claim("replica", manifest.idHex(), replica);
+      folder.claim("replica", manifest.idHex(), self);
       requireEmpty(folder.path());
-      HeadTracker tracker = new HeadTracker(copy, manifest, _ -> {});
-      CertifiedLog log = tracker.refresh();
-      survey.run((node, head) -> requireHeld(log, node, head));
-      restore.write(log, part, folder.path(), progress);
+      CertifiedLog certified = new HeadTracker(order.copy(), manifest, _ -> {}).refresh();
+      ExtendedLog log = new ExtendedLog(new TailRules(manifest, order.election(), certified));
+      log.append(Tail.in(order.copy().sources().getFirst(), certified.size()));
+      new OldBoard(manifest, self, survey, log, RestoredLog.round(log.size(), order.era()))
+          .replace(withSequencer);
+      new ReplicaRestore(manifest, self).write(log, order.era(), part, folder.path(), progress);
       return log.head();
     }
   }
@@ -88,17 +103,7 @@ public final class ReplicaRestore {
     }
   }
 
-  /** Going on from an older head would drop receipted ballots, and be a fork for every counter. */
-  private static void requireHeld(CertifiedLog log, String node, SignedHead head)
-      throws IOException {
-    if (head.size() > log.size() || !log.root(head.size()).equals(head.root())) {
-      throw new IllegalArgumentException(
-          "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. Use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
-              .formatted(node, head.size(), log.size()));
-    }
-  }
-
-  private void write(CertifiedLog log, ReplicaPart part, Path data, Progress progress)
+  private void write(ExtendedLog log, int era, ReplicaPart part, Path data, Progress progress)
       throws IOException {
     Definition.Replica own = manifest.definition().replica(self);
     Path staging = data.resolve(STAGING);
@@ -111,27 +116,33 @@ public final class ReplicaRestore {
     Path chain = staging.resolve(ReplicaNode.SEQUENCER_FOLDER);
     var limits = LogRule.Limits.of(manifest.definition());
     try (RestoredLog restored =
-            new RestoredLog(chain, Merkle.leaf(manifest.encode()), limits, self);
+            new RestoredLog(chain, Merkle.leaf(manifest.encode()), limits, self, era);
         Progress.Task task = progress.start("Restoring the log's entries", log.size())) {
-      log.read(
-          0,
-          log.size(),
-          THREADS,
-          this::store,
+      Consumer<List<Batch>> inOrder =
           batches -> {
             batches.forEach(batch -> restored.add(batch.header()));
             batches.forEach(batch -> task.advance(batch.entries().size()));
-          });
-      if (!restored.finish().equals(log.head().head())) {
+          };
+      // Batches follow the bundles, wherever the certified head lies, so equal logs restore alike.
+      CertifiedLog certified = log.certified();
+      long whole = certified.size() / Tile.WIDTH * Tile.WIDTH;
+      certified.read(0, whole, THREADS, one -> store(one.start(), one.entries()), inOrder);
+      List<byte[]> rest = new ArrayList<>();
+      certified.read(whole, certified.size(), 1, Entries::entries, rest::addAll);
+      rest.addAll(log.tail());
+      for (int at = 0; at < rest.size(); at += Tile.WIDTH) {
+        inOrder.accept(store(whole + at, rest.subList(at, Math.min(rest.size(), at + Tile.WIDTH))));
+      }
+      if (!restored.finish().equals(log.head())) {
         throw new IllegalArgumentException(
             "the copy's first entry is not this election's manifest");
       }
     }
     for (Map.Entry<Integer, BundleFiles> worker : bundles.entrySet()) {
-      worker.getValue().writeHead(log.head());
+      worker.getValue().writeHead(log.certified().head());
       try (BatchStore store =
           new BatchStore(staging.resolve(ReplicaNode.workerFolder(worker.getKey())))) {
-        store.put(tail);
+        store.put(lastBundle);
       }
     }
     if (ReplicaPart.hasSequencerOf(part, own)) {
@@ -145,21 +156,20 @@ public final class ReplicaRestore {
   }
 
   /** Writes a full bundle where it belongs, and returns its entries as batches. */
-  private List<Batch> store(Entries bundle) {
-    List<byte[]> entries =
-        bundle.entries().subList(bundle.start() == 0 ? 1 : 0, bundle.entries().size());
+  private List<Batch> store(long start, List<byte[]> bundle) {
+    List<byte[]> entries = bundle.subList(start == 0 ? 1 : 0, bundle.size());
     int capacity = Batch.capacity(entries.stream().mapToInt(e -> e.length).max().orElse(1));
     List<Batch> batches = new ArrayList<>();
     for (int from = 0; from < entries.size(); from += capacity) {
       batches.add(Batch.of(1, 0, entries.subList(from, Math.min(entries.size(), from + capacity))));
     }
-    long index = bundle.start() / Tile.WIDTH;
+    long index = start / Tile.WIDTH;
     BundleFiles owner = bundles.get(Endpoints.bundleOwner(self, workerCount, index));
-    if (bundle.entries().size() < Tile.WIDTH) {
-      tail.addAll(batches);
+    if (bundle.size() < Tile.WIDTH) {
+      lastBundle.addAll(batches);
     } else if (owner != null) {
       try {
-        owner.write(index, EntryBundle.encode(bundle.entries()));
+        owner.write(index, EntryBundle.encode(bundle));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -187,6 +187,14 @@ final class CertificateChecker {
     }
   }
 
+  /** Forgets every verdict, for a replica that has just learned of a restore. */
+  void forget() {
+    pool.retain(_ -> false);
+    ownChecked.clear();
+    unspread.clear();
+    Arrays.fill(distrustedUntil, -Timing.NEVER);
+  }
+
   private void keep(Certificate certificate, long now) {
     if (ledger.wants(certificate.header())) {
       pool.add(certificate, now);

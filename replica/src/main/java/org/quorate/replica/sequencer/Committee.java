@@ -14,7 +14,10 @@ import org.quorate.group.Schnorr;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
 
-/** The replicas' Schnorr keys. Every ack and vote is bound to one election. Thread-safe. */
+/**
+ * The replicas' Schnorr keys. Every ack and vote is bound to one election, and an ack also to the
+ * latest restore, which keeps no batch that was not in the log. Thread-safe.
+ */
 public final class Committee {
   private static final String ACK = "quorate/batch-ack/1";
   private static final String STORED = "quorate/batch-stored/1";
@@ -26,12 +29,18 @@ public final class Committee {
   private final byte[] electionId;
   private final List<VerifyingKey> keys;
   private final Membership members;
+  private volatile long restoredRound;
 
   /** Takes the keys in order, replica 1 first. */
   public Committee(byte[] electionId, List<VerifyingKey> keys) {
     this.electionId = electionId.clone();
     this.keys = keys.stream().map(VerifyingKey::precomputed).toList();
     members = new Membership(keys.size());
+  }
+
+  /** From now on acks are made and checked for the board that was restored to this round. */
+  public void restoredTo(long round) {
+    restoredRound = round;
   }
 
   public Membership members() {
@@ -47,8 +56,7 @@ public final class Committee {
   }
 
   public byte[][] signAcks(SigningKey key, List<Digest> batches, boolean verified) {
-    return key.signAll(
-        verified ? ACK : STORED, batches.stream().map(batch -> bind(batch.bytes())).toList());
+    return key.signAll(verified ? ACK : STORED, batches.stream().map(this::ackOf).toList());
   }
 
   /** Tells for each ack whether it is valid. Throws if a signer is not a member. */
@@ -58,7 +66,13 @@ public final class Committee {
 
   private Schnorr.Claim ackClaim(Digest batch, Ack ack) {
     return new Schnorr.Claim(
-        key(ack.replica()), ack.verified() ? ACK : STORED, bind(batch.bytes()), ack.signature());
+        key(ack.replica()), ack.verified() ? ACK : STORED, ackOf(batch), ack.signature());
+  }
+
+  private byte[] ackOf(Digest batch) {
+    long round = restoredRound;
+    ByteWriter statement = new ByteWriter().raw(batch.bytes());
+    return bind((round == 0 ? statement : statement.u64(round)).bytes());
   }
 
   /** Tells whether the certificate holds valid acks only, from a quorum. */

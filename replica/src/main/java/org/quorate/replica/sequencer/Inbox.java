@@ -3,6 +3,7 @@ package org.quorate.replica.sequencer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,6 +22,9 @@ final class Inbox {
   record FromPeer(int replica, byte[] message) implements Letter {}
 
   record FromWorker(Certificate certificate) implements Letter {}
+
+  /** An order to retire, and who waits for it. */
+  record FromOperator(CompletableFuture<Void> retired) implements Letter {}
 
   private final long[] bytesBySender;
   private List<Letter> letters = new ArrayList<>();

@@ -15,6 +15,9 @@ import org.quorate.tlog.TreeHead;
  * on disk, and the open one in memory. One thread writes; any may call {@link #batches}.
  */
 final class KeptEntries {
+  static final String AFTER_A_RESTORE =
+      "If the board was restored, keep this data folder and start with a new one.";
+
   private final StretchFile file;
 
   /** The log's size after each whole stretch. */
@@ -60,8 +63,8 @@ final class KeptEntries {
         || items.size() < known.size()
         || !items.subList(0, known.size()).equals(known)) {
       throw new IllegalStateException(
-          "the other replicas hold another history from entry %d on.".formatted(openStart())
-              + " If the board was restored, keep this data folder and start with a new one.");
+          "the other replicas hold another history from entry %d on. %s"
+              .formatted(openStart(), AFTER_A_RESTORE));
     }
     endWith(next);
     return items.subList(known.size(), items.size());

@@ -15,11 +15,13 @@ import org.quorate.tlog.TreeHead;
  * Writes a sequencer's folder from a copy of the log, with no blocks. Replicas that are given the
  * same entries write the same {@link Stretch}es, and go on from the same made-up block.
  *
- * <p>That block's round is above any that the board reached before, and grows with the log. So no
- * vote or certificate from before the restore means anything after it.
+ * <p>That block's round grows with the log and the era, and must be above any that the board
+ * reached before. Acks are bound to it too, so no earlier vote or certificate means anything.
  */
 public final class RestoredLog implements AutoCloseable {
-  /** Rounds that a board may take between two restores, for each entry that it adds. */
+  public static final int MAX_ERA = 1_000_000;
+
+  /** Rounds that a board may take between two restores, for each entry or era that it adds. */
   private static final int ROUND_BITS = 24;
 
   /** Puts the first restore's round above 2^40, which is centuries of rounds. */
@@ -27,14 +29,35 @@ public final class RestoredLog implements AutoCloseable {
 
   private final Ledger ledger;
   private final StretchFile file;
+  private final int era;
   private final List<Feed.Batch> open = new ArrayList<>();
   private long openStart = 1;
   private int number;
 
-  public RestoredLog(Path folder, Hash manifestLeaf, LogRule.Limits limits, int self)
+  public RestoredLog(Path folder, Hash manifestLeaf, LogRule.Limits limits, int self, int era)
       throws IOException {
+    this.era = era;
     ledger = new Ledger(manifestLeaf, limits);
     file = new StretchFile(new FolderDisk(folder), SequencerCore.owner(manifestLeaf, self));
+  }
+
+  /** The round of the block from which a board goes on. */
+  public static long round(long size, int era) {
+    return (FIRST_ERA + size + era) << ROUND_BITS;
+  }
+
+  /** The first era in which a log of this size is restored to a round beyond that one. */
+  public static long eraBeyond(long round, long size) {
+    return Math.max(0, (round >> ROUND_BITS) + 1 - FIRST_ERA - size);
+  }
+
+  /** Whether a restore made this stretch. */
+  static boolean made(Stretch stretch) {
+    return stretch.last().digest().equals(digest(stretch.tree().root()));
+  }
+
+  private static Digest digest(Hash root) {
+    return Digest.hash("quorate/restored/1", root.bytes());
   }
 
   /** Adds the next entries. Throws IllegalArgumentException if the log's rule refuses one. */
@@ -54,10 +77,7 @@ public final class RestoredLog implements AutoCloseable {
 
   private void endStretch() {
     TreeHead head = ledger.head();
-    BlockId last =
-        new BlockId(
-            (FIRST_ERA + head.size()) << ROUND_BITS,
-            Digest.hash("quorate/restored/1", head.root().bytes()));
+    BlockId last = new BlockId(round(head.size(), era), digest(head.root()));
     file.add(new Stretch(number++, last, ledger.frontier(), open).encode());
     open.clear();
     openStart = head.size();

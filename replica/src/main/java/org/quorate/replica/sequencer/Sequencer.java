@@ -68,6 +68,7 @@ public final class Sequencer implements AutoCloseable {
           permit,
           witnesses,
           committee::verifiesAll,
+          committee::restoredTo,
           heads,
           JOURNAL_BYTES);
     }
@@ -78,6 +79,11 @@ public final class Sequencer implements AutoCloseable {
    * waits to be shown the log.
    */
   public record Status(long round, int leader, long size, boolean ready, boolean joining) {}
+
+  /** As {@link Outbox}, with the round of the latest restore that this replica has been through. */
+  public interface StretchOutbox {
+    void send(int to, byte[] message, long restoredRound);
+  }
 
   private interface Loop {
     void run() throws InterruptedException;
@@ -99,7 +105,7 @@ public final class Sequencer implements AutoCloseable {
       Config config,
       SequencerCore core,
       Outbox outbox,
-      Outbox stretchOutbox,
+      StretchOutbox stretchOutbox,
       Consumer<Throwable> onFatal) {
     this.self = config.self();
     this.members = config.committee().members();
@@ -127,7 +133,11 @@ public final class Sequencer implements AutoCloseable {
    * @throws IOException if the folder cannot be used, or is another election's or replica's
    */
   public static Sequencer start(
-      Config config, Path dataDir, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
+      Config config,
+      Path dataDir,
+      Outbox outbox,
+      StretchOutbox stretchOutbox,
+      Consumer<Throwable> onFatal)
       throws IOException {
     Disk disk = new FolderDisk(dataDir);
     FolderStamp stamp = new FolderStamp(dataDir);
@@ -148,7 +158,11 @@ public final class Sequencer implements AutoCloseable {
   }
 
   static Sequencer start(
-      Config config, Disk disk, Outbox outbox, Outbox stretchOutbox, Consumer<Throwable> onFatal)
+      Config config,
+      Disk disk,
+      Outbox outbox,
+      StretchOutbox stretchOutbox,
+      Consumer<Throwable> onFatal)
       throws IOException {
     try {
       SequencerCore core = new SequencerCore(config.setup(), disk);
@@ -185,7 +199,36 @@ public final class Sequencer implements AutoCloseable {
 
   /** The size of the durable log. Unlike the status, it grows before a head is signed. */
   public long committedSize() {
-    return core.committedSize();
+    return core.committed().size();
+  }
+
+  public Standing standing() {
+    SequencerCore.View view = feeds.view();
+    return new Standing(core.committed(), view.round(), core.restoredRound(), view.ready());
+  }
+
+  /** The round of the latest restore that its log has been through, or 0. */
+  public long restoredRound() {
+    return core.restoredRound();
+  }
+
+  /** Tells whether a quorum goes on without the restore that made this folder. */
+  public boolean isRestoredAlone() {
+    return core.isRestoredAlone();
+  }
+
+  /**
+   * Stops this folder's log for good: it serves its workers' feeds, and nothing else. The order may
+   * be dropped, and the future then never completes.
+   */
+  public CompletableFuture<Void> retire() {
+    CompletableFuture<Void> retired = new CompletableFuture<>();
+    inbox.offer(self, 0, new Inbox.FromOperator(retired));
+    return retired;
+  }
+
+  public boolean isRetired() {
+    return core.isRetired();
   }
 
   public Status status() {
@@ -196,7 +239,7 @@ public final class Sequencer implements AutoCloseable {
 
   /** As {@link #receive}, for what another replica sent through its {@code stretchOutbox}. */
   public void receiveStretches(int fromReplica, byte[] message) {
-    if (members.contains(fromReplica) && fromReplica != self) {
+    if (members.contains(fromReplica) && fromReplica != self && !core.isRetired()) {
       stretchInbox.offer(fromReplica, message.length, new Inbox.FromPeer(fromReplica, message));
     }
   }
@@ -249,6 +292,11 @@ public final class Sequencer implements AutoCloseable {
         switch (letter) {
           case Inbox.FromWorker(Certificate certificate) -> core.submit(certificate, now);
           case Inbox.FromPeer(int replica, byte[] message) -> open(replica, message, now);
+          case Inbox.FromOperator(CompletableFuture<Void> retired) -> {
+            core.retire();
+            feeds.publish(core.view());
+            retired.complete(null);
+          }
         }
       }
       wakeAt = core.turn(now, outbox);
@@ -260,10 +308,11 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
-  private void exchangeStretches(Outbox to) throws InterruptedException {
+  private void exchangeStretches(StretchOutbox peers) throws InterruptedException {
+    Outbox to = (peer, message) -> peers.send(peer, message, core.restoredRound());
     StretchExchange exchange = new StretchExchange(self, members, core.stretches(), core.mender());
     long wakeAt = 0;
-    while (!stretchInbox.isClosed()) {
+    while (!stretchInbox.isClosed() && !core.isRetired()) {
       for (Inbox.Letter letter : stretchInbox.takeAll(wakeAt - now())) {
         if (letter instanceof Inbox.FromPeer(int replica, byte[] message)) {
           try {

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.quorate.consensus.Timing;
 import org.quorate.consensus.Vote;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.tlog.Hash;
+import org.quorate.tlog.TreeHead;
 
 /**
  * The whole sequencer but its threads and clock. It is deterministic, so the simulator runs this
@@ -33,6 +35,7 @@ final class SequencerCore implements AutoCloseable {
    * Who this replica is, and its cryptography.
    *
    * @param checker tells whether certificates are all valid
+   * @param onRestore told the round of each restore that the log has been through
    * @param journalBytes how far the journal or the chain grows before it is compacted
    */
   record Setup(
@@ -42,6 +45,7 @@ final class SequencerCore implements AutoCloseable {
       StartPermit permit,
       Witnesses witnesses,
       Predicate<List<Certificate>> checker,
+      LongConsumer onRestore,
       Heads heads,
       long journalBytes) {}
 
@@ -58,11 +62,15 @@ final class SequencerCore implements AutoCloseable {
   /** A replica that keeps up is fewer rounds than this past its last committed block. */
   private static final int ROUNDS_BEHIND = 3;
 
+  private static final long RETIRED_TURN_MS = 1000;
+
   private final int self;
   private final Ledger ledger;
   private final StartPermit permit;
   private final Witnesses witnesses;
   private final Joining joining;
+  private final Retirement retirement;
+  private final LongConsumer onRestore;
   private final ChainStore chain;
   private final Journal journal;
   private final HighWaterMark mark;
@@ -75,7 +83,9 @@ final class SequencerCore implements AutoCloseable {
   private volatile Witnesses.@Nullable Saved lacking;
   private boolean poolIsStale;
   private long now;
-  private volatile long committedSize;
+  private volatile TreeHead committed;
+  private volatile long restoredRound;
+  private volatile boolean restoredAlone;
 
   /** Replays the disk. */
   SequencerCore(Setup setup, Disk disk) {
@@ -86,6 +96,8 @@ final class SequencerCore implements AutoCloseable {
     permit = setup.permit();
     witnesses = setup.witnesses();
     joining = new Joining(disk, permit);
+    retirement = new Retirement(disk);
+    onRestore = setup.onRestore();
     mark = new HighWaterMark(disk, owner);
     chain = new ChainStore(disk, owner, setup.journalBytes(), ledger);
     List<Message> journalled = new ArrayList<>();
@@ -98,7 +110,9 @@ final class SequencerCore implements AutoCloseable {
     pool = new Pool(config.members().size());
     gossip = new CertificateChecker(setup, ledger, pool);
     heads = new HeadCertifier(self, config.members(), setup.heads(), config.timing());
-    heads.committed(ledger.head());
+    committed = ledger.head();
+    heads.committed(committed);
+    noteRestore();
     // Consensus is not ready while it holds a finalization whose block it has not committed.
     List<QuorumCertificate> onceReached =
         Stream.concat(
@@ -118,10 +132,15 @@ final class SequencerCore implements AutoCloseable {
   }
 
   void submit(Certificate certificate, long time) {
-    gossip.receive(self, certificate, time);
+    if (!isRetired()) {
+      gossip.receive(self, certificate, time);
+    }
   }
 
   void receive(int from, Envelope envelope, long time) {
+    if (isRetired()) {
+      return;
+    }
     envelope.certificates().forEach(certificate -> gossip.receive(from, certificate, time));
     envelope.consensus().forEach(message -> simplex.receive(from, message, time));
     envelope.heads().forEach(vote -> heads.receive(from, vote));
@@ -134,11 +153,15 @@ final class SequencerCore implements AutoCloseable {
    * @return when to turn again at the latest
    */
   long turn(long time, Outbox outbox) {
+    if (isRetired()) {
+      return time + RETIRED_TURN_MS;
+    }
     now = time;
     long sizeBefore = ledger.size();
     if (chain.advance()) {
       simplex.skipTo(chain.committed(), chain.lastCommit());
       grewFrom(sizeBefore);
+      noteRestore();
     }
     gossip.checkIfDue(now);
     Effects effects = simplex.step(now);
@@ -149,7 +172,10 @@ final class SequencerCore implements AutoCloseable {
       journal.sync();
     }
     chain.sync();
-    committedSize = ledger.size();
+    if (committed.size() < ledger.size()) {
+      committed = ledger.head();
+    }
+    restoredAlone = simplex.isRestoredAlone();
     updateJoining();
     if (simplex.isReady() && (lacking != null || !simplex.hasCommitted())) {
       // A board may wait for days to open, and witnesses come up meanwhile.
@@ -179,9 +205,37 @@ final class SequencerCore implements AutoCloseable {
     proposals.sendAll(outbox);
   }
 
+  private void noteRestore() {
+    if (restoredRound < chain.restoredRound()) {
+      restoredRound = chain.restoredRound();
+      onRestore.accept(restoredRound);
+      gossip.forget();
+    }
+  }
+
+  /** Call it between turns. From its return on, this folder never votes, commits or signs. */
+  void retire() {
+    retirement.retire();
+  }
+
   /** Any thread may ask. */
-  long committedSize() {
-    return committedSize;
+  boolean isRetired() {
+    return retirement.isRetired();
+  }
+
+  /** The head of the durable log. Any thread may ask. */
+  TreeHead committed() {
+    return committed;
+  }
+
+  /** The round of the latest restore, or 0. Any thread may ask. */
+  long restoredRound() {
+    return restoredRound;
+  }
+
+  /** Whether a quorum goes on without that restore. Any thread may ask. */
+  boolean isRestoredAlone() {
+    return restoredAlone;
   }
 
   /** The witness's head for want of which this replica does not go on. Any thread may ask. */
@@ -195,9 +249,9 @@ final class SequencerCore implements AutoCloseable {
         ledger.size(),
         heads.certifiedSize(),
         heads.certifiedNote(),
-        simplex.isReady(),
+        simplex.isReady() && !isRetired(),
         simplex.hasCommitted(),
-        joining.isWaiting(simplex.hasCommitted()));
+        joining.isWaiting(simplex.hasCommitted()) && !isRetired());
   }
 
   /** Reads entries below the size of a {@link #view}. Any thread may call this. */
@@ -286,6 +340,11 @@ final class SequencerCore implements AutoCloseable {
     public boolean isJoining() {
       // A restored folder has no finalization to show how far it came, only its stretches.
       return joining.isJoining() || chain.awaitsOwnStretches();
+    }
+
+    @Override
+    public long restoredRound() {
+      return restoredRound;
     }
 
     @Override

@@ -80,11 +80,26 @@ final class StretchExchange {
     switch (message.kind()) {
       case ASK_DIGESTS -> digestsAsked.put(from, message);
       case ASK_STRETCHES -> stretchesAsked.put(from, message);
-      case DIGESTS -> claims.put(from, message);
+      case DIGESTS -> {
+        claims.put(from, message);
+        requireSameHistory(message.first());
+      }
       case STRETCHES -> take(from, message, now);
       case ASK_BLOCK_REMAINS ->
           roundsAsked.put(from, ByteBuffer.wrap(message.parts().getFirst()).getLong());
       case BLOCK_REMAINS -> mender.offer(from, message.parts());
+    }
+  }
+
+  /**
+   * A restore cuts the log into other stretches, and no later one can then follow this folder's.
+   */
+  private void requireSameHistory(int number) {
+    Digest own = file.digest(number);
+    Digest theirs = own == null ? null : agreed(number);
+    if (theirs != null && !theirs.equals(own)) {
+      throw new IllegalStateException(
+          "the other replicas hold another history. " + KeptEntries.AFTER_A_RESTORE);
     }
   }
 
@@ -95,12 +110,12 @@ final class StretchExchange {
    * @return when to run again at the latest
    */
   long step(long now, boolean behind, Outbox outbox) {
+    next = file.firstAbsent(next);
     long answerAt = answer(now, outbox);
     if (now >= mendAt) {
       mendAt = now + LOOK_MS;
       mendBlocks(outbox);
     }
-    next = file.firstAbsent(next);
     if (awaiting && now >= askedAt + timeout) {
       timeout = Math.min(2 * timeout, MOST_TIMEOUT_MS);
       moveOn();
@@ -139,7 +154,11 @@ final class StretchExchange {
   private long answer(long now, Outbox outbox) {
     digestsAsked.forEach(
         (peer, asked) -> {
-          StretchMessage answer = gather(Kind.DIGESTS, asked);
+          // It begins with the last stretch that both should have, for the peer to compare.
+          int first = Math.max(0, Math.min(asked.first(), next) - 1);
+          StretchMessage answer =
+              gather(
+                  Kind.DIGESTS, new StretchMessage(asked.kind(), first, asked.count(), List.of()));
           if (!answer.parts().isEmpty()) {
             outbox.send(peer, answer.encode());
           }

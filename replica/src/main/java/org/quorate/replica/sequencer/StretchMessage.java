@@ -41,6 +41,11 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
         "a block is named by its round");
   }
 
+  /** Tells, without decoding them, whether these bytes offer digests. */
+  public static boolean offersDigests(byte[] message) {
+    return message.length > 1 && message[1] == BY_CODE.indexOf(Kind.DIGESTS);
+  }
+
   public byte[] encode() {
     ByteWriter out = new ByteWriter().u8(VERSION).u8(BY_CODE.indexOf(kind)).u32(first).u16(count);
     return out.countedList(parts, (part, to) -> to.countedBytes(part)).bytes();

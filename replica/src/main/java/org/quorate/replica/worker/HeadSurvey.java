@@ -7,10 +7,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
@@ -35,6 +38,14 @@ public final class HeadSurvey {
   /** Throws to refuse what the operator is about to do. */
   public interface Check {
     void accept(String node, SignedHead head) throws IOException;
+
+    /** The size of the log that a worker says it has committed, which nothing proves. */
+    default void claims(String node, long size) {}
+  }
+
+  /** Tells whether a reply answers the question, or throws to refuse. */
+  public interface Reader {
+    boolean isAnswer(String node, Response reply) throws IOException;
   }
 
   private final Manifest manifest;
@@ -81,23 +92,44 @@ public final class HeadSurvey {
     return all;
   }
 
+  public Network network() {
+    return network;
+  }
+
+  /** Whether the operator has named this node as one that need not answer. */
+  public boolean excuses(String node) {
+    return without.contains(node);
+  }
+
   /** Shows the check every saved head. Throws IllegalStateException if a node is missing. */
   public void run(Check check) throws IOException {
+    ask(
+        this::processes,
+        () -> Request.get("/" + SavedRecord.CHECKPOINT),
+        (node, reply) -> take(node, reply, check));
+  }
+
+  /** Asks each process, by its node's name, until it answers. Throws as {@link #run} does. */
+  public void ask(
+      Supplier<Map<Endpoint, String>> processes, Supplier<Request> question, Reader reader)
+      throws IOException {
     long giveUpAt = System.nanoTime() + patience.toNanos();
     Set<Endpoint> heard = new HashSet<>();
-    Map<Endpoint, String> silent = processes();
+    Map<Endpoint, String> silent = new LinkedHashMap<>(processes.get());
     while (true) {
-      Map<Endpoint, CompletableFuture<@Nullable Response>> replies = new LinkedHashMap<>();
-      silent.keySet().forEach(process -> replies.put(process, ask(process)));
-      for (var process : replies.entrySet()) {
-        Response reply = process.getValue().join();
-        if (reply != null
-            && take(process.getKey(), reply, check)
-            && !Directory.lacksNotices(network, process.getKey(), reply)) {
+      Map<Endpoint, CompletableFuture<Response>> replies = new LinkedHashMap<>();
+      silent.keySet().forEach(one -> replies.put(one, network.send(one, question.get(), TIMEOUT)));
+      Futures.awaitAll(replies.values(), TIMEOUT);
+      for (var process : silent.entrySet()) {
+        Optional<Response> reply =
+            Futures.answer(Objects.requireNonNull(replies.get(process.getKey())));
+        if (reply.isPresent()
+            && reader.isAnswer(process.getValue(), reply.get())
+            && !Directory.lacksNotices(network, process.getKey(), reply.get())) {
           heard.add(process.getKey());
         }
       }
-      silent = processes();
+      silent = new LinkedHashMap<>(processes.get());
       silent.keySet().removeAll(heard);
       if (!replies.keySet().containsAll(silent.keySet())) {
         continue;
@@ -112,25 +144,22 @@ public final class HeadSurvey {
     }
   }
 
-  private CompletableFuture<@Nullable Response> ask(Endpoint process) {
-    return network
-        .send(process, Request.get("/" + SavedRecord.CHECKPOINT), TIMEOUT)
-        .handle((reply, _) -> reply);
-  }
-
   /** Whether the reply is a certified head, or says that the process has saved none. */
-  private boolean take(Endpoint process, Response reply, Check check) throws IOException {
-    if (reply.status() != 200) {
-      return reply.status() == 404;
+  private boolean take(String node, Response reply, Check check) throws IOException {
+    if (reply.status() == 200) {
+      SignedHead head;
+      try {
+        head = manifest.policy().verify(reply.body());
+      } catch (IllegalArgumentException notCertified) {
+        return false;
+      }
+      check.accept(node, head);
     }
-    SignedHead head;
-    try {
-      head = manifest.policy().verify(reply.body());
-    } catch (IllegalArgumentException notCertified) {
-      return false;
+    String committed = reply.headers().getOrDefault(SavedRecord.COMMITTED, "");
+    if (committed.matches("[0-9]{1,18}")) {
+      check.claims(node, Long.parseLong(committed));
     }
-    check.accept(processes().getOrDefault(process, process.address()), head);
-    return true;
+    return reply.status() == 200 || reply.status() == 404;
   }
 
   private IllegalStateException missing(List<String> silent) {

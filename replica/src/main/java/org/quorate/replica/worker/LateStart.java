@@ -32,17 +32,20 @@ public final class LateStart {
 
   private final Network network;
   private final Endpoint sequencer;
+  private final SequencerPaths paths;
 
   /** The network must present that replica's TLS key. */
   public LateStart(Manifest manifest, int replica, Network network) {
     this.network = network;
+    this.paths = new SequencerPaths(manifest);
     Definition.Replica own = manifest.definition().replica(replica);
     this.sequencer = new Endpoint(own.sequencer(), Pin.of(own.pin()));
   }
 
   /** Waits for the replica to listen, and tells whether it is joining. */
   public boolean isNeeded() throws IOException {
-    return Json.read(call(Request.get(PeerProtocol.STATUS)).body(), Sequencer.Status.class)
+    return Json.read(
+            call(Request.get(paths.of(PeerProtocol.STATUS))).body(), Sequencer.Status.class)
         .joining();
   }
 
@@ -62,7 +65,7 @@ public final class LateStart {
 
   /** Lets the running process vote for the first block. A restart forgets it. */
   public void grant() throws IOException {
-    call(Request.post(PeerProtocol.START, new byte[0]));
+    call(Request.post(paths.of(PeerProtocol.START), new byte[0]));
   }
 
   private Response call(Request request) throws IOException {
@@ -71,6 +74,10 @@ public final class LateStart {
         LockSupport.parkNanos(RETRY.toNanos())) {
       try {
         Response response = network.send(sequencer, request, TIMEOUT).join();
+        if (response.status() == 404) {
+          throw new IOException(
+              "the replica at " + sequencer.address() + " serves another election");
+        }
         if (response.status() != 200) {
           throw new IOException("the replica refused: " + response.text());
         }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.reading.NotCast;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
@@ -15,7 +16,10 @@ import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
-/** Answers requests for the public record. Nothing beyond the certified head is shown. */
+/**
+ * Answers requests for the public record. Only a restore is shown what is beyond the certified
+ * head.
+ */
 final class RecordRoutes {
   static final String CONSISTENCY = "/consistency/";
   static final String ENTRIES = "/entries/";
@@ -59,7 +63,20 @@ final class RecordRoutes {
       return Response.text(503, "the head that this replica saved cannot be read").now();
     }
     SignedHead saved = store.savedHead();
-    return saved == null ? Response.text(404, "this replica has saved no head").now() : note(saved);
+    String committed = Long.toString(log.tree().size());
+    return (saved == null
+            ? Response.text(404, "this replica has saved no head").now()
+            : note(saved))
+        .thenApply(answer -> answer.withHeader(SavedRecord.COMMITTED, committed));
+  }
+
+  /** For restoring a board, since another replica may have given receipts for these. */
+  CompletableFuture<Response> savedEntries(Request request) {
+    long[] range = WorkerStore.rangeInBundle("/" + SavedRecord.ENTRIES, request);
+    long to = Math.min(range[1], log.tree().size());
+    return to <= range[0]
+        ? Response.ok(new byte[0]).now()
+        : store.bundle(range[0], to).thenApply(Response::ok);
   }
 
   private static CompletableFuture<Response> note(SignedHead head) {

@@ -211,7 +211,7 @@ class FrozenSequencerTest {
 
   @Test
   void aRestoredLog() throws IOException {
-    try (RestoredLog log = new RestoredLog(folder, LocalBoard.MANIFEST, LocalBoard.LIMITS, 2)) {
+    try (RestoredLog log = new RestoredLog(folder, LocalBoard.MANIFEST, LocalBoard.LIMITS, 2, 0)) {
       log.add(BALLOTS);
       log.finish();
     }

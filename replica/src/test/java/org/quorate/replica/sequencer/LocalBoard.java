@@ -124,8 +124,8 @@ final class LocalBoard implements AutoCloseable {
               peer.receive(replica, message);
             }
           };
-      Outbox stretches =
-          (to, message) ->
+      Sequencer.StretchOutbox stretches =
+          (to, message, _) ->
               Optional.ofNullable(running.get(to))
                   .ifPresent(peer -> peer.receiveStretches(replica, message));
       running.put(

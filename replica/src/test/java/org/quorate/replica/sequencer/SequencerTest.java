@@ -131,7 +131,7 @@ class SequencerTest {
     SimDisk disk = new SimDisk();
     CompletableFuture<Throwable> fatal = new CompletableFuture<>();
     try (Sequencer sequencer =
-        Sequencer.start(board.config(1), disk, (_, _) -> {}, (_, _) -> {}, fatal::complete)) {
+        Sequencer.start(board.config(1), disk, (_, _) -> {}, (_, _, _) -> {}, fatal::complete)) {
       while (sequencer.feed(1, 0).join().headSize() == 0) {
         assertFalse(fatal.isDone());
       }
@@ -154,7 +154,7 @@ class SequencerTest {
               IOException.class,
               () ->
                   Sequencer.start(
-                      board.config(2), board.data(1), (_, _) -> {}, (_, _) -> {}, _ -> {}));
+                      board.config(2), board.data(1), (_, _) -> {}, (_, _, _) -> {}, _ -> {}));
       assertTrue(refusal.getMessage().contains("another election, replica or version"));
       assertEquals(size, Files.size(board.data(1).resolve("chain")));
     }

@@ -105,6 +105,7 @@ final class SimNode {
             LocalBoard.beforeOpening(),
             LocalBoard.noWitnesses(),
             all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
+            _ -> {},
             keys,
             JOURNAL_BYTES);
     try {
@@ -247,7 +248,7 @@ final class SimNode {
                     bytes,
                     disk.durableNow("journal"),
                     disk.isSynced("chain"),
-                    core.committedSize()));
+                    core.committed().size()));
     boolean failed = false;
     try {
       submitted.forEach(certificate -> core.submit(certificate, now));

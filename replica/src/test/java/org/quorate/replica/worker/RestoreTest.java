@@ -11,62 +11,45 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Clock;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.PendingFile;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.Proven;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.SavedRecord;
-import org.quorate.election.Progress;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.replica.node.ReplicaPart;
-import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.tlog.SignedHead;
-import org.quorate.tlog.Tile;
 
 class RestoreTest {
   @TempDir Path folder;
 
-  /** Copies the files that a reader of the whole log needs. */
   private Path mirror(TestBoard board, String name, long size) throws IOException {
-    TestBoard.eventually("its head has them all", () -> head(board, 1).size() == size);
-    List<String> paths = new ArrayList<>(List.of("checkpoint"));
-    for (int level = Tile.ENTRIES; level < Tile.levels(size); level++) {
-      for (long index = 0; index < Tile.count(level, size); index++) {
-        paths.add(Tile.at(level, index, size).path());
-      }
-    }
-    for (String path : paths) {
-      PendingFile.replace(
-          folder.resolve(name).resolve(path), board.ask(1, 1, Request.get("/" + path)).body());
-    }
-    return folder.resolve(name);
+    return new RestoreSteps(board, 1, folder).mirror(name, size);
   }
 
-  private static SignedHead head(TestBoard board, int replica) {
-    return board.manifest.policy().verify(board.ask(replica, 1, Request.get("/checkpoint")).body());
+  private SignedHead head(TestBoard board, int replica) {
+    return new RestoreSteps(board, 1, folder).head(replica);
   }
 
-  private static void restore(TestBoard board, int replica, int workers, Path mirror)
-      throws IOException {
+  private void restore(TestBoard board, int replica, int workers, Path mirror) throws IOException {
     for (int part = TestBoard.SEQUENCER; part <= workers; part++) {
-      try (PublicRecord copy = PublicRecord.folder(mirror)) {
-        ReplicaRestore.run(
-            board.manifest,
-            replica,
-            part == TestBoard.SEQUENCER ? ReplicaPart.SEQUENCER : ReplicaPart.worker(part),
-            board.data(replica, part),
-            copy,
-            board.survey(1, 2, 3, 4),
-            Progress.NONE);
-      }
+      new RestoreSteps(board, workers, folder)
+          .restore(
+              replica,
+              part == TestBoard.SEQUENCER ? ReplicaPart.SEQUENCER : ReplicaPart.worker(part),
+              board.data(replica, part),
+              mirror,
+              0,
+              1,
+              2,
+              3,
+              4);
     }
   }
 
@@ -188,33 +171,23 @@ class RestoreTest {
       Path mirror = mirror(board, "mirror", 4);
       board.stop(3, 2);
       Path data = folder.resolve("new");
-      try (PublicRecord copy = PublicRecord.folder(mirror)) {
-        String refusal =
-            assertThrows(
-                    IllegalStateException.class,
-                    () ->
-                        ReplicaRestore.run(
-                            board.manifest,
-                            1,
-                            ReplicaPart.WHOLE,
-                            data,
-                            copy,
-                            board.survey(),
-                            Progress.NONE))
-                .getMessage();
-        assertTrue(refusal.contains("have saved: replica-3."), refusal);
-        assertEquals(
-            4,
-            ReplicaRestore.run(
-                    board.manifest,
-                    1,
-                    ReplicaPart.WHOLE,
-                    data,
-                    copy,
-                    board.survey(3),
-                    Progress.NONE)
-                .size());
-      }
+      RestoreSteps steps = new RestoreSteps(board, 2, folder);
+      String refusal =
+          assertThrows(
+                  IllegalStateException.class,
+                  () -> steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0))
+              .getMessage();
+      assertTrue(refusal.contains("have saved: replica-3."), refusal);
+      String live =
+          assertThrows(
+                  IllegalStateException.class,
+                  () -> steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0, 3))
+              .getMessage();
+      assertTrue(live.contains("on an empty folder"), live);
+
+      board.stop(3);
+      board.stop(4);
+      assertEquals(4, steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0, 3, 4).size());
     }
   }
 

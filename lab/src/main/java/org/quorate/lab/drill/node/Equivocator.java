@@ -76,7 +76,8 @@ final class Equivocator implements Meddler {
   @Override
   public CompletableFuture<Response> outgoing(
       Endpoint to, Request request, Duration timeout, Network wire) {
-    if (!request.path().equals(PeerProtocol.CONSENSUS) || !deceivedPeers.contains(to.address())) {
+    if (!request.path().startsWith(PeerProtocol.CONSENSUS)
+        || !deceivedPeers.contains(to.address())) {
       return wire.send(to, request, timeout);
     }
     Envelope honest = Envelope.decode(request.body());

@@ -50,7 +50,7 @@ final class ReplicaLies {
     @Override
     public CompletableFuture<Response> outgoing(
         Endpoint to, Request request, Duration timeout, Network wire) {
-      if (!request.path().equals(PeerProtocol.CONSENSUS)) {
+      if (!request.path().startsWith(PeerProtocol.CONSENSUS)) {
         return wire.send(to, request, timeout);
       }
       Envelope honest = Envelope.decode(request.body());
@@ -79,7 +79,7 @@ final class ReplicaLies {
     @Override
     public CompletableFuture<Response> outgoing(
         Endpoint to, Request request, Duration timeout, Network wire) {
-      if (!request.path().equals(PeerProtocol.CONSENSUS)) {
+      if (!request.path().startsWith(PeerProtocol.CONSENSUS)) {
         return wire.send(to, request, timeout);
       }
       Envelope honest = Envelope.decode(request.body());

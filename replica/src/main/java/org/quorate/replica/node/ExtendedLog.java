@@ -1,0 +1,113 @@
+package org.quorate.replica.node;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.Extension;
+import org.quorate.protocol.entries.LogEvent;
+import org.quorate.protocol.entries.LogRule;
+import org.quorate.protocol.tally.Opening;
+import org.quorate.replica.sequencer.Item;
+import org.quorate.tlog.Frontier;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * A certified log, followed by entries that nobody has signed for. Each is verified in full, and
+ * must fit the log's rule. So a liar can add only valid entries that were never ordered.
+ */
+final class ExtendedLog {
+  private final TailRules rules;
+  private final CertifiedLog certified;
+  private final Frontier tree;
+  private final List<byte[]> tail = new ArrayList<>();
+
+  /** The root after each entry of the tail. */
+  private final List<Hash> roots = new ArrayList<>();
+
+  private @Nullable LogRule rule;
+  private long bytes;
+
+  ExtendedLog(TailRules rules) throws IOException {
+    this.rules = rules;
+    certified = rules.log();
+    tree = rules.tree();
+  }
+
+  CertifiedLog certified() {
+    return certified;
+  }
+
+  List<byte[]> tail() {
+    return tail;
+  }
+
+  long size() {
+    return tree.size();
+  }
+
+  TreeHead head() {
+    return tree.head();
+  }
+
+  /** Tells whether this log is that head's, or extends it. */
+  boolean holds(TreeHead head) throws IOException {
+    long past = head.size() - certified.size();
+    return head.size() <= size()
+        && head.root().equals(past > 0 ? roots.get((int) past - 1) : certified.root(head.size()));
+  }
+
+  /**
+   * Appends entries, up to the first that is invalid: for that it throws IllegalArgumentException.
+   */
+  void append(List<byte[]> entries) throws IOException {
+    if (entries.isEmpty()) {
+      return;
+    }
+    if (rule == null) {
+      rule = rules.rule();
+    }
+    var asBallots = new BallotVerifier(rules.manifest(), rules.files()).verify(entries);
+    for (int i = 0; i < entries.size(); i++) {
+      byte[] entry = entries.get(i);
+      try {
+        LogEvent event = LogEvent.of(entry);
+        switch (Item.of(entry).kind()) {
+          case BALLOT -> Require.that(asBallots.get(i).ok(), "the ballot does not verify");
+          case AMENDMENT -> Amendment.decode(rules.manifest(), rules.files(), entry);
+          case EXTENSION -> Extension.decode(rules.manifest(), entry);
+          case OPENING -> Opening.decode(rules.manifest(), entry);
+          case CLOSE -> check(Close.decode(rules.manifest(), entry), rule.deadline());
+        }
+        LogRule.Fit fit = rule.fitNew(event);
+        Require.that(fit.now(), fit.cause());
+        Require.that(bytes + entry.length <= Tail.MAX_BYTES, "a tail has at most 32 MiB");
+        rule.append(event);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("entry " + size() + " is refused: " + e.getMessage(), e);
+      }
+      bytes += entry.length;
+      tail.add(entry);
+      tree.append(Merkle.leaf(entry));
+      roots.add(tree.root());
+    }
+  }
+
+  private void check(Close close, Instant deadline) throws IOException {
+    for (TreeHead head : close.heads()) {
+      Require.that(holds(head), "the close names a head of another log");
+    }
+    Instant graceEnds = deadline.plus(rules.manifest().definition().grace());
+    Require.that(
+        close.byOfficer() || !Instant.now().isBefore(graceEnds),
+        "by this machine's clock, the deadline has not passed");
+  }
+}

@@ -1,0 +1,182 @@
+package org.quorate.replica.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.quorate.base.Futures;
+import org.quorate.base.Require;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.replica.sequencer.RestoredLog;
+import org.quorate.replica.sequencer.Standing;
+import org.quorate.replica.worker.HeadSurvey;
+import org.quorate.replica.worker.SequencerPaths;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
+
+/**
+ * The board that a restore replaces. Every receipt was signed by a quorum, each after committing
+ * it. A restored quorum holds an honest one of them, which retired its old folder before it checked
+ * that the copy holds its log. So no receipt is lost unless that replica's disk is too.
+ */
+final class OldBoard {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final Definition definition;
+  private final SequencerPaths paths;
+  private final int self;
+  private final HeadSurvey survey;
+  private final ExtendedLog copy;
+  private final long round;
+
+  /** {@code round} is the one that the copy would be restored to. */
+  OldBoard(Manifest manifest, int self, HeadSurvey survey, ExtendedLog copy, long round) {
+    this.definition = manifest.definition();
+    this.paths = new SequencerPaths(manifest);
+    this.self = self;
+    this.survey = survey;
+    this.copy = copy;
+    this.round = round;
+  }
+
+  /**
+   * Throws unless the copy may replace this board, and then retires this replica's old sequencer.
+   * Nobody may retire another's, or one liar could stop any board.
+   */
+  void replace(boolean withSequencer) throws IOException {
+    Standing own = check().get(name(self));
+    // A worker may be restored after its sequencer has been started on its own new folder.
+    if (own == null
+        || survey.excuses(name(self))
+        || (!withSequencer && own.restoredRound() == round)) {
+      return;
+    }
+    Request order = Request.post(paths.of(SequencerPaths.RETIRE), new byte[0]);
+    Response reply =
+        Futures.awaitIo(survey.network().send(sequencer(self), order, TIMEOUT), TIMEOUT);
+    if (reply.status() != 200) {
+      throw new IOException("this replica's sequencer did not retire: " + reply.text());
+    }
+    try {
+      check();
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw new IllegalStateException(
+          "this replica's old folder is now retired, and the board changed meanwhile: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private Map<String, Standing> check() throws IOException {
+    Map<String, Long> workersClaim = new TreeMap<>();
+    survey.run(
+        new HeadSurvey.Check() {
+          @Override
+          public void accept(String node, SignedHead head) throws IOException {
+            requireHeld(node, head);
+          }
+
+          @Override
+          public void claims(String node, long size) {
+            workersClaim.merge(node, size, Math::max);
+          }
+        });
+    Map<String, Standing> standings = standings();
+    requireNoQuorum(standings.values());
+    for (var one : standings.entrySet()) {
+      TreeHead committed = one.getValue().committed();
+      if (!survey.excuses(one.getKey()) && !copy.holds(committed)) {
+        throw lacks(one.getKey(), committed.size());
+      }
+    }
+    for (var one : workersClaim.entrySet()) {
+      if (!survey.excuses(one.getKey()) && one.getValue() > copy.size()) {
+        throw lacks(one.getKey(), one.getValue());
+      }
+    }
+    requireNewRounds(standings);
+    return standings;
+  }
+
+  private Map<String, Standing> standings() throws IOException {
+    Map<Endpoint, String> sequencers = new LinkedHashMap<>();
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      sequencers.put(sequencer(r), name(r));
+    }
+    Map<String, Standing> standings = new TreeMap<>();
+    survey.ask(
+        () -> sequencers,
+        () -> Request.get(paths.of(SequencerPaths.STANDING)),
+        (node, reply) -> {
+          try {
+            Require.that(reply.status() == 200, "it gives no standing");
+            standings.put(node, Standing.decode(reply.body()));
+            return true;
+          } catch (IllegalArgumentException noAnswer) {
+            return false;
+          }
+        });
+    return standings;
+  }
+
+  /** Going on from an older head would drop receipted ballots, and be a fork for every counter. */
+  private void requireHeld(String node, SignedHead head) throws IOException {
+    if (!copy.holds(head.head())) {
+      throw new IllegalArgumentException(
+          "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. If the board still has a quorum, start this replica on an empty folder instead. If not, use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
+              .formatted(node, head.size(), copy.size()));
+    }
+  }
+
+  private void requireNoQuorum(Collection<Standing> all) {
+    long ready = all.stream().filter(Standing::ready).count();
+    if (ready >= definition.quorum()) {
+      throw new IllegalStateException(
+          "%d replicas are ready, so the board can still take ballots, and a restore would lose them. Start this replica on an empty folder: it rebuilds from the others. If the board has gone back, stop its replicas first."
+              .formatted(ready));
+    }
+  }
+
+  private IllegalArgumentException lacks(String node, long size) {
+    return new IllegalArgumentException(
+        "%s says that it has committed a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from `quorate mirror --replicas --saved`. If that gets no more from it, they are lost or it lies: stop it if it is yours, and add it to --without."
+            .formatted(node, size, copy.size()));
+  }
+
+  /** Votes of an earlier run in the same rounds would let one liar split the restored board. */
+  private void requireNewRounds(Map<String, Standing> standings) {
+    long own = standings.containsKey(name(self)) ? standings.get(name(self)).round() : 0;
+    long honest =
+        standings.values().stream()
+            .map(Standing::round)
+            .sorted(Comparator.reverseOrder())
+            .skip(definition.faults())
+            .findFirst()
+            .orElse(0L);
+    long reached = Math.max(own, honest);
+    // A restored replica waits in the next round until a quorum is up, and never votes for a block
+    // in it.
+    if (reached > round + 1) {
+      throw new IllegalArgumentException(
+          "the board has run since an earlier restore, in the rounds that this one would use. Every operator must add the same era, of at least: --era "
+              + RestoredLog.eraBeyond(reached, copy.size()));
+    }
+  }
+
+  private Endpoint sequencer(int replica) {
+    Definition.Replica node = definition.replica(replica);
+    return new Endpoint(node.sequencer(), Pin.of(node.pin()));
+  }
+
+  private static String name(int replica) {
+    return "replica-" + replica;
+  }
+}

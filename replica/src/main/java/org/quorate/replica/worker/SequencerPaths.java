@@ -1,0 +1,52 @@
+package org.quorate.replica.worker;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.quorate.base.Require;
+import org.quorate.net.Handler;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
+
+/**
+ * The paths of one election's sequencers. The same keys and addresses may have served a rehearsal,
+ * and much that sequencers say is not signed, so each path ends with the election.
+ */
+public final class SequencerPaths {
+  /** Sequencer or operator to any sequencer: the answer is how far it has come. */
+  public static final String STANDING = "/peer/1/standing";
+
+  /** Operator to her own sequencer: the answer comes once it is durably retired. */
+  public static final String RETIRE = "/own/1/retire";
+
+  /** A header of a feed: the round of the latest restore, or 0. */
+  public static final String RESTORED = "restored-round";
+
+  private static final int DIGITS = 16;
+
+  private final String suffix;
+
+  public SequencerPaths(Manifest manifest) {
+    suffix = "/" + manifest.idHex().substring(0, DIGITS);
+  }
+
+  public String of(String path) {
+    return path + suffix;
+  }
+
+  /** For a route that ends in a slash, and is followed by so many numbers and the election. */
+  public Handler withNumbers(
+      String route, int count, BiFunction<Request, long[], CompletableFuture<Response>> handler) {
+    return request -> {
+      String path = request.path();
+      if (!path.endsWith(suffix)) {
+        return Response.text(404, "this sequencer serves another election").now();
+      }
+      String[] numbers = path.substring(route.length()).split("/", -1);
+      Require.that(numbers.length == count + 1, "expected " + count + " numbers after " + route);
+      return handler.apply(
+          request, Stream.of(numbers).limit(count).mapToLong(Long::parseLong).toArray());
+    };
+  }
+}

@@ -1,0 +1,105 @@
+package org.quorate.replica.worker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.base.PendingFile;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.Progress;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.replica.node.ReplicaPart;
+import org.quorate.replica.node.ReplicaRestore;
+import org.quorate.replica.node.TailCopy;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
+
+/** The operators' steps in restoring a {@link TestBoard}. */
+record RestoreSteps(TestBoard board, int workers, Path folder) {
+  SignedHead head(int replica) {
+    return board.manifest.policy().verify(board.ask(replica, 1, Request.get("/checkpoint")).body());
+  }
+
+  /** Copies the files that a reader of the whole log needs, once every replica has that head. */
+  Path mirror(String name, long size) throws IOException {
+    TestBoard.eventually(
+        "their heads have them all",
+        () -> IntStream.rangeClosed(1, 4).allMatch(replica -> head(replica).size() == size));
+    List<String> paths = new ArrayList<>(List.of("checkpoint"));
+    for (int level = Tile.ENTRIES; level < Tile.levels(size); level++) {
+      for (long index = 0; index < Tile.count(level, size); index++) {
+        paths.add(Tile.at(level, index, size).path());
+      }
+    }
+    Path copy = folder.resolve(name);
+    for (String path : paths) {
+      PendingFile.replace(copy.resolve(path), board.ask(1, 1, Request.get("/" + path)).body());
+    }
+    board.election.folder().copyTo(copy);
+    return copy;
+  }
+
+  /** What {@code mirror --saved} adds to a copy. */
+  TreeHead addTail(Path mirror) throws IOException {
+    try (PublicRecord replicas = PublicRecord.replicas(board.manifest.definition(), board.client)) {
+      return new TailCopy(board.manifest, List.of(), _ -> {}).update(replicas, mirror);
+    }
+  }
+
+  /** Restores one process. No authority runs, so all are named, with the replicas given. */
+  TreeHead restore(int replica, ReplicaPart part, Path data, Path mirror, int era, int... without)
+      throws IOException {
+    List<String> absent =
+        Stream.concat(
+                IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
+                IntStream.of(without).mapToObj(r -> "replica-" + r))
+            .toList();
+    try (PublicRecord copy = PublicRecord.folder(mirror);
+        Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
+      return ReplicaRestore.run(
+          new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, era),
+          part,
+          data,
+          new HeadSurvey(board.manifest, own, absent, Duration.ofSeconds(3)),
+          Progress.NONE);
+    }
+  }
+
+  /** Restores every process of a replica to a new folder. */
+  void restore(int replica, Path mirror, int era, int... without) throws IOException {
+    for (int part = TestBoard.SEQUENCER; part <= workers; part++) {
+      restore(
+          replica,
+          part == TestBoard.SEQUENCER ? ReplicaPart.SEQUENCER : ReplicaPart.worker(part),
+          restored(replica, part),
+          mirror,
+          era,
+          without);
+    }
+  }
+
+  Path restored(int replica, int part) {
+    return folder.resolve("new-" + replica + "-" + part);
+  }
+
+  /** Stops these replicas, and puts their new folders in place of the old. */
+  void swap(int... replicas) throws IOException {
+    for (int replica : replicas) {
+      board.stop(replica);
+      for (int part = TestBoard.SEQUENCER; part <= workers; part++) {
+        Path data = board.data(replica, part);
+        if (Files.exists(data)) {
+          Files.move(data, Files.createTempDirectory(folder, "old").resolve("data"));
+        }
+        Files.move(restored(replica, part), data);
+      }
+    }
+  }
+}
