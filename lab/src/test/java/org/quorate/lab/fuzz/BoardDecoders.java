@@ -33,6 +33,7 @@ import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.sequencer.Payload;
 import org.quorate.replica.sequencer.Standing;
 import org.quorate.replica.sequencer.StretchMessage;
+import org.quorate.replica.sequencer.StretchSeal;
 import org.quorate.replica.worker.Batch;
 import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.EntryBundle;
@@ -149,6 +150,11 @@ final class BoardDecoders extends Samples {
             .encode(),
         Envelope::decode);
     add("look-ups", LookUps.encode(List.of(7, 4_200_000)), LookUps::decode);
+    canonical(
+        "stretch-seal",
+        new StretchSeal(3, List.of(new ReplicaSignature(2, noise(64)))),
+        StretchSeal::encode,
+        StretchSeal::decode);
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(
         "standing",

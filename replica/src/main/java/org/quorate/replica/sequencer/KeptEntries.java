@@ -19,6 +19,7 @@ final class KeptEntries {
       "If the board was restored, keep this data folder and start with a new one.";
 
   private final StretchFile file;
+  private final Stretch.Length length;
 
   /** The log's size after each whole stretch. */
   private final List<Long> ends = new ArrayList<>();
@@ -30,7 +31,8 @@ final class KeptEntries {
   /** The last whole stretch, which workers that keep up may still ask for. */
   private @Nullable Stretch latest;
 
-  KeptEntries(StretchFile file) {
+  KeptEntries(StretchFile file, Stretch.Length length) {
+    this.length = length;
     this.file = file;
   }
 
@@ -43,7 +45,7 @@ final class KeptEntries {
       Block block, List<Feed.Batch> batches, Supplier<Frontier> tree) {
     open.addAll(batches);
     size += count(batches);
-    if (++openBlocks < Stretch.BLOCKS && size - openStart() < Stretch.ENTRIES) {
+    if (++openBlocks < length.blocks() && size - openStart() < length.entries()) {
       return null;
     }
     Stretch whole = new Stretch(ends.size(), block.id(), tree.get(), List.copyOf(open));

@@ -70,7 +70,8 @@ public final class Sequencer implements AutoCloseable {
           committee::verifiesAll,
           committee::restoredTo,
           heads,
-          JOURNAL_BYTES);
+          JOURNAL_BYTES,
+          Stretch.Length.USUAL);
     }
   }
 
@@ -310,7 +311,8 @@ public final class Sequencer implements AutoCloseable {
 
   private void exchangeStretches(StretchOutbox peers) throws InterruptedException {
     Outbox to = (peer, message) -> peers.send(peer, message, core.restoredRound());
-    StretchExchange exchange = new StretchExchange(self, members, core.stretches(), core.mender());
+    StretchExchange exchange =
+        new StretchExchange(self, members, core.stretches(), core.mender(), core.sealer());
     long wakeAt = 0;
     while (!stretchInbox.isClosed() && !core.isRetired()) {
       for (Inbox.Letter letter : stretchInbox.takeAll(wakeAt - now())) {

@@ -47,7 +47,8 @@ final class SequencerCore implements AutoCloseable {
       Predicate<List<Certificate>> checker,
       LongConsumer onRestore,
       Heads heads,
-      long journalBytes) {}
+      long journalBytes,
+      Stretch.Length stretches) {}
 
   /** What readers may be told between turns: all of it is durable. */
   record View(
@@ -72,6 +73,7 @@ final class SequencerCore implements AutoCloseable {
   private final Retirement retirement;
   private final LongConsumer onRestore;
   private final ChainStore chain;
+  private final StretchSealer sealer;
   private final Journal journal;
   private final HighWaterMark mark;
   private final Pool pool;
@@ -99,9 +101,10 @@ final class SequencerCore implements AutoCloseable {
     retirement = new Retirement(disk);
     onRestore = setup.onRestore();
     mark = new HighWaterMark(disk, owner);
-    chain = new ChainStore(disk, owner, setup.journalBytes(), ledger);
+    chain = new ChainStore(disk, owner, setup.journalBytes(), setup.stretches(), ledger);
     List<Message> journalled = new ArrayList<>();
     try {
+      sealer = new StretchSealer(config, chain.stretches(), disk, owner);
       journal = new Journal(disk, owner, setup.journalBytes(), journalled::add);
     } catch (RuntimeException e) {
       chain.close();
@@ -263,6 +266,10 @@ final class SequencerCore implements AutoCloseable {
     return chain.stretches();
   }
 
+  StretchSealer sealer() {
+    return sealer;
+  }
+
   ChainMender mender() {
     return chain.mender();
   }
@@ -291,6 +298,7 @@ final class SequencerCore implements AutoCloseable {
     chain.scrub();
     journal.scrub();
     mark.scrub();
+    sealer.scrub();
     return true;
   }
 

@@ -20,6 +20,11 @@ record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches
   static final int ENTRIES = 1024;
   static final int BLOCKS = 1024;
 
+  /** Where a stretch ends. It is part of the protocol: only the simulator makes them shorter. */
+  record Length(int entries, int blocks) {
+    static final Length USUAL = new Length(ENTRIES, BLOCKS);
+  }
+
   private static final int VERSION = 1;
 
   long end() {

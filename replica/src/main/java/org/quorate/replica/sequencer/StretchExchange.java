@@ -20,9 +20,9 @@ import org.quorate.replica.sequencer.StretchMessage.Kind;
 
 /**
  * Moves settled history between sequencers. A replica that is far behind takes the stretches on
- * whose digests f + 1 peers agree, so an honest one committed them. A replica with a damaged
- * stretch still knows its digest, and any one good copy will do, or copies that are damaged
- * elsewhere. It also carries the copies that {@link ChainMender} needs.
+ * whose digests f + 1 peers agree, or have signed, so an honest one committed them. A replica with
+ * a damaged stretch still knows its digest, and any one good copy will do, or copies that are
+ * damaged elsewhere. It also carries the copies that {@link ChainMender} needs.
  *
  * <p>It is deterministic, and shares only the {@link StretchFile} and the mender with {@link
  * SequencerCore}. So it runs on a thread of its own, where no vote waits for its reads.
@@ -39,6 +39,9 @@ final class StretchExchange {
   /** A source that answers within this is kept, and asked for more at a time. */
   private static final long PROMPT_MS = 700;
 
+  /** A seal may be from before a restore, so the peers first get this long to agree. */
+  private static final long SEAL_AFTER_MS = 500;
+
   private static final long LEAST_TIMEOUT_MS = 1500;
   private static final long MOST_TIMEOUT_MS = 30_000;
 
@@ -49,6 +52,7 @@ final class StretchExchange {
   private final Map<Integer, StretchMessage> stretchesAsked = new TreeMap<>();
   private final long[] nextAnswerAt;
   private final ChainMender mender;
+  private final StretchSealer sealer;
   private final Map<Integer, Long> roundsAsked = new TreeMap<>();
 
   /** For each stretch that is damaged here, the damaged copies that peers have sent. */
@@ -65,9 +69,12 @@ final class StretchExchange {
   private long timeout = LEAST_TIMEOUT_MS;
   private long lookAt = Timing.NEVER;
   private long repairAt = -Timing.NEVER;
+  private long stuckSince = Timing.NEVER;
   private long mendAt = -Timing.NEVER;
 
-  StretchExchange(int self, Membership members, StretchFile file, ChainMender mender) {
+  StretchExchange(
+      int self, Membership members, StretchFile file, ChainMender mender, StretchSealer sealer) {
+    this.sealer = sealer;
     this.others = members.others(self);
     this.faults = members.faults();
     this.file = file;
@@ -88,6 +95,7 @@ final class StretchExchange {
       case ASK_BLOCK_REMAINS ->
           roundsAsked.put(from, ByteBuffer.wrap(message.parts().getFirst()).getLong());
       case BLOCK_REMAINS -> mender.offer(from, message.parts());
+      case ASK_SIGNATURE, SIGNATURE, ASK_SEAL, SEAL -> sealer.receive(from, message);
     }
   }
 
@@ -115,6 +123,12 @@ final class StretchExchange {
     if (now >= mendAt) {
       mendAt = now + LOOK_MS;
       mendBlocks(outbox);
+      boolean stuck =
+          behind
+              && agreed(next) == null
+              && Arrays.stream(others).anyMatch(peer -> claim(peer, next) != null);
+      stuckSince = stuck ? Math.min(stuckSince, now) : Timing.NEVER;
+      sealer.step(next, now - stuckSince >= SEAL_AFTER_MS, outbox);
     }
     if (awaiting && now >= askedAt + timeout) {
       timeout = Math.min(2 * timeout, MOST_TIMEOUT_MS);
@@ -206,7 +220,9 @@ final class StretchExchange {
     if (!lost.isEmpty() && now >= repairAt && others.length > 0) {
       repairAt = now + LOOK_MS;
       request(lost.get((int) (now / LOOK_MS % lost.size())), 1, now, outbox);
-    } else if (agreed > 0) {
+    } else if (agreed > 0
+        && Arrays.stream(others)
+            .anyMatch(peer -> Objects.equals(claim(peer, next), agreed(next)))) {
       while (!Objects.equals(claim(others[source], next), agreed(next))) {
         source = (source + 1) % others.length;
       }
@@ -269,7 +285,7 @@ final class StretchExchange {
     source = (source + 1) % others.length;
   }
 
-  /** The digest that more than f peers give for a stretch. */
+  /** The digest that more than f peers give for a stretch, or else have signed. */
   private @Nullable Digest agreed(int number) {
     Map<Digest, Integer> votes = new HashMap<>();
     for (int peer : claims.keySet()) {
@@ -278,7 +294,7 @@ final class StretchExchange {
         return digest;
       }
     }
-    return null;
+    return sealer.proven(number);
   }
 
   private @Nullable Digest claim(int peer, int number) {

@@ -5,6 +5,7 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
+import org.quorate.consensus.Signatures;
 
 /**
  * A question or an answer about {@link Stretch}es. An answer ends at the first that is lacking.
@@ -26,7 +27,13 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
     STRETCHES,
     /** Its one part is the round of a block that may be damaged everywhere. */
     ASK_BLOCK_REMAINS,
-    BLOCK_REMAINS
+    BLOCK_REMAINS,
+    /** For a signature on the digests of the stretches before {@code first}, or of fewer. */
+    ASK_SIGNATURE,
+    SIGNATURE,
+    ASK_SEAL,
+    /** A {@link StretchSeal}, and as one more part its digests from {@code first} on. */
+    SEAL
   }
 
   private static final List<Kind> BY_CODE = List.of(Kind.values());
@@ -39,6 +46,10 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
     Require.that(
         kind != Kind.ASK_BLOCK_REMAINS || (parts.size() == 1 && parts.get(0).length == Long.BYTES),
         "a block is named by its round");
+    Require.that(
+        kind != Kind.SIGNATURE || (parts.size() == 1 && parts.get(0).length == Signatures.BYTES),
+        "a signature has 64 bytes");
+    Require.that(kind != Kind.SEAL || parts.size() == 2, "a seal comes with its digests");
   }
 
   /** Tells, without decoding them, whether these bytes offer digests. */

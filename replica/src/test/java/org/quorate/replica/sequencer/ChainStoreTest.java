@@ -48,7 +48,11 @@ class ChainStoreTest {
 
   private static ChainStore open(Disk disk, long compactBytes) {
     return new ChainStore(
-        disk, "owner", compactBytes, new Ledger(LocalBoard.MANIFEST, LocalBoard.LIMITS));
+        disk,
+        "owner",
+        compactBytes,
+        Stretch.Length.USUAL,
+        new Ledger(LocalBoard.MANIFEST, LocalBoard.LIMITS));
   }
 
   @Test
@@ -57,7 +61,8 @@ class ChainStoreTest {
     SimDisk disk = new SimDisk();
     for (int run = 0; run < 2; run++) {
       Ledger ledger = new Ledger(LocalBoard.MANIFEST, oneRevocation);
-      try (ChainStore chain = new ChainStore(disk, "owner", Long.MAX_VALUE, ledger)) {
+      try (ChainStore chain =
+          new ChainStore(disk, "owner", Long.MAX_VALUE, Stretch.Length.USUAL, ledger)) {
         for (int member = 0; run == 0 && member < 4; member++) {
           Item item = new Item(Item.Kind.AMENDMENT, member + 1, new byte[32]);
           byte[] payload =

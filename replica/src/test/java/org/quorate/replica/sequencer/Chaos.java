@@ -77,8 +77,19 @@ final class Chaos {
 
   /** Runs a seed, and throws {@link AssertionError} if any promise is broken. */
   static Outcome run(long seed) {
+    return run(seed, Stretch.Length.USUAL);
+  }
+
+  /** No run is long enough to complete a stretch of the usual length. */
+  static Outcome runWithShortStretches(long seed) {
+    return run(seed, new Stretch.Length(8, 5));
+  }
+
+  private static Outcome run(long seed, Stretch.Length stretches) {
     try {
-      return new Chaos(seed).run();
+      Chaos chaos = new Chaos(seed);
+      chaos.world.stretches = stretches;
+      return chaos.run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
     }

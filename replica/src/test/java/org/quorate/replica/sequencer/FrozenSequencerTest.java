@@ -91,7 +91,11 @@ class FrozenSequencerTest {
 
   private ChainStore openChain() {
     return new ChainStore(
-        disk, OWNER, Long.MAX_VALUE, new Ledger(LocalBoard.MANIFEST, LocalBoard.LIMITS));
+        disk,
+        OWNER,
+        Long.MAX_VALUE,
+        Stretch.Length.USUAL,
+        new Ledger(LocalBoard.MANIFEST, LocalBoard.LIMITS));
   }
 
   @Test
@@ -111,8 +115,17 @@ class FrozenSequencerTest {
   @Test
   void everyKindOfStretchMessage() {
     for (StretchMessage.Kind kind : StretchMessage.Kind.values()) {
-      int partBytes = kind == StretchMessage.Kind.DIGESTS ? 32 : 8;
-      StretchMessage message = new StretchMessage(kind, 70_000, 3, List.of(filled(partBytes, 14)));
+      List<byte[]> parts =
+          switch (kind) {
+            case DIGESTS -> List.of(filled(32, 14));
+            case SIGNATURE -> List.of(filled(64, 14));
+            case SEAL ->
+                List.of(
+                    new StretchSeal(1, List.of(new ReplicaSignature(2, filled(64, 14)))).encode(),
+                    filled(32, 14));
+            default -> List.of(filled(8, 14));
+          };
+      StretchMessage message = new StretchMessage(kind, 70_000, 3, parts);
       String name = "stretch-message-" + kind.name().toLowerCase(Locale.ROOT).replace('_', '-');
       assertEquals(kind, StretchMessage.decode(Frozen.same(name, message.encode())).kind());
     }

@@ -3,6 +3,7 @@ package org.quorate.replica.sequencer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +53,23 @@ class ScenarioTest {
 
   private static long worst(long[] waits) {
     return LongStream.of(waits).max().orElseThrow();
+  }
+
+  @Test
+  void aQuorumGoesOnThoughOneOfItLagsAndOneIsNew() {
+    start(4, 1, Map.of());
+    world.replica(4).crash(true);
+    for (int batch = 0; batch < 80; batch++) {
+      submit(world.replica(3), 500);
+      world.runFor(100);
+    }
+    world.runFor(2000);
+    world.replica(3).crash(true);
+
+    kill(2);
+    world.replica(1).loseDisk(new SimDisk());
+    List.of(1, 3, 4).forEach(replica -> world.replica(replica).start());
+    cast(1, 120_000);
   }
 
   private void kill(int replica) {

@@ -6,7 +6,10 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
-/** Runs a range of the simulator's seeds on all threads of the common pool: {@code FROM TO}. */
+/**
+ * Runs a range of the simulator's seeds on all threads of the common pool: {@code FROM TO}, and
+ * then {@code short} for short stretches.
+ */
 public final class SeedSweep {
   private SeedSweep() {}
 
@@ -16,7 +19,7 @@ public final class SeedSweep {
     List<Chaos.Outcome> passed =
         LongStream.range(from, to)
             .parallel()
-            .mapToObj(SeedSweep::runOrReport)
+            .mapToObj(seed -> runOrReport(seed, args.length > 2 && args[2].equals("short")))
             .filter(Objects::nonNull)
             .toList();
     System.out.printf(
@@ -33,9 +36,9 @@ public final class SeedSweep {
     System.exit(passed.size() == to - from ? 0 : 1);
   }
 
-  private static Chaos.Outcome runOrReport(long seed) {
+  private static Chaos.Outcome runOrReport(long seed, boolean shortStretches) {
     try {
-      return Chaos.run(seed);
+      return shortStretches ? Chaos.runWithShortStretches(seed) : Chaos.run(seed);
     } catch (AssertionError e) {
       System.out.println(e.getMessage());
       return null;

@@ -107,10 +107,13 @@ final class SimNode {
             all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
             _ -> {},
             keys,
-            JOURNAL_BYTES);
+            JOURNAL_BYTES,
+            world.stretches);
     try {
       core = new SequencerCore(setup, disk);
-      stretches = new StretchExchange(replica, world.members, core.stretches(), core.mender());
+      stretches =
+          new StretchExchange(
+              replica, world.members, core.stretches(), core.mender(), core.sealer());
     } catch (SimDisk.Failure e) {
       failed();
       return;

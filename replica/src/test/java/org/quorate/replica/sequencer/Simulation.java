@@ -31,6 +31,7 @@ final class Simulation {
   final List<SimNode> nodes = new ArrayList<>();
   long now;
 
+  Stretch.Length stretches = Stretch.Length.USUAL;
   int delayMs = 1;
   int jitterMs = 1;
   double loss;
@@ -193,7 +194,7 @@ final class Simulation {
 
   /** A question that cannot be answered is left out, so that short logs draw no randomness. */
   void transmit(SimNode from, int to, StretchMessage message) {
-    if (checker.size() <= Stretch.ENTRIES && checker.highestRound < Stretch.BLOCKS) {
+    if (checker.size() <= stretches.entries() && checker.highestRound < stretches.blocks()) {
       return;
     }
     for (SimNode node : nodes) {

@@ -20,6 +20,13 @@ class SimulatorTest {
     assertTrue(runs.stream().anyMatch(run -> run.liars() > 1 && run.disksLost() > 0));
   }
 
+  @Test
+  void fixedSeedsKeepEveryPromiseWithShortStretches() {
+    List<Chaos.Outcome> runs =
+        LongStream.range(0, 200).parallel().mapToObj(Chaos::runWithShortStretches).toList();
+    assertTrue(runs.stream().anyMatch(run -> run.entries() > 100 && run.disksLost() > 0));
+  }
+
   /** This run loses five disks. It once met the fault that FetcherTest now holds. */
   @Test
   void aBoardThatLostManyDisksHealsInTime() {
