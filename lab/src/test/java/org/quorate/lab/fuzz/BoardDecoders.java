@@ -31,7 +31,7 @@ import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.HeadVote;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.replica.sequencer.Payload;
-import org.quorate.replica.sequencer.Standing;
+import org.quorate.replica.sequencer.SequencerStanding;
 import org.quorate.replica.sequencer.StretchMessage;
 import org.quorate.replica.sequencer.StretchSeal;
 import org.quorate.replica.worker.Batch;
@@ -158,9 +158,9 @@ final class BoardDecoders extends Samples {
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(
         "standing",
-        new Standing(new TreeHead(9, Hash.of(noise(32))), 5, 0, true),
-        Standing::encode,
-        Standing::decode);
+        new SequencerStanding(new TreeHead(9, Hash.of(noise(32))), 5, 0, true),
+        SequencerStanding::encode,
+        SequencerStanding::decode);
     add(
         "stretch-message",
         new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),

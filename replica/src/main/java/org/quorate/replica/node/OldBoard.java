@@ -16,7 +16,7 @@ import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.RestoredLog;
-import org.quorate.replica.sequencer.Standing;
+import org.quorate.replica.sequencer.SequencerStanding;
 import org.quorate.replica.worker.HeadSurvey;
 import org.quorate.replica.worker.SequencerPaths;
 import org.quorate.tlog.SignedHead;
@@ -48,11 +48,14 @@ final class OldBoard {
   }
 
   /**
-   * Throws unless the copy may replace this board, and then retires this replica's old sequencer.
-   * Nobody may retire another's, or one liar could stop any board.
+   * Retires this replica's old sequencer, and checks again. Nobody may retire another's, or one
+   * liar could stop any board.
+   *
+   * @param standings what {@link #check} gave
    */
-  void replace(boolean withSequencer) throws IOException {
-    Standing own = check().get(name(self));
+  void retireOwn(Map<String, SequencerStanding> standings, boolean withSequencer)
+      throws IOException {
+    SequencerStanding own = standings.get(name(self));
     // A worker may be restored after its sequencer has been started on its own new folder.
     if (own == null
         || survey.excuses(name(self))
@@ -75,7 +78,8 @@ final class OldBoard {
     }
   }
 
-  private Map<String, Standing> check() throws IOException {
+  /** Throws unless the copy may replace this board. Returns what its sequencers said. */
+  Map<String, SequencerStanding> check() throws IOException {
     Map<String, Long> workersClaim = new TreeMap<>();
     survey.run(
         new HeadSurvey.Check() {
@@ -89,7 +93,7 @@ final class OldBoard {
             workersClaim.merge(node, size, Math::max);
           }
         });
-    Map<String, Standing> standings = standings();
+    Map<String, SequencerStanding> standings = standings();
     requireNoQuorum(standings.values());
     for (var one : standings.entrySet()) {
       TreeHead committed = one.getValue().committed();
@@ -106,19 +110,19 @@ final class OldBoard {
     return standings;
   }
 
-  private Map<String, Standing> standings() throws IOException {
+  private Map<String, SequencerStanding> standings() throws IOException {
     Map<Endpoint, String> sequencers = new LinkedHashMap<>();
     for (int r = 1; r <= definition.replicas().size(); r++) {
       sequencers.put(sequencer(r), name(r));
     }
-    Map<String, Standing> standings = new TreeMap<>();
+    Map<String, SequencerStanding> standings = new TreeMap<>();
     survey.ask(
         () -> sequencers,
         () -> Request.get(paths.of(SequencerPaths.STANDING)),
         (node, reply) -> {
           try {
             Require.that(reply.status() == 200, "it gives no standing");
-            standings.put(node, Standing.decode(reply.body()));
+            standings.put(node, SequencerStanding.decode(reply.body()));
             return true;
           } catch (IllegalArgumentException noAnswer) {
             return false;
@@ -136,8 +140,8 @@ final class OldBoard {
     }
   }
 
-  private void requireNoQuorum(Collection<Standing> all) {
-    long ready = all.stream().filter(Standing::ready).count();
+  private void requireNoQuorum(Collection<SequencerStanding> all) {
+    long ready = all.stream().filter(SequencerStanding::ready).count();
     if (ready >= definition.quorum()) {
       throw new IllegalStateException(
           "%d replicas are ready, so the board can still take ballots, and a restore would lose them. Start this replica on an empty folder: it rebuilds from the others. If the board has gone back, stop its replicas first."
@@ -152,11 +156,11 @@ final class OldBoard {
   }
 
   /** Votes of an earlier run in the same rounds would let one liar split the restored board. */
-  private void requireNewRounds(Map<String, Standing> standings) {
+  private void requireNewRounds(Map<String, SequencerStanding> standings) {
     long own = standings.containsKey(name(self)) ? standings.get(name(self)).round() : 0;
     long honest =
         standings.values().stream()
-            .map(Standing::round)
+            .map(SequencerStanding::round)
             .sorted(Comparator.reverseOrder())
             .skip(definition.faults())
             .findFirst()

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
@@ -22,7 +24,6 @@ import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.replica.sequencer.RestoredLog;
@@ -83,13 +84,31 @@ public final class ReplicaRestore {
     boolean withSequencer = ReplicaPart.hasSequencerOf(part, manifest.definition().replica(self));
     try (DataFolder folder = DataFolder.open(data)) {
       folder.claim("replica", manifest.idHex(), self);
-      requireEmpty(folder.path());
+      // The sequencer's folder is moved in last, so no node has run on what is here without it.
+      boolean cutShort =
+          withSequencer
+              && Files.exists(folder.path().resolve(STAGING).resolve(ReplicaNode.SEQUENCER_FOLDER))
+              && !Files.exists(folder.path().resolve(ReplicaNode.SEQUENCER_FOLDER));
+      if (!cutShort) {
+        requireEmpty(folder.path());
+      }
       CertifiedLog certified = new HeadTracker(order.copy(), manifest, _ -> {}).refresh();
       ExtendedLog log = new ExtendedLog(new TailRules(manifest, order.election(), certified));
       log.append(Tail.in(order.copy().sources().getFirst(), certified.size()));
-      new OldBoard(manifest, self, survey, log, RestoredLog.round(log.size(), order.era()))
-          .replace(withSequencer);
-      new ReplicaRestore(manifest, self).write(log, order.era(), part, folder.path(), progress);
+      OldBoard old =
+          new OldBoard(manifest, self, survey, log, RestoredLog.round(log.size(), order.era()));
+      var standings = old.check();
+      // The survey has brought the notices that any node knows.
+      AddressBook book = Directory.books(survey.network(), manifest.definition()).get();
+      List<Integer> workers =
+          ReplicaPart.workersOf(
+              part, manifest.definition().replica(self), book.workers(self).size());
+      old.retireOwn(standings, withSequencer);
+      if (book.hasNotices()) {
+        PendingFile.replace(folder.resolve(Directory.FILE), book.encode());
+      }
+      new ReplicaRestore(manifest, self)
+          .write(log, order.era(), workers, withSequencer, folder.path(), progress);
       return log.head();
     }
   }
@@ -103,13 +122,21 @@ public final class ReplicaRestore {
     }
   }
 
-  private void write(ExtendedLog log, int era, ReplicaPart part, Path data, Progress progress)
+  private void write(
+      ExtendedLog log,
+      int era,
+      List<Integer> workers,
+      boolean withSequencer,
+      Path data,
+      Progress progress)
       throws IOException {
-    Definition.Replica own = manifest.definition().replica(self);
     Path staging = data.resolve(STAGING);
+    for (int index : workers) {
+      delete(data.resolve(ReplicaNode.workerFolder(index)));
+    }
     delete(staging);
     List<String> names = new ArrayList<>();
-    for (int index : ReplicaPart.workersOf(part, own)) {
+    for (int index : workers) {
       names.add(ReplicaNode.workerFolder(index));
       bundles.put(index, new BundleFiles(staging.resolve(names.getLast())));
     }
@@ -145,8 +172,10 @@ public final class ReplicaRestore {
         store.put(lastBundle);
       }
     }
-    if (ReplicaPart.hasSequencerOf(part, own)) {
+    if (withSequencer) {
       names.add(ReplicaNode.SEQUENCER_FOLDER);
+    } else {
+      delete(chain);
     }
     for (String name : names) {
       PendingFile.rename(staging.resolve(name), data.resolve(name));

@@ -37,7 +37,7 @@ final class FolderStamp {
     this.file = folder.resolve("stamp");
   }
 
-  /** False if there is no whole stamp, as in a new or restored folder, or one of release 0.3.0. */
+  /** False if there is no whole stamp, as in a new folder, or one of release 0.3.0. */
   boolean showsCopy() throws IOException {
     if (!Files.exists(file)) {
       return false;

@@ -29,6 +29,7 @@ public final class RestoredLog implements AutoCloseable {
 
   private final Ledger ledger;
   private final StretchFile file;
+  private final Path folder;
   private final int era;
   private final List<Feed.Batch> open = new ArrayList<>();
   private long openStart = 1;
@@ -36,6 +37,7 @@ public final class RestoredLog implements AutoCloseable {
 
   public RestoredLog(Path folder, Hash manifestLeaf, LogRule.Limits limits, int self, int era)
       throws IOException {
+    this.folder = folder;
     this.era = era;
     ledger = new Ledger(manifestLeaf, limits);
     file = new StretchFile(new FolderDisk(folder), SequencerCore.owner(manifestLeaf, self));
@@ -83,12 +85,16 @@ public final class RestoredLog implements AutoCloseable {
     openStart = head.size();
   }
 
-  /** Makes it durable, and returns the head of all that was added. */
-  public TreeHead finish() {
+  /**
+   * Makes it durable, stamps the folder so that a copy of it shows, and returns the head of all
+   * that was added.
+   */
+  public TreeHead finish() throws IOException {
     if (number == 0 || !open.isEmpty()) {
       endStretch();
     }
     file.sync();
+    new FolderStamp(folder).renew(ledger.size());
     return ledger.head();
   }
 

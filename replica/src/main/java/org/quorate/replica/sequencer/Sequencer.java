@@ -203,9 +203,10 @@ public final class Sequencer implements AutoCloseable {
     return core.committed().size();
   }
 
-  public Standing standing() {
+  public SequencerStanding standing() {
     SequencerCore.View view = feeds.view();
-    return new Standing(core.committed(), view.round(), core.restoredRound(), view.ready());
+    return new SequencerStanding(
+        core.committed(), view.round(), core.restoredRound(), view.ready());
   }
 
   /** The round of the latest restore that its log has been through, or 0. */

@@ -153,6 +153,44 @@ class RestoreTest {
   }
 
   @Test
+  void aBackupOfAFolderThatWasJustRestoredIsSeenAsACopy() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      RestoreSteps steps = new RestoreSteps(board, 1, folder);
+      Path mirror = steps.mirror("mirror", 2);
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      steps.restore(1, mirror, 0, 1, 2, 3, 4);
+      steps.restore(2, mirror, 0, 1, 2, 3, 4);
+      Path backup = steps.restored(1, TestBoard.SEQUENCER);
+      copy(Files.move(backup, folder.resolve("original")), backup);
+      steps.swap(1, 2);
+      board.start(1, Clock.systemUTC());
+      board.start(2, Clock.systemUTC());
+      assertTrue(board.isJoining(1));
+      assertFalse(board.isJoining(2));
+    }
+  }
+
+  @Test
+  void aRestoreThatWasKilledBeforeItsLastRenameCanBeRunAgain() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      RestoreSteps steps = new RestoreSteps(board, 1, folder);
+      Path mirror = steps.mirror("mirror", 2);
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      Path data = folder.resolve("new");
+      var head = steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0, 1, 2, 3, 4);
+      Files.move(
+          data.resolve("sequencer"),
+          Files.createDirectory(data.resolve("restoring")).resolve("sequencer"));
+
+      assertEquals(head, steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0, 1, 2, 3, 4));
+      assertTrue(Files.exists(data.resolve("sequencer/stretches")));
+      assertTrue(Files.exists(data.resolve("worker-1/record/checkpoint")));
+    }
+  }
+
+  @Test
   void aReplicaThatStopsRightAfterAReceiptStillShowsThatReceiptsHead() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.cast(board.ballots(0, 1), 1, 1);

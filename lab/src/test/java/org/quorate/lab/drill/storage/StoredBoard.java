@@ -195,7 +195,8 @@ final class StoredBoard implements AutoCloseable {
               data(replica).resolve("sequencer"),
               Merkle.leaf(manifest.encode()),
               LogRule.Limits.of(manifest.definition()),
-              replica));
+              replica,
+              0));
     }
     for (int start = 0; start < size; start += Tile.WIDTH) {
       List<byte[]> entries = new ArrayList<>(ballots.of(Math.max(1, start), start + Tile.WIDTH));

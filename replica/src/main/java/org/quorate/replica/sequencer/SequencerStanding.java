@@ -11,7 +11,7 @@ import org.quorate.tlog.TreeHead;
  * @param committed the head of its durable log
  * @param restoredRound the round of the latest restore that this log has been through, or 0
  */
-public record Standing(TreeHead committed, long round, long restoredRound, boolean ready) {
+public record SequencerStanding(TreeHead committed, long round, long restoredRound, boolean ready) {
   private static final int VERSION = 1;
 
   public byte[] encode() {
@@ -21,12 +21,12 @@ public record Standing(TreeHead committed, long round, long restoredRound, boole
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
-  public static Standing decode(byte[] bytes) {
+  public static SequencerStanding decode(byte[] bytes) {
     return ByteReader.whole(
         bytes,
         in -> {
           in.version(VERSION);
-          return new Standing(
+          return new SequencerStanding(
               new TreeHead(in.u64(), Hash.of(in.bytes32())), in.u64(), in.u64(), in.flag());
         });
   }
