@@ -2,9 +2,11 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.LocalAddresses;
@@ -13,11 +15,15 @@ import org.quorate.net.Network;
 import org.quorate.net.OperatorPort;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.TlsIdentity;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
 /** The options and the life cycle that an authority's and a replica's processes share. */
 final class NodeOptions {
+  /** For an orderly stop. Past it the process ends as in a crash, which loses nothing. */
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(10);
+
   @Option(
       names = "--election",
       required = true,
@@ -106,7 +112,10 @@ final class NodeOptions {
   private static void handOver(CountDownLatch stop, CountDownLatch stopped) {
     stop.countDown();
     try {
-      stopped.await();
+      if (!stopped.await(TIME_TO_STOP.toMillis(), TimeUnit.MILLISECONDS)) {
+        LoggerFactory.getLogger(NodeOptions.class)
+            .warn("it has not closed in {} s, and ends now", TIME_TO_STOP.toSeconds());
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -20,8 +20,14 @@ final class Body {
     }
   }
 
-  int chunks() {
-    return chunks.size();
+  /** The memory that it holds, which tiny chunks make much more than its length. */
+  long weight() {
+    return length + (long) chunks.size() * Exchanges.CHUNK_BYTES;
+  }
+
+  void clear() {
+    chunks.clear();
+    length = 0;
   }
 
   int length() {

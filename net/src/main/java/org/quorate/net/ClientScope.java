@@ -22,6 +22,7 @@ public final class ClientScope implements Network {
   private final List<Lane> lanes;
   private final boolean oneOfMany;
   private final AtomicInteger made = new AtomicInteger();
+  private final Map<Pin, UnfinishedAnswers> unfinished = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   ClientScope(HttpNetwork network, Dialer dialer, List<EventLoop> loops, boolean oneOfMany) {
@@ -82,6 +83,10 @@ public final class ClientScope implements Network {
       EventLoop loop, Endpoint to, Consumer<Channel> connected, Consumer<Unreachable> failed) {
     made.incrementAndGet();
     return dialer.dial(loop, to, oneOfMany, connected, failed);
+  }
+
+  UnfinishedAnswers unfinishedFrom(Pin organisation) {
+    return unfinished.computeIfAbsent(organisation, _ -> new UnfinishedAnswers());
   }
 
   boolean hasKey() {

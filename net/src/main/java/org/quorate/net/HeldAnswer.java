@@ -96,6 +96,11 @@ public final class HeldAnswer {
     }
   }
 
+  /** The memory that it holds for the part that it is reading. */
+  int pendingBytes() {
+    return field.capacity();
+  }
+
   private void expect(Part next, int bytes) {
     part = next;
     field = ByteBuffer.allocate(bytes);

@@ -23,6 +23,15 @@ final class Http2Codec extends Http2ConnectionHandler {
   /** A booth keeps one stream per waiting voter on each connection. */
   static final int MAX_STREAMS = 16_384;
 
+  /**
+   * Acks and resets that may wait for a socket that is full, before its connection is closed. The
+   * other end can provoke them without reading any, and they are in no other bound.
+   */
+  private static final int SERVER_CONTROL_FRAMES = 128;
+
+  /** More, since a client also resets each request that it gives up. */
+  private static final int CLIENT_CONTROL_FRAMES = 1024;
+
   /** Why the connection failed, if it has. */
   @Nullable Throwable failure;
 
@@ -82,7 +91,8 @@ final class Http2Codec extends Http2ConnectionHandler {
           .gracefulShutdownTimeoutMillis(0)
           .decoderEnforceMaxRstFramesPerWindow(resetsPerSecond, 1)
           .encoderEnforceMaxRstFramesPerWindow(resetsPerSecond, 1)
-          .encoderEnforceMaxQueuedControlFrames(2 * MAX_STREAMS)
+          .encoderEnforceMaxQueuedControlFrames(
+              server ? SERVER_CONTROL_FRAMES : CLIENT_CONTROL_FRAMES)
           .build();
     }
 

@@ -1,6 +1,5 @@
 package org.quorate.net;
 
-import io.netty.handler.ssl.OpenSsl;
 import org.slf4j.LoggerFactory;
 
 /** The native library that makes a node's handshakes cheap. */
@@ -9,7 +8,7 @@ public final class NativeCode {
 
   /** A node works without it, so nobody would notice until the peak. */
   public static void warnIfMissing() {
-    Throwable cause = OpenSsl.unavailabilityCause();
+    Throwable cause = Tls.whyNotNative();
     if (cause != null) {
       LoggerFactory.getLogger(NativeCode.class)
           .warn(

@@ -1,5 +1,6 @@
 package org.quorate.net;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP request. Header names are in lower case, and the path has no query.
  *
- * @param progress null unless the request is patient; see {@link #untilStalled}
+ * @param progress null unless the request is watched; see {@link #untilStalled}
+ * @param longestAnswer in bytes; see {@link #allowingAnswerOf}
  */
 public record Request(
     String method,
@@ -16,16 +18,26 @@ public record Request(
     byte[] body,
     Map<String, String> headers,
     Caller caller,
-    @Nullable IntConsumer progress,
+    @Nullable Progress progress,
+    int longestAnswer,
     Hold hold) {
   /** With the value 1, it tells a server to keep the connection, which serves many members. */
   public static final String SHARED = "shared";
+
+  /** The bytes of answer that a request takes unless it asks for more: above an entry's proof. */
+  public static final int USUAL_ANSWER = 256 << 10;
+
+  /** The most that it may ask for: above the largest entry bundle. */
+  public static final int LONGEST_ANSWER = 17 << 20;
+
+  /** How long an answer may stand still, and who hears of each piece. */
+  public record Progress(Duration silence, IntConsumer listener) {}
 
   private static final byte[] EMPTY = new byte[0];
 
   public Request(
       String method, String path, byte[] body, Map<String, String> headers, Caller caller) {
-    this(method, path, body, headers, caller, null, new Hold());
+    this(method, path, body, headers, caller, null, USUAL_ANSWER, new Hold());
   }
 
   public static Request get(String path) {
@@ -39,35 +51,39 @@ public record Request(
   public Request withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
-    return new Request(method, path, body, more, caller, progress, hold);
+    return new Request(method, path, body, more, caller, progress, longestAnswer, hold);
   }
 
   public Request withBody(byte[] other) {
-    return new Request(method, path, other, headers, caller, progress, hold);
+    return new Request(method, path, other, headers, caller, progress, longestAnswer, hold);
+  }
+
+  /** Lets the answer be longer than usual. One that is longer still is treated as no answer. */
+  public Request allowingAnswerOf(long bytes) {
+    int longest = Math.clamp(bytes, USUAL_ANSWER, LONGEST_ANSWER);
+    return new Request(method, path, body, headers, caller, progress, longest, hold);
   }
 
   /**
-   * Makes the time-out count from the last progress instead of the start. Progress is 4 KiB more of
-   * this answer, or of answers asked for earlier on the same connection.
+   * Fails the request before its time-out, once it has made no progress for so long. Progress is 4
+   * KiB more of this answer, or of answers asked for earlier on the same connection.
    */
-  public Request untilStalled() {
-    return untilStalled(_ -> {});
+  public Request untilStalled(Duration silence) {
+    return untilStalled(silence, _ -> {});
   }
 
-  /**
-   * As {@link #untilStalled()}, and tells an event loop's listener the size of each piece of the
-   * answer. Cancelling such a request's future stops the transfer.
-   */
-  public Request untilStalled(IntConsumer listener) {
-    return new Request(method, path, body, headers, caller, listener, hold);
+  /** The same, and tells an event loop's listener the size of each piece of the answer. */
+  public Request untilStalled(Duration silence, IntConsumer listener) {
+    Progress watch = new Progress(silence, listener);
+    return new Request(method, path, body, headers, caller, watch, longestAnswer, hold);
   }
 
   /** The same request, with a hold that the client keeps. A hold serves one sending. */
   public Request withHold(Hold own) {
-    return new Request(method, path, body, headers, caller, progress, own);
+    return new Request(method, path, body, headers, caller, progress, longestAnswer, own);
   }
 
-  boolean patient() {
+  boolean watched() {
     return progress != null;
   }
 

@@ -37,7 +37,9 @@ class CongestionTest {
   }
 
   private List<CompletableFuture<Response>> send(Endpoint to, Request request) {
-    return IntStream.range(0, CALLS).mapToObj(_ -> client.send(to, request, PATIENT)).toList();
+    return IntStream.range(0, CALLS)
+        .mapToObj(_ -> client.send(to, request.allowingAnswerOf(Request.LONGEST_ANSWER), PATIENT))
+        .toList();
   }
 
   /** Returns when the server holds every request unanswered. */

@@ -264,7 +264,7 @@ class ConnectionLifeTest {
   }
 
   @Test
-  void aPatientRequestOutlastsItsTimeOutOnlyWhileItProgresses() throws Exception {
+  void aWatchedRequestOutlastsItsSilenceOnlyWhileItProgresses() throws Exception {
     Endpoint direct =
         at(
             server.listen(
@@ -278,9 +278,10 @@ class ConnectionLifeTest {
       assertEquals(
           404, client.send(to, Request.post("/warm", new byte[0]), PATIENT).join().status());
       Duration timeout = Duration.ofSeconds(2);
-      var patient = client.send(to, GET.untilStalled(), timeout);
-      var plain = client.send(to, GET, timeout);
-      var stalled = client.send(to, Request.get("/never").untilStalled(), timeout);
+      Request large = GET.allowingAnswerOf(3_000_000);
+      var patient = client.send(to, large.untilStalled(timeout), PATIENT);
+      var plain = client.send(to, large, timeout);
+      var stalled = client.send(to, Request.get("/never").untilStalled(timeout), PATIENT);
       assertThrows(CompletionException.class, plain::join);
       assertEquals(3_000_000, patient.join().body().length);
       assertTrue(

@@ -46,7 +46,7 @@ class HttpNetworkTest {
   }
 
   private Response call(Endpoint to, Request request) {
-    return client.send(to, request, PATIENT).join();
+    return client.send(to, request.allowingAnswerOf(Request.LONGEST_ANSWER), PATIENT).join();
   }
 
   private static Unreachable failure(CompletableFuture<Response> call) {

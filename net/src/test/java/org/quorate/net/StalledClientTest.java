@@ -92,7 +92,7 @@ class StalledClientTest {
 
   private static CompletableFuture<Boolean> ask(Network network, Endpoint to) {
     return network
-        .send(to, Request.get("/"), PATIENT)
+        .send(to, Request.get("/").allowingAnswerOf(1 << 20), PATIENT)
         .handle((response, _) -> response != null && response.status() == 200);
   }
 

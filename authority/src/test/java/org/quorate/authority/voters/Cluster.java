@@ -197,8 +197,8 @@ final class Cluster implements AutoCloseable {
       public CompletableFuture<Response> send(Endpoint to, Request sent, Duration timeout) {
         String at = to.address();
         Request request =
-            new Request(
-                sent.method(), sent.path(), sent.body(), Map.of(), caller, null, sent.hold());
+            new Request(sent.method(), sent.path(), sent.body(), Map.of(), caller)
+                .withHold(sent.hold());
         return carry(new Call(sender, at.charAt(0) == 'a', at.charAt(1) - '0', to, request));
       }
     };

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
+import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Handler;
@@ -48,6 +49,7 @@ public final class Directory extends ForwardingNetwork {
   /** In an election folder, and in a data folder. */
   public static final String FILE = "notices";
 
+  private static final int MAX_SET_BYTES = 1 << 20;
   private static final String HEADER = "notices";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -146,7 +148,7 @@ public final class Directory extends ForwardingNetwork {
       return known;
     }
     try (InputStream in = Files.newInputStream(file)) {
-      return known.withAll(manifest, in.readNBytes(1 << 20));
+      return known.withAll(manifest, in.readNBytes(MAX_SET_BYTES));
     } catch (IllegalArgumentException e) {
       LOG.warn("ignoring {}: {}", file, e.getMessage());
       return known;
@@ -220,7 +222,8 @@ public final class Directory extends ForwardingNetwork {
 
   private CompletableFuture<Boolean> ask(Endpoint server) {
     return CompletableFuture.completedFuture(book().place(server))
-        .thenCompose(place -> super.send(place, Request.get(PATH), TIMEOUT))
+        .thenCompose(
+            place -> super.send(place, Request.get(PATH).allowingAnswerOf(MAX_SET_BYTES), TIMEOUT))
         .thenApply(
             response -> {
               if (response.status() != 200) {
@@ -252,10 +255,12 @@ public final class Directory extends ForwardingNetwork {
   }
 
   /**
-   * An answer that names new notices is held until they are in, so that its reader can use them.
+   * An answer that names new notices is held until they are in, so that its reader can use them,
+   * but not past its time-out.
    */
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    long sentAt = System.nanoTime();
     CompletableFuture<Response> sent = super.send(book().place(to), request, timeout);
     CompletableFuture<Response> result = new CompletableFuture<>();
     var _ =
@@ -264,7 +269,14 @@ public final class Directory extends ForwardingNetwork {
               if (response == null) {
                 result.completeExceptionally(failure);
               } else if (shouldAsk(to, response.headers().get(HEADER))) {
-                Futures.then(ask(to), (_, _) -> result.complete(response));
+                Duration left = timeout.minusNanos(System.nanoTime() - sentAt);
+                Cancel timer = after(left, () -> result.complete(response));
+                Futures.then(
+                    ask(to),
+                    (_, _) -> {
+                      timer.cancel();
+                      result.complete(response);
+                    });
               } else {
                 if (shouldOffer(to, response.headers().get(HEADER))) {
                   var _ = ask(to);

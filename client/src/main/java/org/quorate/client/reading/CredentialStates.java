@@ -21,8 +21,9 @@ public record CredentialStates(boolean closed, BitSet voted, BitSet revoked, Bit
   /** What f + 1 of a quorum say, so that liars can neither add nor hide what all others know. */
   public static CredentialStates ask(BoardQuery board, Duration patience) throws IOException {
     Definition definition = board.manifest().definition();
+    Request request = Request.get(PATH).allowingAnswerOf(2 + 3L * mapBytes(definition));
     List<CredentialStates> answers =
-        board.askQuorum(Request.get(PATH), reply -> decode(definition, reply.body()), patience);
+        board.askQuorum(request, reply -> decode(definition, reply.body()), patience);
     int needed = definition.faults() + 1;
     return new CredentialStates(
         answers.stream().filter(CredentialStates::closed).count() >= needed,

@@ -2,13 +2,10 @@ package org.quorate.client.reading;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.quorate.base.Futures;
@@ -16,6 +13,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.tlog.EntryBundle;
 
 /** The record as one running node serves it, over TLS pinned to the node's key. */
 public final class NodeSource implements RecordSource {
@@ -23,7 +21,7 @@ public final class NodeSource implements RecordSource {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   /** Time for a range on a link of 70 kbit/s. It ends a wait for a node that only trickles. */
-  private static final Duration LONGEST = Duration.ofMinutes(2);
+  static final Duration LONGEST = Duration.ofMinutes(2);
 
   /** A reply is held whole in memory, so long files come in ranges of this many bytes. */
   private static final int RANGE_BYTES = 1 << 20;
@@ -62,7 +60,7 @@ public final class NodeSource implements RecordSource {
 
   @Override
   public byte[] read(String path, int maxBytes) throws IOException {
-    Response reply = send(Request.get("/" + path));
+    Response reply = send(Request.get("/" + path).allowingAnswerOf(maxBytes + 1L));
     return RecordSource.bounded(path, body(path, reply, 200), maxBytes);
   }
 
@@ -74,34 +72,29 @@ public final class NodeSource implements RecordSource {
   @Override
   public Optional<byte[]> readEntries(long from, long to) throws IOException {
     String path = "entries/" + from + "/" + to;
-    Response reply = send(Request.get("/" + path));
+    long longest = (to - from) * (Short.BYTES + EntryBundle.MAX_ENTRY_BYTES);
+    Response reply = send(Request.get("/" + path).allowingAnswerOf(longest));
     return reply.status() == 404 ? Optional.empty() : Optional.of(body(path, reply, 200));
   }
 
   @Override
   public byte[] readRange(String path, long offset, int length) throws IOException {
-    return RecordSource.bounded(path, body(path, sendRange(path, offset, length), 206), length);
+    return RecordSource.bounded(path, body(path, send(range(path, offset, length)), 206), length);
   }
 
-  private Response sendRange(String path, long offset, int length) throws IOException {
+  private static Request range(String path, long offset, int length) {
     String wanted = "bytes=" + offset + "-" + (offset + length - 1);
-    return send(Request.get("/" + path).withHeader("range", wanted));
+    return Request.get("/" + path).withHeader("range", wanted).allowingAnswerOf(length);
   }
 
   private Response send(Request request) throws IOException {
-    CompletableFuture<Response> answer =
-        network.send(endpoint, request.untilStalled(received::addAndGet), SILENCE);
+    Request watched = request.untilStalled(SILENCE, received::addAndGet);
     try {
-      return answer.get(LONGEST.toSeconds(), TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      answer.cancel(false);
-      throw Futures.interrupted();
-    } catch (TimeoutException e) {
-      answer.cancel(false);
-      throw new IOException(name + " sends too slowly", e);
-    } catch (ExecutionException e) {
-      Throwable cause = Futures.cause(e);
-      throw new IOException("cannot reach " + name + ": " + cause.getMessage(), cause);
+      return Futures.awaitIo(network.send(endpoint, watched, LONGEST), LONGEST);
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException("cannot reach " + name + ": " + e.getMessage(), e);
     }
   }
 
@@ -151,7 +144,9 @@ public final class NodeSource implements RecordSource {
 
     private boolean fill() throws IOException {
       if (used == range.length && !last) {
-        Response reply = sendRange(path, offset, RANGE_BYTES);
+        // A bundle that is not yet a file comes whole.
+        Response reply =
+            send(range(path, offset, RANGE_BYTES).allowingAnswerOf(EntryBundle.MAX_BYTES));
         last = reply.status() == 416 || (reply.status() == 200 && offset == 0);
         range = reply.status() == 416 ? new byte[0] : body(path, reply, last ? 200 : 206);
         last |= range.length < RANGE_BYTES;

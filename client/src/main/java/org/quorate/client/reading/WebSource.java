@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,14 @@ final class WebSource implements RecordSource {
   private static final int MAX_REDIRECTS = 10;
 
   private final URI root;
+  private final Duration forEachMib;
 
   WebSource(URI url) {
+    this(url, NodeSource.LONGEST);
+  }
+
+  WebSource(URI url, Duration forEachMib) {
+    this.forEachMib = forEachMib;
     if (url.getHost() == null || url.getRawQuery() != null || url.getRawFragment() != null) {
       throw new IllegalArgumentException(
           url + " is not a record's address; give one like https://example.org/record/");
@@ -36,6 +43,16 @@ final class WebSource implements RecordSource {
   @Override
   public InputStream open(String path, long offset) throws IOException {
     URI url = root.resolve(path);
+    AtomicLong unwanted = new AtomicLong();
+    InputStream body =
+        new PacedStream(url.toString(), forEachMib, () -> fetch(url, offset, unwanted));
+    body.skipNBytes(unwanted.get());
+    return body;
+  }
+
+  /** {@code unwanted} is set to the offset if the server ignores that. */
+  private static InputStream fetch(URI first, long offset, AtomicLong unwanted) throws IOException {
+    URI url = first;
     HttpURLConnection connection = connect(url, offset);
     int status = status(connection, url);
     for (int hops = 1; REDIRECTS.contains(status); hops++) {
@@ -51,10 +68,8 @@ final class WebSource implements RecordSource {
     if (status == HttpURLConnection.HTTP_OK) {
       // tlog-tiles lets a server compress unasked, and simple servers ignore ranges.
       InputStream body = connection.getInputStream();
-      InputStream whole =
-          "gzip".equals(connection.getContentEncoding()) ? new GZIPInputStream(body) : body;
-      whole.skipNBytes(offset);
-      return whole;
+      unwanted.set(offset);
+      return "gzip".equals(connection.getContentEncoding()) ? new GZIPInputStream(body) : body;
     }
     connection.disconnect();
     return switch (status) {

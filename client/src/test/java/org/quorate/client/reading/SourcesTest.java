@@ -1,8 +1,10 @@
 package org.quorate.client.reading;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
@@ -10,17 +12,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
@@ -109,6 +117,33 @@ class SourcesTest {
       assertThrows(IOException.class, () -> loop.read("checkpoint", 1));
     } finally {
       server.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.1 200 OK\r\nPadding: ", "HTTP/1.1 200 OK\r\n\r\n"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aHostThatTricklesIsGivenUpAndLeft(String beginning) throws Exception {
+    try (ServerSocket host = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread trickling =
+          Thread.startVirtualThread(
+              () -> {
+                try (Socket reader = host.accept()) {
+                  reader.getOutputStream().write(beginning.getBytes(US_ASCII));
+                  while (true) {
+                    reader.getOutputStream().write('a');
+                    Thread.sleep(20);
+                  }
+                } catch (IOException | InterruptedException left) {
+                  // As it should.
+                }
+              });
+      URI url = URI.create("http://127.0.0.1:" + host.getLocalPort());
+      RecordSource source = new WebSource(url, Duration.ofSeconds(2));
+      String why = assertThrows(IOException.class, () -> source.read("roll", 1 << 20)).getMessage();
+      assertTrue(why.contains("too slowly"), why);
+      host.close();
+      trickling.join();
     }
   }
 

@@ -137,7 +137,10 @@ public final class DemoSite implements AutoCloseable {
     Request request =
         exchange.getRequestMethod().equals("POST") ? Request.post(path, body) : Request.get(path);
     try {
-      Response reply = network.send(node, request, RELAY_TIMEOUT).join();
+      Response reply =
+          network
+              .send(node, request.allowingAnswerOf(Request.LONGEST_ANSWER), RELAY_TIMEOUT)
+              .join();
       // Always as bytes, so that a node cannot put a page on this origin.
       return Response.bytes(reply.status(), reply.body())
           .withHeader("retry-after-ms", Long.toString(reply.retryAfter().toMillis()));

@@ -37,7 +37,10 @@ final class HeadPoller implements AutoCloseable {
             ? definition.replica(machine.number).pin()
             : definition.authority(machine.number).pin();
     return network
-        .send(new Endpoint(machine.address(), Pin.of(pin)), request, PATIENCE)
+        .send(
+            new Endpoint(machine.address(), Pin.of(pin)),
+            request.allowingAnswerOf(Request.LONGEST_ANSWER),
+            PATIENCE)
         .exceptionally(_ -> Response.text(0, ""))
         .join();
   }

@@ -82,7 +82,10 @@ final class CoordinatorClient {
         Progress.Task task = operator.progress().start("Fetching " + name, maxBytes - out.size())) {
       byte[] piece;
       do {
-        piece = ask(Request.get(path(SetUpApi.PIECE, hash, out.size(), name)));
+        piece =
+            ask(
+                Request.get(path(SetUpApi.PIECE, hash, out.size(), name))
+                    .allowingAnswerOf(SetUpApi.PIECE_BYTES));
         if (out.size() + piece.length > maxBytes) {
           throw new IllegalArgumentException("the coordinator's " + name + " is too long.");
         }

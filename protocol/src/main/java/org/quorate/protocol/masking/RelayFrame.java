@@ -61,9 +61,21 @@ public record RelayFrame(int sender, List<MaskJob> jobs) {
     return out.bytes();
   }
 
+  /** In bytes. */
+  public int longestReply(Parameters parameters) {
+    return Sizes.HEADER
+        + Parameters.MAX_AUTHORITIES
+        + 2
+        + jobs.size() * (Short.BYTES + longestNote(parameters));
+  }
+
+  private static int longestNote(Parameters parameters) {
+    return Wrapping.OVERHEAD + MaskNote.maxBytes(parameters);
+  }
+
   /** Reads the answer to this frame. */
   public Reply decodeReply(Parameters parameters, byte[] bytes) {
-    int longest = Wrapping.OVERHEAD + MaskNote.maxBytes(parameters);
+    int longest = longestNote(parameters);
     return Format.RELAY_REPLY.read(
         bytes,
         in -> {

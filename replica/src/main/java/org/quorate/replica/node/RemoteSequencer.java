@@ -48,7 +48,7 @@ final class RemoteSequencer implements Ordering {
   public CompletableFuture<Feed> feed(long position, long headSize) {
     Request request = Request.get(paths.of(PeerProtocol.FEED + position + "/" + headSize));
     return peers
-        .send(sequencer, request, TIMEOUT)
+        .send(sequencer, request.allowingAnswerOf(Request.LONGEST_ANSWER), TIMEOUT)
         .thenApply(
             response -> {
               Feed feed = Feed.decode(body(response));

@@ -27,6 +27,9 @@ final class BatchFetcher {
   /** A holder that sends nothing for this long is passed over. */
   static final Duration SILENCE = Duration.ofSeconds(1);
 
+  /** Ends a request that nobody has given up sooner. */
+  private static final Duration LONGEST = Duration.ofMinutes(2);
+
   private final PeerPorts peers;
   private final int worker;
 
@@ -155,7 +158,8 @@ final class BatchFetcher {
   }
 
   CompletableFuture<Response> ask(Endpoint holder, Request request) {
-    return peers.send(holder, request.untilStalled(), SILENCE);
+    return peers.send(
+        holder, request.untilStalled(SILENCE).allowingAnswerOf(Request.LONGEST_ANSWER), LONGEST);
   }
 
   /** The body of a good answer that comes in time, or no bytes. */
@@ -169,6 +173,8 @@ final class BatchFetcher {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return new byte[0];
+    } finally {
+      answer.cancel(false);
     }
   }
 }

@@ -22,6 +22,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
+import org.quorate.tlog.EntryBundle;
 
 class BitRotTest {
   @TempDir Path folder;
@@ -97,8 +98,19 @@ class BitRotTest {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.cast(board.ballots(0, 260), 1, 1, 2, 3, 4);
       TestBoard.eventually(
-          "it has them", () -> board.ask(1, 1, Request.get("/tile/entries/000")).status() == 200);
-      byte[] right = board.ask(1, 1, Request.get("/tile/entries/000")).body();
+          "it has them",
+          () ->
+              board
+                      .ask(
+                          1,
+                          1,
+                          Request.get("/tile/entries/000").allowingAnswerOf(EntryBundle.MAX_BYTES))
+                      .status()
+                  == 200);
+      byte[] right =
+          board
+              .ask(1, 1, Request.get("/tile/entries/000").allowingAnswerOf(EntryBundle.MAX_BYTES))
+              .body();
       List<Path> files =
           IntStream.rangeClosed(1, TestBoard.REPLICAS)
               .mapToObj(

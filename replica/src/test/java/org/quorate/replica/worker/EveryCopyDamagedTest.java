@@ -90,7 +90,7 @@ class EveryCopyDamagedTest {
   void aBundleWithALostSectorInEachCopyComesBack() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.cast(board.ballots(0, 255), 1, ALL);
-      Request bundle = Request.get("/tile/entries/000");
+      Request bundle = Request.get("/tile/entries/000").allowingAnswerOf(EntryBundle.MAX_BYTES);
       TestBoard.eventually("it has them", () -> board.ask(1, 1, bundle).status() == 200);
       byte[] right = board.ask(1, 1, bundle).body();
       List<Path> files =

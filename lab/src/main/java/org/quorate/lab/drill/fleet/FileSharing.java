@@ -143,7 +143,8 @@ final class FileSharing implements AutoCloseable {
       throws IOException, InterruptedException {
     Request request =
         Request.get("/" + file)
-            .withHeader("range", "bytes=" + from + "-" + (from + CHUNK_BYTES - 1));
+            .withHeader("range", "bytes=" + from + "-" + (from + CHUNK_BYTES - 1))
+            .allowingAnswerOf(CHUNK_BYTES);
     Instant limit = Instant.now().plus(FILE_PATIENCE);
     while (Instant.now().isBefore(limit)) {
       Response reply =

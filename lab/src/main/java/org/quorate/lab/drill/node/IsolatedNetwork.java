@@ -3,6 +3,7 @@ package org.quorate.lab.drill.node;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.quorate.base.Futures;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -32,15 +33,20 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
       return Meddler.lost(wire, timeout);
     }
     long due = System.nanoTime() + timeout.toNanos();
-    return wire.send(to, mutedWhileCut(request), timeout)
-        .thenCompose(
+    CompletableFuture<Response> sent = wire.send(to, mutedWhileCut(request), timeout);
+    return Futures.linked(
+        sent,
+        sent.thenCompose(
             reply ->
                 cut.getAsBoolean()
                     ? Meddler.lost(wire, Duration.ofNanos(Math.max(0, due - System.nanoTime())))
-                    : reply.now());
+                    : reply.now()));
   }
 
   private Request mutedWhileCut(Request request) {
+    if (!request.hold().hearsBeats()) {
+      return request;
+    }
     Hold muted =
         new Hold(
             beat -> {
