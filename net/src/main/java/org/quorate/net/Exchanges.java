@@ -2,7 +2,6 @@ package org.quorate.net;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +11,10 @@ import org.quorate.base.Overloaded;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the requests of one port share: its handler, and its limits on memory. */
+/** What the requests of one port share: its handler, and what each counts for. */
 final class Exchanges {
-  /** Bodies that are still arriving, and responses not yet taken, may hold this much in all. */
-  static final long MAX_BUFFERED_BYTES = 64 << 20;
-
-  /** A message of this size or less is never refused for that reason, so that voters get by. */
+  /** A message of this size or less is never refused for its memory, so that voters get by. */
   static final int SMALL_BYTES = 16 << 10;
-
-  /** Nor is one of a connection that holds less than this, so that none can shut others out. */
-  private static final int SHARE_BYTES = 1 << 20;
 
   /** What one request counts for, and one more piece of its body. */
   static final int STREAM_BYTES = 4 << 10;
@@ -41,19 +34,13 @@ final class Exchanges {
           .withHeader("access-control-max-age", "7200");
 
   final ListenOptions options;
-  final MemoryBound memory = new MemoryBound();
-  final AtomicLong arriving = new AtomicLong();
-  final AtomicLong leaving = new AtomicLong();
+  final Callers callers;
   private final Handler handler;
 
-  Exchanges(ListenOptions options, Handler handler) {
+  Exchanges(ListenOptions options, Handler handler, Callers callers) {
     this.options = options;
+    this.callers = callers;
     this.handler = handler;
-  }
-
-  static boolean tooMuch(MemoryBound.Account account, long buffered) {
-    return buffered
-        > (account.held() < SHARE_BYTES ? MemoryBound.MAX_HELD_BYTES : MAX_BUFFERED_BYTES);
   }
 
   /** Gives the handler's answer, or a refusal in place of its failure, on any thread. */

@@ -10,11 +10,12 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -39,7 +40,8 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
   static Http1Server install(ChannelHandlerContext last, ServerConnection connection) {
     Http1Server server = new Http1Server(connection);
     last.pipeline()
-        .addBefore(last.name(), null, new HttpServerCodec())
+        .addBefore(last.name(), null, new Http1Decoder(new Remainder(connection.account::hold)))
+        .addBefore(last.name(), null, new HttpResponseEncoder())
         .addBefore(last.name(), null, server);
     return server;
   }
@@ -56,11 +58,19 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
     if (message.decoderResult().isFailure()) {
       closing = true;
       stream.refuse(Response.text(400, "that is not an HTTP request"));
+    } else if (message instanceof HttpRequest request && !namesItsHost(request)) {
+      closing = true;
+      stream.refuse(Response.text(400, "the request needs one Host header"));
     } else if (message instanceof HttpContent chunk) {
       stream.arrived = chunk instanceof LastHttpContent;
       stream.add(chunk.content(), stream.arrived);
       stream.endIfDone();
     }
+  }
+
+  private static boolean namesItsHost(HttpRequest request) {
+    int hosts = request.headers().getAll(HttpHeaderNames.HOST).size();
+    return hosts == 1 || (hosts == 0 && request.protocolVersion().equals(HttpVersion.HTTP_1_0));
   }
 
   private void begin(HttpRequest request) {

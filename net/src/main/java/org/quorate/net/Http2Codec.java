@@ -1,5 +1,7 @@
 package org.quorate.net;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
@@ -38,6 +40,8 @@ final class Http2Codec extends Http2ConnectionHandler {
   /** When any bytes last came. */
   long heardAt = System.nanoTime();
 
+  private Remainder remainder = new Remainder(_ -> {});
+
   private Http2Codec(
       Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
     super(decoder, encoder, settings, true, false);
@@ -51,8 +55,10 @@ final class Http2Codec extends Http2ConnectionHandler {
    * A booth cancels all its voters' streams when this server has been paused, so a stranger may
    * reset that many a second. A peer may reset any number.
    */
-  static Http2Codec ofServer(Http2FrameListener listener, boolean toPeer) {
-    return new Builder().create(true, listener, toPeer ? 0 : MAX_STREAMS);
+  static Http2Codec ofServer(Http2FrameListener listener, boolean toPeer, Remainder remainder) {
+    Http2Codec codec = new Builder().create(true, listener, toPeer ? 0 : MAX_STREAMS);
+    codec.remainder = remainder;
+    return codec;
   }
 
   /** What is attached to the open streams under that key. */
@@ -116,7 +122,19 @@ final class Http2Codec extends Http2ConnectionHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
     heardAt = System.nanoTime();
+    ByteBuf earlier = remainder.giveBack();
+    if (earlier != null) {
+      super.channelRead(context, earlier);
+    }
     super.channelRead(context, bytes);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (remainder.takeFrom(internalBuffer())) {
+      super.channelRead(context, Unpooled.EMPTY_BUFFER);
+    }
+    super.channelReadComplete(context);
   }
 
   /**

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The server's side of an HTTP/2 connection: each stream is an {@link Exchange}. */
 final class Http2Server extends Http2EventAdapter implements ServerConnection.Protocol {
+  private static final int HEAD_BYTES = 512;
+
   private final ServerConnection connection;
   private final Http2Codec codec;
   private final Http2Connection.PropertyKey key;
@@ -28,7 +30,7 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
 
   private Http2Server(ChannelHandlerContext last, ServerConnection connection) {
     this.connection = connection;
-    codec = Http2Codec.ofServer(this, connection.isPeer());
+    codec = Http2Codec.ofServer(this, connection.isPeer(), new Remainder(connection.account::hold));
     key = codec.connection().newKey();
     codec.connection().addListener(this);
     context = last.pipeline().addBefore(last.name(), "h2", codec).context(codec);
@@ -81,7 +83,7 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
   @Override
   public void onUnknownFrame(
       ChannelHandlerContext unused, byte type, int id, Http2Flags flags, ByteBuf payload) {
-    if (type == OneWay.FRAME_TYPE && connection.caller().pin() != null) {
+    if (type == OneWay.FRAME_TYPE && connection.isPeer()) {
       if (oneWay == null) {
         oneWay = new OneWay(connection);
       }
@@ -140,7 +142,12 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
       if (length > Exchanges.SMALL_BYTES) {
         headers.addLong(HttpHeaderNames.CONTENT_LENGTH, length);
       }
-      var _ = codec.encoder().writeHeaders(context, id, headers, 0, false, context.newPromise());
+      // A reset drops the body, but not a head that waits for the socket.
+      connection.account.hold(HEAD_BYTES);
+      codec
+          .encoder()
+          .writeHeaders(context, id, headers, 0, false, context.newPromise())
+          .addListener(_ -> connection.account.release(HEAD_BYTES));
     }
 
     @Override

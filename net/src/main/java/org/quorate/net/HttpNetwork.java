@@ -19,6 +19,7 @@ public final class HttpNetwork implements Network {
   /** So that a busy loop does not leave the kernel's queue to fill. It starts when first used. */
   private final EventLoops accepting = new EventLoops("net-accept", 1);
 
+  private final Callers callers = new Callers();
   private final Dialer dialer;
   private final ClientScope shared;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -81,7 +82,13 @@ public final class HttpNetwork implements Network {
     EventLoops serving = options.peers() == null && publicLoops != null ? publicLoops : loops;
     Listener listener =
         HttpListener.bind(
-            accepting.all().getFirst(), serving.all(), loops.all(), options, handler, limit);
+            accepting.all().getFirst(),
+            serving.all(),
+            loops.all(),
+            options,
+            handler,
+            limit,
+            callers);
     listeners.add(listener);
     return listener;
   }

@@ -6,17 +6,54 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory that a port's connections hold between them. */
+/**
+ * Bounds the memory that some connections hold between them: unfinished requests, and answers not
+ * yet taken. Past the bound, a tenth is freed by cutting the connections that have kept the server
+ * waiting longest. A client that keeps up owes nothing most of the time, however busy it is.
+ */
 final class MemoryBound {
-  /**
-   * For all that waits on clients: unfinished requests and answers not yet taken. Past this, a
-   * tenth is freed by cutting the connections that have kept the server waiting longest. A client
-   * that keeps up owes nothing most of the time, however busy it is.
-   */
-  static final long MAX_HELD_BYTES = 192 << 20;
+  /** However large the heap. */
+  private static final long MAX_HELD_BYTES = 192 << 20;
 
+  /** A connection that holds less than this is refused last, so that none can shut others out. */
+  private static final int SHARE_BYTES = 1 << 20;
+
+  /** What a request takes while its handler has it. */
+  private static final int AWAITED_BYTES = 2 << 10;
+
+  /** Bodies that are still arriving, and large answers not yet taken. */
+  final AtomicLong arriving = new AtomicLong();
+
+  final AtomicLong leaving = new AtomicLong();
+
+  /** Requests that a handler has. They wait for the server, so they cost nobody a connection. */
+  final AtomicLong awaited = new AtomicLong();
+
+  private final long mostHeld;
+  private final long mostBuffered;
+  private final long mostAwaited;
   private final Set<Account> open = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldByAll = new AtomicLong();
+
+  private MemoryBound(long bytes, int bufferedPercent) {
+    mostHeld = Math.min(bytes, MAX_HELD_BYTES);
+    mostBuffered = mostHeld * bufferedPercent / 100;
+    mostAwaited = bytes / AWAITED_BYTES;
+  }
+
+  /** For callers who do not trust each other. The busy ones are refused early. */
+  static MemoryBound forMany(long bytes) {
+    return new MemoryBound(bytes, 33);
+  }
+
+  /** For one caller, who is refused just before it would be cut. */
+  static MemoryBound forOne(long bytes) {
+    return new MemoryBound(bytes, 90);
+  }
+
+  boolean tooManyAwait() {
+    return awaited.get() >= mostAwaited;
+  }
 
   /** One connection's part of the bound. Any thread may use it. */
   final class Account {
@@ -31,7 +68,7 @@ final class MemoryBound {
 
     /** Counts memory that only the client can free. This may cut any connection, this one too. */
     void hold(long bytes) {
-      if (add(bytes) > MAX_HELD_BYTES) {
+      if (add(bytes) > mostHeld) {
         cutStalled();
       }
     }
@@ -40,8 +77,13 @@ final class MemoryBound {
       add(-bytes);
     }
 
-    long held() {
-      return held;
+    MemoryBound bound() {
+      return MemoryBound.this;
+    }
+
+    /** Whether to refuse this connection more, where all bodies or all answers come to so much. */
+    boolean tooMuch(long buffered, long more) {
+      return buffered > 0 && buffered + more > (held < SHARE_BYTES ? mostHeld : mostBuffered);
     }
 
     boolean closed() {
@@ -83,7 +125,7 @@ final class MemoryBound {
         .filter(account -> account.held > 0)
         .map(account -> Map.entry(account, account.heldSince))
         .sorted(Map.Entry.comparingByValue())
-        .takeWhile(_ -> heldByAll.get() > MAX_HELD_BYTES * 9 / 10)
+        .takeWhile(_ -> heldByAll.get() > mostHeld * 9 / 10)
         .forEach(entry -> entry.getKey().cut());
   }
 }

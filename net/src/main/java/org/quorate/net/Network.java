@@ -21,7 +21,7 @@ public interface Network extends AutoCloseable {
   /**
    * Sends a request whose answer is not wanted, which costs much less. It may be lost, but messages
    * to one server keep their order. The receiver's handler sees it like any other. For nodes, since
-   * only a caller with a key may send one.
+   * a port takes them only from its peers.
    */
   default void tell(Endpoint to, Request request) {
     Futures.then(send(to, request, Duration.ofSeconds(3)), (_, _) -> {});

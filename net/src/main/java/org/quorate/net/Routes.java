@@ -15,15 +15,17 @@ public final class Routes implements Handler {
 
   static final String METRICS = "/metrics";
 
-  private final Map<String, Handler> exact = new HashMap<>();
-  private final Map<String, Handler> below = new LinkedHashMap<>();
+  private record Route(String method, String path) {}
+
+  private final Map<Route, Handler> exact = new HashMap<>();
+  private final Map<Route, Handler> below = new LinkedHashMap<>();
 
   public Routes get(String path, Handler handler) {
-    return add("GET " + path, handler);
+    return add("GET", path, handler);
   }
 
   public Routes post(String path, Handler handler) {
-    return add("POST " + path, handler);
+    return add("POST", path, handler);
   }
 
   /** Adds /metrics, and /health, which names the election in a header. */
@@ -31,24 +33,23 @@ public final class Routes implements Handler {
     metrics.include(health);
     get(METRICS, _ -> Response.text(200, metrics.scrape()).now());
     Handler state = _ -> health.get().response().withHeader(ELECTION_HEADER, election).now();
-    return get(HEALTH, state).add("OPTIONS " + HEALTH, state);
+    return get(HEALTH, state).add("OPTIONS", HEALTH, state);
   }
 
-  private Routes add(String key, Handler handler) {
-    (key.endsWith("/") ? below : exact).put(key, handler);
+  private Routes add(String method, String path, Handler handler) {
+    (path.endsWith("/") ? below : exact).put(new Route(method, path), handler);
     return this;
   }
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
     String method = request.method().equals("HEAD") ? "GET" : request.method();
-    String key = method + " " + request.path();
-    Handler handler = exact.get(key);
+    Handler handler = exact.get(new Route(method, request.path()));
     if (handler != null) {
       return handler.handle(request);
     }
     for (var route : below.entrySet()) {
-      if (key.startsWith(route.getKey())) {
+      if (route.getKey().method.equals(method) && request.path().startsWith(route.getKey().path)) {
         return route.getValue().handle(request);
       }
     }

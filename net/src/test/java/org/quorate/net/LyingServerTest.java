@@ -84,7 +84,8 @@ class LyingServerTest {
                     channel
                         .pipeline()
                         .addLast(
-                            tls.newHandler(channel.alloc()), Http2Codec.ofServer(answering, true));
+                            tls.newHandler(channel.alloc()),
+                            Http2Codec.ofServer(answering, true, new Remainder(_ -> {})));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)

@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -17,10 +18,12 @@ import javax.net.ssl.TrustManager;
 final class RawHttp2 implements AutoCloseable {
   static final int HEADERS = 1;
   static final int RESET = 3;
+  static final int PING = 6;
   static final int GOAWAY = 7;
+  private static final int UNKNOWN = 0xee;
 
   /** POST, https, / and an authority, from HPACK's static table. */
-  private static final byte[] POST = {(byte) 0x83, (byte) 0x87, (byte) 0x84, 0x01, 1, 'a'};
+  static final byte[] POST = {(byte) 0x83, (byte) 0x87, (byte) 0x84, 0x01, 1, 'a'};
 
   private final SSLSocket socket;
   private final DataOutputStream out;
@@ -59,6 +62,18 @@ final class RawHttp2 implements AutoCloseable {
     out.writeByte(flags);
     out.writeInt(stream);
     out.write(payload);
+  }
+
+  /** Sends whole frames and then a part of one, with no regard for where TLS records end. */
+  void stopInsideAFrame(int frames, int length) throws IOException {
+    ByteBuffer all = ByteBuffer.allocate((frames + 1) * (9 + length) + 17);
+    for (int i = 0; i <= frames; i++) {
+      if (i == frames) {
+        all.putInt(8 << 8 | PING).put(new byte[5 + 8]);
+      }
+      all.putInt(length << 8 | UNKNOWN).put(new byte[5 + length]);
+    }
+    out.write(all.array(), 0, all.capacity() - 1);
   }
 
   void post(int stream, boolean whole) throws IOException {
