@@ -4,14 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -24,6 +23,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -125,16 +125,22 @@ class NodeProcessTest {
       SSLContext tls = SSLContext.getInstance("TLSv1.3");
       tls.init(null, new TrustManager[] {new TrustingAll()}, null);
       int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
-      try (Socket socket =
-          tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
-        String request = "GET /health HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
-        socket.getOutputStream().write(request.getBytes(US_ASCII));
-        assertHolds("HTTP/1.1 ", new String(socket.getInputStream().readAllBytes(), US_ASCII));
-      }
-      // In TLS 1.3 the JDK keeps a session only when it is given a ticket.
-      assertFalse(tls.getClientSessionContext().getIds().hasMoreElements(), "it gave a ticket");
+      long first = visit(tls, port);
+      Thread.sleep(5);
+      assertNotEquals(first, visit(tls, port), "it resumed by a ticket");
     } finally {
       small.close();
+    }
+  }
+
+  /** Returns when the session began, which a resumed one keeps. */
+  private static long visit(SSLContext tls, int port) throws IOException {
+    try (SSLSocket socket =
+        (SSLSocket) tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+      String request = "GET /health HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      assertHolds("HTTP/1.1 ", new String(socket.getInputStream().readAllBytes(), US_ASCII));
+      return socket.getSession().getCreationTime();
     }
   }
 
