@@ -1,7 +1,9 @@
 package org.quorate.authority.issuing;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,9 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.AuthorityLinks.Wish;
+import org.quorate.authority.line.Relay;
 import org.quorate.authority.line.Rounds.Lane;
+import org.quorate.base.Tasks;
 import org.quorate.net.Response;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.masking.Authentic;
@@ -120,14 +124,17 @@ final class CastingSteps implements AutoCloseable {
       signed.forEach(request -> request.waiting().reply.completeExceptionally(e));
       ready.clear();
     }
+    Tasks.runEach(chores);
+    List<Wish> wishes = admit();
+    List<Ready> fetches = ready.getOrDefault(Step.MASK, List.of());
     try {
-      List<Wish> wishes = open(door.admit());
-      ready.getOrDefault(Step.MASK, List.of()).forEach(request -> wishes.add(fetch(request.job)));
-      if (!wishes.isEmpty()) {
-        peers.order(wishes);
-      }
+      fetches.forEach(request -> wishes.add(fetch(request.job)));
+    } catch (RuntimeException e) {
+      fetches.forEach(request -> request.job.waiting().reply.completeExceptionally(e));
+    }
+    peers.order(wishes);
+    try {
       issue(frames);
-      chores.forEach(Runnable::run);
     } catch (RuntimeException e) {
       LOG.error("a round of casting failed", e);
       frames.forEach(frame -> frame.reply().completeExceptionally(e));
@@ -165,15 +172,28 @@ final class CastingSteps implements AutoCloseable {
     door.enter(new Entrant(ready.authentic, open, ready.job.waiting()));
   }
 
-  private List<Wish> open(List<Entrant> admitted) {
+  /** Each who is let in holds a place at the gate, until her wish ends or she is turned back. */
+  private List<Wish> admit() {
     List<Wish> wishes = new ArrayList<>();
+    Deque<Entrant> admitted = new ArrayDeque<>(door.admit());
+    try {
+      open(admitted, wishes);
+    } catch (RuntimeException e) {
+      LOG.error("cannot open sessions", e);
+      admitted.forEach(entrant -> door.turnBack(entrant, FULL));
+    }
+    return wishes;
+  }
+
+  /** Takes each from the queue once she has a wish, or an answer. */
+  private void open(Deque<Entrant> admitted, List<Wish> wishes) {
     if (admitted.isEmpty()) {
-      return wishes;
+      return;
     }
     var results = sealer.open(admitted.stream().map(Entrant::request).toList());
     stock.used();
-    for (int i = 0; i < admitted.size(); i++) {
-      Entrant entrant = admitted.get(i);
+    for (int i = 0; !admitted.isEmpty(); i++, admitted.removeFirst()) {
+      Entrant entrant = admitted.getFirst();
       Sealer.Opened opened = results.get(i).value();
       SealerSession session = opened.session();
       // Installing is atomic: of two copies of an open, one loses here.
@@ -186,11 +206,10 @@ final class CastingSteps implements AutoCloseable {
           new Wish(
               new MaskJob(session.member(), self.number(), session.id(), order.key()),
               order.wanted(),
-              true,
+              Relay.Kind.SESSION,
               entrant.waiting(),
               (notes, leftOut) -> deliver(entrant, opened, notes, leftOut)));
     }
-    return wishes;
   }
 
   private void deliver(
@@ -232,7 +251,7 @@ final class CastingSteps implements AutoCloseable {
     return new Wish(
         request.job(job.request()),
         request.order().wanted(),
-        false,
+        Relay.Kind.FETCH,
         job.waiting(),
         (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes, NONE).encode())));
   }

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.masking.RelayFrame;
 
@@ -67,7 +68,7 @@ final class RelayTest implements Relay.Effects<Integer, String> {
 
   @Test
   void nothingIsOrderedForAMemberWhoHasLeft() {
-    relay.cancel(relay.place("hers", ALL, true));
+    relay.cancel(relay.place("hers", ALL, Relay.Kind.SESSION));
     relay.flush(now);
     assertEquals(List.of(), sent);
     assertEquals(1, masked);
@@ -76,7 +77,7 @@ final class RelayTest implements Relay.Effects<Integer, String> {
   @Test
   void fetchesCannotCrowdALinkThoughTheirMembersLeave() {
     for (int i = 0; i < 1_000; i++) {
-      var order = relay.place("fetch", List.of(7), false);
+      var order = relay.place("fetch", List.of(7), Relay.Kind.FETCH);
       relay.flush(now);
       if (i < 900) {
         relay.cancel(order);
@@ -87,6 +88,33 @@ final class RelayTest implements Relay.Effects<Integer, String> {
         49, sent.stream().filter(f -> f.link.authority == 7).mapToInt(f -> f.jobs().size()).sum());
     pass(200, _ -> true, _ -> List.of());
     assertEquals(101, delivered.size());
+  }
+
+  @Test
+  void aTrialDoesNotWaitAmongTheFetches() {
+    IntStream.range(0, 100).forEach(_ -> relay.place("fetch", List.of(7), Relay.Kind.FETCH));
+    relay.flush(now);
+    var _ = relay.place("trial", List.of(7), Relay.Kind.TRIAL);
+    order();
+    assertEquals(List.of("trial", "hers"), sent.getLast().jobs());
+  }
+
+  @Test
+  void anAuthorityWhoseManyServersAnswerOnlyProbesIsAsFarBehindAsItsOldestOrder() {
+    detector.setServers(7, IntStream.range(100, 220).boxed().toList());
+    order();
+    for (; now < 3_000; now += 50) {
+      answer(j -> j != 7, _ -> List.of());
+      for (var probe : List.copyOf(sent)) {
+        if (probe.jobs().isEmpty()) {
+          sent.remove(probe);
+          relay.answered(probe, new RelayFrame.Reply(List.of(), List.of()), now);
+        }
+      }
+      relay.tick(false, now);
+    }
+    assertEquals(List.of(7), detector.reported());
+    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
   }
 
   @Override
@@ -105,7 +133,7 @@ final class RelayTest implements Relay.Effects<Integer, String> {
   }
 
   private void order() {
-    var _ = relay.place("hers", ALL, true);
+    var _ = relay.place("hers", ALL, Relay.Kind.SESSION);
     relay.flush(now);
   }
 

@@ -77,6 +77,9 @@ final class Cluster implements AutoCloseable {
   final TestClock clock = new TestClock(Parties.OPENS);
   volatile Conduct conduct = HONEST;
 
+  /** Runs in whichever of a server's threads reads its time. */
+  volatile Runnable whenTimeIsRead = () -> {};
+
   private final Parties parties;
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final MemoryNetwork timers = new MemoryNetwork();
@@ -112,6 +115,11 @@ final class Cluster implements AutoCloseable {
       pass(Duration.ofMillis(CastingLimits.TICK));
     }
     timers.after(Duration.ofMillis(20), this::runClock);
+  }
+
+  private long readTime() {
+    whenTimeIsRead.run();
+    return nanos.get();
   }
 
   synchronized void pass(Duration time) {
@@ -273,7 +281,7 @@ final class Cluster implements AutoCloseable {
     BoardRelay relay = new BoardRelay(poster::post, poster::lookUp);
     Metrics metrics = new Metrics();
     CastingServer server =
-        new CastingServer(self, address, hours, network, relay, capacity, nanos::get, metrics);
+        new CastingServer(self, address, hours, network, relay, capacity, this::readTime, metrics);
     Routes routes = new Routes().observed(metrics, parties.manifest.idHex(), () -> Health.READY);
     server.addTo(routes);
     return new Node(server, routes, metrics, new CloseWatch(self, network, hours));

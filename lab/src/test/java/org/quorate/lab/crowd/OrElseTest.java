@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.protocol.line.CastingLimits;
 
 /** What must hold of the line under load, faults and lies. All times are virtual. */
 final class OrElseTest {
@@ -50,15 +51,15 @@ final class OrElseTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 150, 250, 500})
-  void threeSlowAuthoritiesAndReplicasAtMostDoubleTheWait(int lag) {
-    Setting setting = Runs.small().arrive(40, 150).window("healthy", 0, 10);
+  void threeSlowAuthoritiesAndReplicasAddLittleToTheWait(int lag) {
+    Setting setting = Runs.small().arrive(40, 150);
     setting.reading = 10_000;
     ObjIntConsumer<Crowd> slow = Scenarios.harm(machine -> machine.lag = lag);
     setting.at(10, crowd -> IntStream.of(5, 6, 7).forEach(j -> slow.accept(crowd, j)));
     CrowdFigures run = Crowd.run(setting.window("first", 10, 15).window("later", 15, 60));
-    int healthy = run.waited("healthy", 0.99);
-    assertAtMost(healthy + 1_000, run.waited("first", 0.99));
-    assertAtMost(2L * healthy, run.waited("later", 0.99));
+    assertAtMost(1_100, run.waited("first", 0.99));
+    // With nobody slow it is about 100 ms. Those who are not yet late are waited for.
+    assertAtMost(lag < CastingLimits.LATE ? 150 + lag : 200, run.waited("later", 0.99));
     assertEquals(0, run.count(Count.STANDBY_SLOTS));
   }
 

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
@@ -65,7 +65,7 @@ public final class NoticeDesk {
     List<Endpoint> nodes = publicPorts();
     List<Integer> statuses = post(nodes, notice);
     long took = statuses.stream().filter(status -> status == 200).count();
-    if (statuses.stream().filter(status -> status == 409).count() > took) {
+    if (organisations(nodes, statuses, 409) > organisations(nodes, statuses, 200)) {
       throw new IOException(
           "the nodes hold a notice of yours that this one does not follow. Run this again.");
     }
@@ -80,6 +80,15 @@ public final class NoticeDesk {
                 : ". Nodes that start on this folder pass it on.",
             file,
             nextStep(party, change));
+  }
+
+  /** A liar can list any number of processes, but has one key. */
+  private static long organisations(List<Endpoint> nodes, List<Integer> statuses, int status) {
+    return IntStream.range(0, nodes.size())
+        .filter(i -> statuses.get(i) == status)
+        .mapToObj(i -> nodes.get(i).pin())
+        .distinct()
+        .count();
   }
 
   private void requireUsable(Notice notice, Notice.Change change) {
@@ -130,18 +139,12 @@ public final class NoticeDesk {
     return Stream.concat(authorities, replicas).distinct();
   }
 
-  private List<Integer> post(List<Endpoint> nodes, Notice notice) {
+  private List<Integer> post(List<Endpoint> nodes, Notice notice) throws IOException {
     Request request = Request.post(Directory.PATH, notice.encode());
-    return nodes.stream()
-        .map(
-            node ->
-                directory
-                    .send(node, request, TIMEOUT)
-                    .thenApply(Response::status)
-                    .exceptionally(_ -> 0))
-        .toList()
-        .stream()
-        .map(CompletableFuture::join)
+    var answers = nodes.stream().map(node -> directory.send(node, request, TIMEOUT)).toList();
+    Futures.awaitAll(answers, TIMEOUT);
+    return answers.stream()
+        .map(one -> Futures.answer(one).map(Response::status).orElse(0))
         .toList();
   }
 
