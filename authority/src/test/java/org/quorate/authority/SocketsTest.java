@@ -63,6 +63,14 @@ class SocketsTest {
   }
 
   @Test
+  void anAuthorityReadsANoticeOfTheLongestLength() throws IOException {
+    serveBoard();
+    start(config(1, "all"));
+    Request notice = Request.post("/notices", new byte[4096]);
+    assertEquals(400, send(Endpoints.counter(fixture.definition, 1), notice).status());
+  }
+
+  @Test
   void membersCastAndTheOfficersCloseLeadsToTheResult() throws IOException {
     MockBoard board = serveBoard();
     for (int authority = 1; authority <= 6; authority++) {

@@ -67,6 +67,12 @@ public record ListenOptions(
         address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy, local);
   }
 
+  public ListenOptions takingBodiesOf(int bytes) {
+    int most = Math.max(maxBodyBytes, bytes);
+    return new ListenOptions(
+        address, identity, most, peers, publicCertificate, knownPeers, crowded, local);
+  }
+
   public ListenOptions publishedAt(String other) {
     return new ListenOptions(
         other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, local);

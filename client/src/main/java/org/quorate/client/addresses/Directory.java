@@ -327,7 +327,9 @@ public final class Directory extends ForwardingNetwork {
   @Override
   public Listener listen(ListenOptions options, Handler handler) {
     return super.listen(
-        options.publishedAt(place(options.address(), options.identity())),
+        options
+            .publishedAt(place(options.address(), options.identity()))
+            .takingBodiesOf(Notice.MAX_BYTES),
         request ->
             request.path().equals(PATH) ? serve(request).now() : tagged(handler.handle(request)));
   }

@@ -29,16 +29,13 @@ final class Intake implements AutoCloseable {
   private static final Duration SLOW_PERIOD = Duration.ofMillis(100);
   private static final Duration RETRY = Duration.ofMillis(200);
 
-  private static final Response NOT_CURRENT =
-      Response.busy(RETRY, "no quorum confirms that this replica is up to date");
-
   private final Replica replica;
   private final LogIndex log;
 
   private final VerifyQueue queue;
   private final BatchSender sender;
   private final EchoGuard echoGuard;
-  private final SharedCall<Long> confirmedSize;
+  private final CurrentAnswers current;
   private final Waiters waiters;
   private final WorkerStore store;
   private final ConnectionAllowance standing = new ConnectionAllowance();
@@ -65,7 +62,10 @@ final class Intake implements AutoCloseable {
     echoGuard =
         new EchoGuard(
             replica.peers().self(), replica.peers().count(), replica.committee().faults());
-    confirmedSize = new SharedCall<>("confirm-size", ordering::confirmedSize);
+    current =
+        new CurrentAnswers(
+            () -> ordering.confirmedSize().thenCompose(size -> waiters.await(() -> size - 1)),
+            () -> Response.ok(log.states().encode(replica.election().definition())));
     slow =
         new Batcher<>(
             "verify-slowly",
@@ -167,21 +167,13 @@ final class Intake implements AutoCloseable {
         : waiters.await(log::closePosition).thenCompose(position -> prove(200, position));
   }
 
-  /**
-   * Answers once this worker holds every entry that anybody had a receipt for when it was asked.
-   */
   private CompletableFuture<Response> whenCurrent(Supplier<CompletableFuture<Response>> answer) {
-    return confirmedSize
-        .call()
-        .thenCompose(size -> waiters.await(() -> size - 1))
-        .handle((_, failure) -> failure == null)
-        .thenCompose(current -> current ? answer.get() : NOT_CURRENT.now());
+    return current.small(answer);
   }
 
   /** A stale answer could let a registrar hand out a spare twice. */
   CompletableFuture<Response> credentialStates() {
-    return whenCurrent(
-        () -> Response.ok(log.states().encode(replica.election().definition())).now());
+    return current.large();
   }
 
   /** Its "not activated" may be stale. */
@@ -193,6 +185,12 @@ final class Intake implements AutoCloseable {
   }
 
   CompletableFuture<Response> latestExtension() {
+    return log.extensionPosition() == LogIndex.UNDECIDED
+        ? whenCurrent(this::ownExtension)
+        : ownExtension();
+  }
+
+  private CompletableFuture<Response> ownExtension() {
     long position = log.extensionPosition();
     return position == LogIndex.UNDECIDED
         ? Response.text(404, "the deadline has not been moved").now()
@@ -279,7 +277,7 @@ final class Intake implements AutoCloseable {
 
   @Override
   public void close() {
-    confirmedSize.close();
+    current.close();
     slow.close();
   }
 }

@@ -18,7 +18,11 @@ class StaleReplicaTest {
       assertEquals(404, board.ask(4, 1, her).status());
       board.cutOff.add(4);
       board.cast(board.ballots(7, 8), 1, 1);
-      var answers = List.of(board.send(4, 1, her), board.send(4, 1, Request.get("/close")));
+      var answers =
+          List.of(
+              board.send(4, 1, her),
+              board.send(4, 1, Request.get("/close")),
+              board.send(4, 1, Request.get("/extension")));
       answers.forEach(answer -> assertEquals(503, answer.join().status()));
       assertEquals(404, board.ask(4, 1, Request.get("/hints/7")).status());
       assertEquals(404, board.ask(1, 1, Request.get("/members/8")).status());
