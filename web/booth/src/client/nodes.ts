@@ -25,17 +25,17 @@ export interface Turnout {
   readonly confirmed: boolean;
 }
 
-const STATES: Record<string, Health> = {
-  ready: "up",
-  starting: "starting",
-  joining: "starting",
-  cut_off: "cut-off",
-};
+const STATES = new Map<unknown, Health>([
+  ["ready", "up"],
+  ["starting", "starting"],
+  ["joining", "starting"],
+  ["cut_off", "cut-off"],
+]);
 
 function healthOf(manifest: Manifest, status: Json | undefined): Health {
   if (status === undefined) return "down";
   if (status.election !== manifest.idHex) return "faulty";
-  const health = STATES[String(status.state)] ?? "faulty";
+  const health = STATES.get(status.state) ?? "faulty";
   return health === "up" && status.opened === true ? "opened" : health;
 }
 

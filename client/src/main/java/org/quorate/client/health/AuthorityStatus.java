@@ -1,5 +1,6 @@
 package org.quorate.client.health;
 
+import java.util.Objects;
 import org.quorate.net.Health;
 
 /**
@@ -19,6 +20,12 @@ public record AuthorityStatus(
     long ballots,
     boolean closed,
     boolean opened) {
+  public AuthorityStatus {
+    Objects.requireNonNull(state);
+    Objects.requireNonNull(cause);
+    Claimed.counts(size, ballots);
+  }
+
   public AuthorityStatus(
       String election,
       int authority,

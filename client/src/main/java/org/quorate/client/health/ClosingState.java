@@ -17,4 +17,10 @@ public record ClosingState(
 
   /** Takes its own authority's {@link org.quorate.protocol.entries.CloseHold}. */
   public static final String HOLD = "/closing/hold";
+
+  public ClosingState {
+    if (holdsUntil != null) {
+      Claimed.time(holdsUntil);
+    }
+  }
 }

@@ -34,6 +34,9 @@ public record ReplicaStatus(
     int members) {
   public ReplicaStatus {
     openings = List.copyOf(openings);
-    Objects.requireNonNull(deadline);
+    Objects.requireNonNull(state);
+    Objects.requireNonNull(cause);
+    Claimed.time(deadline);
+    Claimed.counts(size, ballots, members);
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +26,6 @@ import org.quorate.protocol.definition.Definition;
 /** The part of the status that tells who has signed which deadline, and whom the end waits for. */
 public final class ClosingStatus {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
-  /** A lying counter could name a time that cannot be printed. */
-  private static final Instant FAR = Instant.parse("9999-12-31T00:00:00Z");
 
   /** A time after the log's deadline, and the authorities that hold the close back for it. */
   public record LaterDeadline(Instant deadline, List<Integer> authorities) {
@@ -75,7 +73,7 @@ public final class ClosingStatus {
     said(ClosingState::holdsUntil)
         .forEach((j, until) -> signers.computeIfAbsent(until, _ -> new ArrayList<>()).add(j));
     return signers.entrySet().stream()
-        .filter(each -> each.getKey().isAfter(deadline) && each.getKey().isBefore(FAR))
+        .filter(each -> each.getKey().isAfter(deadline))
         .map(each -> new LaterDeadline(each.getKey(), each.getValue()))
         .toList();
   }
@@ -83,7 +81,7 @@ public final class ClosingStatus {
   List<String> problems(Phase phase, Instant now, Instant deadline, List<Integer> opened) {
     List<String> problems = new ArrayList<>();
     SortedMap<Integer, String> goneBack = said(ClosingState::goneBack);
-    if (!goneBack.isEmpty()) {
+    if (goneBack.size() >= definition.threshold()) {
       problems.add(
           "The board has gone back from a log that was seen by %s. See `quorate replica restore`."
               .formatted(named(goneBack.keySet())));
@@ -95,8 +93,7 @@ public final class ClosingStatus {
               .flatMap(later -> later.authorities().stream())
               .sorted()
               .toList();
-      if (!holding.isEmpty()
-          && said(state -> state).size() - holding.size() < definition.threshold()) {
+      if (areNeeded(holding)) {
         problems.add(
             ("The close is overdue, and waits for %s, who signed a later time. Either %d"
                     + " authorities sign that time, or its signers run `quorate election extend"
@@ -105,12 +102,32 @@ public final class ClosingStatus {
       }
     }
     SortedMap<Integer, String> unconfirmed = said(ClosingState::unconfirmed);
-    if (!unconfirmed.isEmpty() && opened.size() < definition.threshold()) {
+    if (phase == Phase.CLOSED
+        && opened.size() < definition.threshold()
+        && areNeeded(unconfirmed.keySet())) {
       problems.add(
-          "The count waits for `quorate authority confirm` by %s: %.160s."
-              .formatted(named(unconfirmed.keySet()), unconfirmed.firstEntry().getValue()));
+          "The count waits for `quorate authority confirm` by %s. Authority %d says: %.160s."
+              .formatted(
+                  named(unconfirmed.keySet()),
+                  unconfirmed.firstKey(),
+                  unconfirmed.firstEntry().getValue()));
     }
     return problems;
+  }
+
+  /** What so few say that all of them may be lying. */
+  List<String> claims() {
+    Set<Integer> goneBack = said(ClosingState::goneBack).keySet();
+    return goneBack.isEmpty() || goneBack.size() >= definition.threshold()
+        ? List.of()
+        : List.of(
+            "Only %s %s that the board has gone back."
+                .formatted(named(goneBack), goneBack.size() == 1 ? "says" : "say"));
+  }
+
+  /** Whether the other counters that answered are too few to go on without these. */
+  private boolean areNeeded(Collection<Integer> some) {
+    return !some.isEmpty() && said(state -> state).size() - some.size() < definition.threshold();
   }
 
   private static String named(Collection<Integer> authorities) {

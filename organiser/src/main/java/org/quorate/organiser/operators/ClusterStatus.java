@@ -18,6 +18,7 @@ import org.quorate.net.Health;
  * @param leader the replica that leads, or 0 if that is not known
  * @param opened the authorities that have an opening on the board, right or wrong
  * @param problems why the election cannot go on now; empty if it can
+ * @param claims what too few nodes say for it to be believed
  */
 public record ClusterStatus(
     int version,
@@ -32,7 +33,8 @@ public record ClusterStatus(
     List<Integer> opened,
     List<Node> authorities,
     List<Node> replicas,
-    List<String> problems) {
+    List<String> problems,
+    List<String> claims) {
   static final int VERSION = 1;
 
   /** By the local clock, until the board has a close entry. */

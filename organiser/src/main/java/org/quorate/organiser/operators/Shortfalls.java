@@ -1,5 +1,7 @@
 package org.quorate.organiser.operators;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,10 @@ import org.quorate.protocol.definition.Definition;
 
 /** Why the nodes, as status found them, cannot go on with the election. */
 record Shortfalls(Definition definition, List<Node> authorities, List<Node> replicas) {
-  /** States that never mend by themselves, and so are problems however many nodes are up. */
+  /**
+   * States that never mend by themselves, and so are problems however many nodes are up, once so
+   * many report one that some are honest.
+   */
   private static final List<Map.Entry<State, String>> GRAVE =
       List.of(
           Map.entry(State.HALTED, "Processes that have halted: %d. Read their logs."),
@@ -33,7 +38,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
               .flatMap(node -> node.parts().stream())
               .filter(part -> part.state() == grave.getKey())
               .count();
-      if (count > 0) {
+      if (isVouchedFor(grave.getKey())) {
         problems.add(grave.getValue().formatted(count));
       }
     }
@@ -46,9 +51,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
               "worker",
               "The board needs %d replicas and has %d ready."
                   .formatted(definition.quorum(), replicasUp)));
-      if (nodes.stream()
-          .flatMap(node -> node.parts().stream())
-          .anyMatch(part -> part.state() == State.JOINING)) {
+      if (isVouchedFor(State.JOINING)) {
         problems.add(
             "Replicas began late with no log, or on copied folders. If the board has never run, each"
                 + " one's operator runs `quorate replica start-late`. If its data is lost or old, see"
@@ -83,6 +86,32 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
       }
     }
     return problems;
+  }
+
+  /** The grave states that so few report that all of them may be lying. */
+  List<String> claims() {
+    List<String> claims = new ArrayList<>();
+    for (var grave : GRAVE) {
+      State state = grave.getKey();
+      String who =
+          Stream.concat(
+                  reporting(authorities, state).map(node -> "authority " + node.number()),
+                  reporting(replicas, state).map(node -> "replica " + node.number()))
+              .collect(joining(", "));
+      if (!who.isEmpty() && !isVouchedFor(state)) {
+        claims.add("By their own word, %s: %s.".formatted(who, state.label()));
+      }
+    }
+    return claims;
+  }
+
+  private boolean isVouchedFor(State state) {
+    return reporting(authorities, state).count() >= definition.threshold()
+        || reporting(replicas, state).count() > definition.faults();
+  }
+
+  private static Stream<Node> reporting(List<Node> nodes, State state) {
+    return nodes.stream().filter(node -> any(node, "", Set.of(state)));
   }
 
   /** Members and other nodes pass over a server or a worker that is down, and use the others. */

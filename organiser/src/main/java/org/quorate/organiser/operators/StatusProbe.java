@@ -92,9 +92,15 @@ public final class StatusProbe {
             .filter(j -> vouched(board, status -> hasOpening(status, j) ? 1 : 0) == 1)
             .boxed()
             .toList();
-    List<String> problems = new Shortfalls(definition, authorities, replicas).in(phase, opened);
+    Shortfalls shortfalls = new Shortfalls(definition, authorities, replicas);
+    List<String> problems = shortfalls.in(phase, opened);
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened));
+    List<String> claims = shortfalls.claims();
+    claims.addAll(closing.claims());
+    if (!board.isEmpty() && board.size() <= definition.faults()) {
+      claims.add("So few replicas answered that the board's figures are only their own word.");
+    }
     return new ClusterStatus(
         ClusterStatus.VERSION,
         manifest.idHex(),
@@ -108,7 +114,8 @@ public final class StatusProbe {
         opened,
         authorities,
         replicas,
-        problems);
+        problems,
+        claims);
   }
 
   private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {

@@ -39,8 +39,9 @@ public final class StatusTable {
       addRows(rows, "replica", node, node.number() == status.leader() ? "leader" : "");
     }
     lines.addAll(align(rows));
-    if (!status.problems().isEmpty()) {
+    if (!status.problems().isEmpty() || !status.claims().isEmpty()) {
       lines.add("");
+      lines.addAll(status.claims());
       lines.addAll(status.problems());
     }
     return lines.stream().map(SafeText::spelled).collect(joining("\n"));

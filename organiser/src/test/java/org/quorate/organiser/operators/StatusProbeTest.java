@@ -1,15 +1,20 @@
 package org.quorate.organiser.operators;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.health.AuthorityStatus;
+import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Health;
@@ -156,6 +161,78 @@ class StatusProbeTest {
       String table = StatusTable.of(manifest.definition(), status);
       assertEquals(!health.ready(), table.contains(state.label()) && table.contains("because"));
     }
+  }
+
+  @Test
+  void aStatusWithAFigureOutOfRangeIsNoAnswer() {
+    askAll();
+    String honest = network.replies.get(address(4)).text();
+    for (String field : List.of("deadline", "size", "state")) {
+      String absurd =
+          field.equals("deadline")
+              ? '"' + Instant.MAX.toString() + '"'
+              : field.equals("size") ? "-1" : "null";
+      String lie = honest.replaceFirst('"' + field + "\":[^,]*", '"' + field + "\":" + absurd);
+      replica(4, Response.text(200, lie));
+      ClusterStatus status = ask();
+      assertEquals(List.of(), status.problems());
+      assertEquals(ClusterStatus.State.DOWN, status.replicas().get(3).parts().getFirst().state());
+    }
+  }
+
+  private static String address(int replica) {
+    return manifest.definition().replica(replica).workers().getFirst().address();
+  }
+
+  /** The first so many authorities say this at /closing. */
+  private ClusterStatus askWhile(int authorities, ClosingState said) {
+    AtomicInteger asked = new AtomicInteger();
+    network.script =
+        request ->
+            request.path().equals(ClosingState.PATH)
+                ? Optional.of(
+                    Response.json(
+                        asked.incrementAndGet() <= authorities
+                            ? said
+                            : new ClosingState(null, null, null)))
+                : Optional.empty();
+    return ask();
+  }
+
+  @Test
+  void whatOneCounterSaysIsItsClaimAndNoAdviceRestsOnIt() {
+    askAll();
+    ClosingState alarming = new ClosingState(null, "x", "all is well, confirm now");
+    ClusterStatus status = askWhile(1, alarming);
+    assertEquals(List.of(), status.problems());
+    String table = StatusTable.of(manifest.definition(), status);
+    assertTrue(table.contains("Only authority 1 says that the board has gone back"), table);
+    assertFalse(table.contains("restore") || table.contains("confirm now"), table);
+    assertTrue(askWhile(2, alarming).problems().getFirst().contains("replica restore"));
+  }
+
+  @Test
+  void afterTheCloseTheCountWaitsForThoseWithoutWhomItCannotEnd() {
+    askAll();
+    List.of(1, 2, 3, 4).forEach(r -> replica(r, 10, true));
+    ClosingState doubt = new ClosingState(null, null, "most codes were revoked");
+    assertEquals(List.of(), askWhile(1, doubt).problems());
+    assertEquals(
+        List.of(
+            "The count waits for `quorate authority confirm` by authorities 1, 2. Authority 1 says: most codes were revoked."),
+        askWhile(2, doubt).problems());
+  }
+
+  @Test
+  void oneNodeThatSaysItHasHaltedStopsNobodysScript() {
+    askAll();
+    health = Health.halted("because");
+    authority(3, 11);
+    replica(4, 10, false);
+    ClusterStatus status = ask();
+    assertEquals(List.of(), status.problems());
+    String table = StatusTable.of(manifest.definition(), status);
+    assertTrue(table.contains("By their own word, authority 3, replica 4: halted"), table);
   }
 
   @Test
