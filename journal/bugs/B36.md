@@ -5,6 +5,6 @@ State: fixed
 - **Found by:** models, as the reviews of the network, the count, casting and the board, each alone; the trickle by the design review.
 - **How it showed:** one node answered every request with beats and nothing else. No authority opened, `/health` said ok, and `status`, `restore` and SIGTERM hung. A trickle held readers of the record and fetchers of batches.
 - **Cause:** a beat restarted the time-out of every request, and 4 KiB restarted that of a patient one. Callers joined answers on the promise that the time-out was absolute. A web source limited each read, and not the whole. The shutdown hook waited without a limit.
-- **Fix:** the time-out is absolute. Only a beat that the sender listens to restarts it, in Java and in the page, and only a member's errand listens. `untilStalled` now adds an earlier failure, and never prolongs. `Directory` holds an answer no longer than its time-out. `PacedStream` gives a web server 2 min for each MiB, as a node has. SIGTERM waits 10 s for an orderly stop. `Futures.awaitAll` waits for a set of answers until one deadline, and cancels the rest.
-- **Test:** `EndlessBeatsTest` (no opening in 90 s, with either liar), `BadLinkTest.beatsDoNotProlongARequestWhoseSenderExpectsNone`, `LyingServerTest.aTrickleDoesNotProlongAWatchedRequest` (both still waiting), `NodeProcessTest.sigtermEndsANodeThatCannotClose` ("it still runs"). `SourcesTest.aHostThatTricklesIsGivenUpAndLeft` and `endless-beats.test.ts` were not run on the old code.
+- **Fix:** the time-out is absolute. Only a beat that the sender listens to restarts it, in Java and in the page, and only a member's errand listens. `untilStalled` now adds an earlier failure, and never prolongs. `Directory` holds an answer no longer than its time-out. `PacedStream` gives a web server 2 min for each MiB, as a node has, and a long file is first asked of each node at 10 s for each MiB. SIGTERM waits 10 s for an orderly stop. `Futures.awaitAll` waits for a set of answers until one deadline, and cancels the rest.
+- **Test:** `EndlessBeatsTest` (no opening in 90 s, with either liar), `BadLinkTest.beatsDoNotProlongARequestWhoseSenderExpectsNone`, `LyingServerTest.aTrickleDoesNotProlongAWatchedRequest` (both still waiting), `NodeProcessTest.sigtermEndsANodeThatCannotClose` ("it still runs"). `SourcesTest.aNodeThatTricklesALongFileIsPassedOverWhileAnotherIsQuick` timed out. `SourcesTest.aHostThatTricklesIsGivenUpAndLeft` and `endless-beats.test.ts` were not run on the old code.
 - **Cost:** not measured. A web server that gives under 70 kbit/s is now given up.

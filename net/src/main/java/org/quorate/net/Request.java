@@ -24,8 +24,11 @@ public record Request(
   /** With the value 1, it tells a server to keep the connection, which serves many members. */
   public static final String SHARED = "shared";
 
-  /** The bytes of answer that a request takes unless it asks for more: above an entry's proof. */
-  public static final int USUAL_ANSWER = 256 << 10;
+  /**
+   * The bytes of answer that a request takes unless it asks for more: enough for any proof or
+   * evidence.
+   */
+  public static final int USUAL_ANSWER = 512 << 10;
 
   /** The most that it may ask for: above the largest entry bundle. */
   public static final int LONGEST_ANSWER = 17 << 20;

@@ -168,11 +168,11 @@ class ConnectionLifeTest {
           paused,
           () -> {
             crowd.forEach(member -> patient.add(member.send(to, GET, PATIENT)));
-            // The second timer runs once every hello has been written, and they have grown old.
+            // The first timer runs after every dial, and the second after the loop has next looked
+            // at its sockets and written every hello. By the third they have grown old.
             CompletableFuture<Void> old = new CompletableFuture<>();
-            client.after(
-                Duration.ofMillis(500),
-                () -> client.after(Duration.ofMillis(3500), () -> old.complete(null)));
+            Runnable age = () -> client.after(Duration.ofMillis(3500), () -> old.complete(null));
+            client.after(Duration.ZERO, () -> client.after(Duration.ofMillis(500), age));
             old.join();
           });
       patient.forEach(call -> call.exceptionally(_ -> null).join());

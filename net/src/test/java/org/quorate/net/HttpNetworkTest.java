@@ -151,8 +151,9 @@ class HttpNetworkTest {
   @Test
   void aClientFindsARestartedServerAgain() throws InterruptedException {
     Handler hello = _ -> Response.text(200, "hello").now();
-    Listener first = server.listen(ListenOptions.open("127.0.0.1:0", identity, 0), hello);
-    Endpoint to = at(first);
+    // No other socket has this address, so none takes the port while it is free.
+    Listener first = server.listen(ListenOptions.open("127.0.2.1:0", identity, 0), hello);
+    Endpoint to = new Endpoint("127.0.2.1:" + first.port(), identity.pin());
     assertEquals("hello", call(to, Request.get("/")).text());
     first.close();
     assertFalse(failure(client.send(to, Request.get("/"), PATIENT)).timedOut());

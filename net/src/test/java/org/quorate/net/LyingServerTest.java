@@ -33,7 +33,7 @@ class LyingServerTest {
   private static final Duration FOR_EVER = Duration.ofHours(1);
 
   // In bytes, as docs/spec/transport.md promises.
-  private static final int USUAL_ANSWER = 256 << 10;
+  private static final int USUAL_ANSWER = 512 << 10;
   private static final int MOST_UNFINISHED = 64 << 20;
 
   private interface Lie {

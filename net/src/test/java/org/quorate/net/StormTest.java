@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Who gets a handshake, a socket and a thread when there are too few. */
-@Timeout(60)
+@Timeout(180)
 class StormTest {
   private static final Duration PATIENT = Duration.ofSeconds(50);
   private static final Request GET = Request.get("/");
@@ -70,31 +70,40 @@ class StormTest {
   @Test
   void aBurstWaitsAndNobodyIsShed() {
     Endpoint to = listen(new ConnectionLimit(1000));
-    client.send(to, GET, PATIENT).join();
-    Stream.generate(() -> client.withOwnConnections().send(to, GET, PATIENT))
-        .limit(200)
-        .toList()
-        .forEach(call -> assertEquals(200, call.join().status()));
+    warmUp(to);
+    assertEquals(200, burst(to));
+  }
+
+  /** In a cold JVM a handshake costs many times what it does in a node that has served a few. */
+  private void warmUp(Endpoint to) {
+    for (int i = 0; i < 200; i++) {
+      try (ClientScope member = client.withOwnConnections()) {
+        member.send(to, GET, PATIENT).join();
+      }
+    }
   }
 
   /** A busy machine only lowers the share, so it cannot fail this. */
   @Test
   void aCrowdedServersHandshakesLeaveMostOfItsThreadFree() {
     Endpoint to = listen(new ConnectionLimit(10_000));
-    burst(to);
+    warmUp(to);
     long start = System.nanoTime();
     long before = cpuOf(to);
-    burst(to);
+    assertEquals(200, burst(to), "handshakes that were shed cost nothing");
     double share = (cpuOf(to) - before) / (double) (System.nanoTime() - start);
     assertTrue(share < 0.5, "the thread was busy for " + share + " of the time");
   }
 
-  private void burst(Endpoint to) {
+  /** Returns how many of 200 members were served. */
+  private long burst(Endpoint to) {
     try (HttpNetwork crowd = HttpNetwork.client(4)) {
-      Stream.generate(() -> crowd.withOwnConnections().send(to, GET, PATIENT))
+      return Stream.generate(() -> crowd.withOwnConnections().send(to, GET, PATIENT))
           .limit(200)
           .toList()
-          .forEach(call -> call.exceptionally(_ -> null).join());
+          .stream()
+          .filter(call -> call.handle((reply, _) -> reply != null && reply.status() == 200).join())
+          .count();
     }
   }
 

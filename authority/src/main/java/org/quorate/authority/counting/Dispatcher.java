@@ -6,13 +6,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.client.reading.CertifiedLog;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
-  /** How long a shard gets no work after failing. */
+  /** Between tries of a shard that has failed. */
   private static final Duration SHARD_REST = Duration.ofSeconds(10);
 
   /** Counts that may wait behind a slow one, at a few kilobytes each. */
@@ -49,6 +52,9 @@ public final class Dispatcher {
 
   /** Each shard appears once for every further range that it may be given. */
   private final Queue<Endpoint> idleShards = new ConcurrentLinkedQueue<>();
+
+  /** Those that have failed, and have not counted a range since. Nothing waits for them. */
+  private final Set<Endpoint> resting = ConcurrentHashMap.newKeySet();
 
   private final AtomicInteger runningLocally = new AtomicInteger();
   private final Semaphore finished = new Semaphore(0);
@@ -81,7 +87,7 @@ public final class Dispatcher {
       }
       long end = Math.min(log.size(), (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE);
       boolean more = next < end && started.size() < MAX_WAITING;
-      Endpoint shard = more ? idleShards.poll() : null;
+      Endpoint shard = more ? takeShard() : null;
       int allowed = Math.clamp(allowance.applyAsInt(log.size() - next), 1, local.width());
       if (shard != null || (more && runningLocally.get() < allowed)) {
         var count = shard != null ? onShard(shard, log, next, end) : locally(log, next, end);
@@ -92,6 +98,28 @@ public final class Dispatcher {
         var _ = finished.tryAcquire(RECHECK_MILLIS, TimeUnit.MILLISECONDS);
       }
     }
+  }
+
+  private @Nullable Endpoint takeShard() {
+    Endpoint shard =
+        idleShards.stream().filter(one -> !resting.contains(one)).findFirst().orElse(null);
+    return shard != null && idleShards.remove(shard) ? shard : null;
+  }
+
+  /** Gives it the range that it failed, again and again, until it counts that. */
+  private void tryLater(Endpoint shard, CertifiedLog log, long from, long to) {
+    network.after(
+        SHARD_REST,
+        () ->
+            Futures.then(
+                Shard.ask(self, network, shard, log, from, to),
+                (segment, _) -> {
+                  if (segment == null) {
+                    tryLater(shard, log, from, to);
+                  } else {
+                    resting.remove(shard);
+                  }
+                }));
   }
 
   private CompletableFuture<Count.Segment> locally(CertifiedLog log, long from, long to) {
@@ -111,7 +139,10 @@ public final class Dispatcher {
             failure -> {
               String cause = Futures.cause(failure).getMessage();
               LOG.warn("counting from {} here, since shard {} failed: {}", from, shard, cause);
-              network.after(SHARD_REST, () -> idleShards.add(shard));
+              if (resting.add(shard)) {
+                tryLater(shard, log, from, to);
+              }
+              idleShards.add(shard);
               return locally(log, from, to);
             });
   }

@@ -30,6 +30,7 @@ public final class NodeSource implements RecordSource {
   private final Endpoint endpoint;
   private final Network network;
   private final LongPredicate stores;
+  private final Duration longest;
   private final AtomicLong received = new AtomicLong();
 
   public NodeSource(String name, Endpoint endpoint, Network network) {
@@ -37,10 +38,21 @@ public final class NodeSource implements RecordSource {
   }
 
   NodeSource(String name, Endpoint endpoint, Network network, LongPredicate stores) {
+    this(name, endpoint, network, stores, LONGEST);
+  }
+
+  private NodeSource(
+      String name, Endpoint endpoint, Network network, LongPredicate stores, Duration longest) {
+    this.longest = longest;
     this.name = name;
     this.endpoint = endpoint;
     this.network = network;
     this.stores = stores;
+  }
+
+  @Override
+  public RecordSource within(Duration time) {
+    return new NodeSource(name, endpoint, network, stores, time);
   }
 
   @Override
@@ -72,8 +84,8 @@ public final class NodeSource implements RecordSource {
   @Override
   public Optional<byte[]> readEntries(long from, long to) throws IOException {
     String path = "entries/" + from + "/" + to;
-    long longest = (to - from) * (Short.BYTES + EntryBundle.MAX_ENTRY_BYTES);
-    Response reply = send(Request.get("/" + path).allowingAnswerOf(longest));
+    long most = (to - from) * (Short.BYTES + EntryBundle.MAX_ENTRY_BYTES);
+    Response reply = send(Request.get("/" + path).allowingAnswerOf(most));
     return reply.status() == 404 ? Optional.empty() : Optional.of(body(path, reply, 200));
   }
 
@@ -90,7 +102,7 @@ public final class NodeSource implements RecordSource {
   private Response send(Request request) throws IOException {
     Request watched = request.untilStalled(SILENCE, received::addAndGet);
     try {
-      return Futures.awaitIo(network.send(endpoint, watched, LONGEST), LONGEST);
+      return Futures.awaitIo(network.send(endpoint, watched, longest), longest);
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {

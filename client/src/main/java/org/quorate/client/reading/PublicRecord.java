@@ -52,6 +52,9 @@ public final class PublicRecord implements AutoCloseable {
   /** The same on the slowest links, where an answer may queue behind one that was given up. */
   private static final Duration MOST_SILENCE = Duration.ofSeconds(5);
 
+  /** For each MiB of a long download, until every source has had its turn. */
+  private static final Duration HURRIED = Duration.ofSeconds(10);
+
   /** So few entries come as quickly as a head does. */
   private static final int FEW_ENTRIES = 16;
 
@@ -240,12 +243,20 @@ public final class PublicRecord implements AutoCloseable {
   /** As {@link #ask}, but one source at a time on this thread: for long downloads. */
   public <T> T askInTurn(Question<T> question) throws IOException {
     List<SourceHealth> untried = inTurn();
+    boolean hasRivals = untried.size() > 1;
+    List<SourceHealth> again = new ArrayList<>();
     IOException failure = null;
-    while (!untried.isEmpty()) {
+    while (!untried.isEmpty() || !again.isEmpty()) {
+      boolean hurried = hasRivals && !untried.isEmpty();
+      SourceHealth next = takeBest(untried.isEmpty() ? again : untried);
+      long began = System.nanoTime();
       try {
-        return judged(takeBest(untried), question);
+        return judged(next, source -> question.ask(hurried ? source.within(HURRIED) : source));
       } catch (IOException e) {
         failure = worse(failure, e);
+        if (hurried && System.nanoTime() - began >= HURRIED.toNanos()) {
+          again.add(next);
+        }
       }
     }
     throw allFailed(Objects.requireNonNull(failure));

@@ -3,6 +3,7 @@ package org.quorate.client.reading;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -42,6 +43,11 @@ public interface RecordSource {
    */
   default Optional<byte[]> readEntries(long from, long to) throws IOException {
     return Optional.empty();
+  }
+
+  /** The same source, which gives up a read, or one MiB of a long file, after so long. */
+  default RecordSource within(Duration time) {
+    return this;
   }
 
   /** A count that grows while any answer from this source is arriving, if the source can tell. */

@@ -20,9 +20,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
@@ -166,6 +170,29 @@ class SourcesTest {
                 request -> CompletableFuture.completedFuture(serve(request)))) {
       Endpoint endpoint = new Endpoint("127.0.0.1:" + listener.port(), identity.pin());
       behavesAsASource(new NodeSource("node", endpoint, network));
+    }
+  }
+
+  @Test
+  @Timeout(100)
+  void aNodeThatTricklesALongFileIsPassedOverWhileAnotherIsQuick() throws IOException {
+    AtomicReference<Endpoint> first = new AtomicReference<>();
+    try (Network network =
+        new ForwardingNetwork(HttpNetwork.client(1)) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            first.compareAndSet(null, to);
+            return to.equals(first.get()) ? new CompletableFuture<>() : serve(request).now();
+          }
+        }) {
+      List<NodeSource> nodes =
+          Stream.of("a:1", "b:1")
+              .map(
+                  at -> new NodeSource(at, new Endpoint(at, TlsIdentity.generate().pin()), network))
+              .toList();
+      try (PublicRecord record = PublicRecord.of(nodes)) {
+        assertArrayEquals(roll, record.askInTurn(source -> source.open("roll", 0).readAllBytes()));
+      }
     }
   }
 

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,6 +28,11 @@ final class CoordinatorClient {
   private static final Duration ASK_EVERY = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_QUOTED_CHARS = 4000;
+  private static final int TOO_SLOW = 408;
+  private static final int LEAST_PIECE_BYTES = 4 << 10;
+
+  /** A piece that took less is followed by one twice as large. */
+  private static final Duration QUICK = Duration.ofSeconds(2);
 
   /** The work at hand is out of date, and the party must look at the definition again. */
   static final class Stale extends Exception {}
@@ -37,6 +42,7 @@ final class CoordinatorClient {
   private final byte[] card;
   private final Operator operator;
   private String lastSaid = "";
+  private int pieceBytes = 8 * LEAST_PIECE_BYTES;
 
   CoordinatorClient(Network network, Invitation invitation, byte[] card, Operator operator) {
     this.network = network;
@@ -105,16 +111,34 @@ final class CoordinatorClient {
       return; // It is randomised, so the one from before a restart differs and is as good.
     }
     if (!held) {
-      try (InputStream in = Files.newInputStream(file);
-          Progress.Task task = operator.progress().start("Sending " + name, size)) {
-        for (long offset = 0; offset < size; offset += SetUpApi.PIECE_BYTES) {
-          byte[] piece = in.readNBytes(SetUpApi.PIECE_BYTES);
-          ask(Request.post(path(SetUpApi.PIECE, hash, offset, name), piece));
-          task.advance(piece.length);
-        }
-      }
+      sendPieces(hash, file, name);
     }
     ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), SetUpFiles.hash(file)));
+  }
+
+  /** A piece has a limited time to arrive, so its size follows the uplink's speed. */
+  private void sendPieces(String hash, Path file, String name)
+      throws IOException, InterruptedException, Stale {
+    try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r");
+        Progress.Task task = operator.progress().start("Sending " + name, in.length())) {
+      for (long offset = 0; offset < in.length(); ) {
+        byte[] piece = new byte[(int) Math.min(pieceBytes, in.length() - offset)];
+        in.seek(offset);
+        in.readFully(piece);
+        long began = System.nanoTime();
+        if (answer(Request.post(path(SetUpApi.PIECE, hash, offset, name), piece)).status()
+            == TOO_SLOW) {
+          pieceBytes = Math.max(LEAST_PIECE_BYTES, piece.length / 2);
+          waitBecause("Sending " + name + " in smaller pieces, since the link is slow.");
+          continue;
+        }
+        if (System.nanoTime() - began < QUICK.toNanos()) {
+          pieceBytes = Math.min(SetUpApi.PIECE_BYTES, 2 * pieceBytes);
+        }
+        offset += piece.length;
+        task.advance(piece.length);
+      }
+    }
   }
 
   /** Tried once, since the coordinator stops when it has heard this from everyone. */
@@ -136,12 +160,21 @@ final class CoordinatorClient {
   }
 
   private byte[] ask(Request request) throws InterruptedException, Stale {
+    Response response = answer(request);
+    for (; response.status() == TOO_SLOW; response = answer(request)) {
+      waitBecause("Waiting for the coordinator: requests take too long to reach it.");
+    }
+    return response.body();
+  }
+
+  /** One with the status 200, or {@link #TOO_SLOW}. */
+  private Response answer(Request request) throws InterruptedException, Stale {
     while (true) {
       String trouble;
       try {
         Response response = send(request);
-        if (response.status() == 200) {
-          return response.body();
+        if (response.status() == 200 || response.status() == TOO_SLOW) {
+          return response;
         }
         if (response.status() == SetUpApi.STALE) {
           Thread.sleep(ASK_EVERY);
