@@ -63,12 +63,18 @@ public final class RunningNode {
           case SHARD -> new AuthorityPart.Shard(spec.address());
           default -> new AuthorityPart.Server(spec.index());
         };
+    Network sockets = sockets(keys.tls());
+    Map<Lie, Meddler> lies = new TreeMap<>(AuthorityLies.of(folder.manifest(), keys.secrets()));
+    lies.put(
+        Lie.MANY_SERVERS,
+        new ManyServers(
+            folder.manifest(), keys, spec.address(), sockets, () -> tells(Lie.MANY_SERVERS)));
     return AuthorityNode.start(
         AuthorityNode.Config.of(folder, keys, data)
             .withPart(part)
             .withShards(spec.shards())
             .withClock(clock()),
-        network(keys.tls(), AuthorityLies.of(folder.manifest(), keys.secrets())));
+        network(sockets, data, lies));
   }
 
   private ReplicaNode startReplica(
@@ -77,7 +83,7 @@ public final class RunningNode {
         spec.part() == NodeSpec.Part.SEQUENCER
             ? ReplicaPart.SEQUENCER
             : ReplicaPart.worker(spec.index() + 1);
-    Network network = network(keys.tls(), ReplicaLies.of(folder.manifest(), keys));
+    Network network = network(sockets(keys.tls()), data, ReplicaLies.of(folder.manifest(), keys));
     ReplicaNode node =
         ReplicaNode.start(new ReplicaNode.Config(folder, keys, data, part, clock(), null), network);
     Definition.Replica own = folder.definition().replica(spec.owner().number());
@@ -98,19 +104,26 @@ public final class RunningNode {
     return source.withZone(ZoneOffset.UTC);
   }
 
-  private Network network(TlsIdentity identity, Map<Lie, Meddler> lies) {
+  private boolean tells(Lie lie) {
+    return conduct.get().lies().contains(lie);
+  }
+
+  private Network sockets(TlsIdentity identity) {
     int cores = Runtime.getRuntime().availableProcessors();
-    Network network =
-        new IsolatedNetwork(HttpNetwork.node(identity, cores), () -> conduct.get().isolated());
+    return new IsolatedNetwork(HttpNetwork.node(identity, cores), () -> conduct.get().isolated());
+  }
+
+  private Network network(Network sockets, Path data, Map<Lie, Meddler> ofItsRole) {
+    Map<Lie, Meddler> lies = new TreeMap<>(ofItsRole);
+    lies.putAll(GreedyLies.of(sockets, Path.of(data + ".endless")));
+    Network network = sockets;
     network =
         new MeddledNetwork(
             network,
             new Delay(network, () -> Duration.ofMillis(conduct.get().delayMs())),
             () -> conduct.get().delayMs() > 0);
-    for (var lie : new TreeMap<>(lies).entrySet()) {
-      network =
-          new MeddledNetwork(
-              network, lie.getValue(), () -> conduct.get().lies().contains(lie.getKey()));
+    for (var lie : lies.entrySet()) {
+      network = new MeddledNetwork(network, lie.getValue(), () -> tells(lie.getKey()));
     }
     running.push(network);
     return network;

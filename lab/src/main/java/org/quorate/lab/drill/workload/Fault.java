@@ -54,7 +54,7 @@ public record Fault(
     if ((kind == Kind.SLOW) != (delayMs != null)) {
       throw new IllegalArgumentException("slow needs \"delay_ms\", and no other kind takes it");
     }
-    if (how != null && how.role() != target.role()) {
+    if (how != null && !how.suits(target.role())) {
       throw new IllegalArgumentException(
           how + " is a lie for the role " + how.role() + ", but the target is " + target);
     }

@@ -1,6 +1,7 @@
 package org.quorate.lab.drill.workload;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.Words;
 import org.quorate.lab.drill.workload.Target.Role;
 
@@ -16,17 +17,31 @@ public enum Lie {
   WITHHOLD(Role.REPLICA),
   ECHO(Role.REPLICA),
   BAD_PARENT(Role.REPLICA),
-  SLOW_LEADER(Role.REPLICA);
+  SLOW_LEADER(Role.REPLICA),
+  ENDLESS_BEATS(null),
+  TRICKLE(null),
+  LARGE_ANSWERS(null),
+  MANY_SERVERS(Role.AUTHORITY),
+  JUNK_BATCHES(Role.REPLICA);
 
-  private final Role role;
+  /** Null if any node can tell it. */
+  private final @Nullable Role role;
 
-  Lie(Role role) {
+  Lie(@Nullable Role role) {
     this.role = role;
   }
 
-  /** The role that can tell this lie. */
-  public Role role() {
+  @Nullable Role role() {
     return role;
+  }
+
+  boolean suits(Role teller) {
+    return role == null || role == teller;
+  }
+
+  /** Random schedules draw no later lies, so that a seed keeps its schedule. */
+  boolean isDrawn() {
+    return compareTo(SLOW_LEADER) <= 0;
   }
 
   @JsonValue

@@ -156,7 +156,10 @@ public final class RandomFaults {
   }
 
   private Lie anyLie(Target node) {
-    return pick(Arrays.stream(Lie.values()).filter(lie -> lie.role() == node.role()).toList());
+    return pick(
+        Arrays.stream(Lie.values())
+            .filter(lie -> lie.isDrawn() && lie.suits(node.role()))
+            .toList());
   }
 
   private List<Target> some(Role role, int count) {
