@@ -2,6 +2,7 @@ package org.quorate.authority;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.quorate.base.Tasks;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -17,6 +19,7 @@ import org.quorate.net.Listener;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 
 /** A network without sockets, on which a test can put any handler at any address. */
 public final class MemoryNetwork implements Network {
@@ -59,13 +62,21 @@ public final class MemoryNetwork implements Network {
     unanswered.incrementAndGet();
     return reply
         .whenComplete((_, _) -> unanswered.decrementAndGet())
-        .copy()
+        .thenCompose(response -> taken(request, response))
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** As on the real network, an answer that is longer than its request allows is none. */
+  public static CompletableFuture<Response> taken(Request request, Response response) {
+    return response.body().length <= request.longestAnswer()
+        ? response.now()
+        : CompletableFuture.failedFuture(new Unreachable("its answer is too long", false));
   }
 
   @Override
   public Cancel after(Duration delay, Runnable task) {
-    var timer = timers.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    var timer =
+        timers.schedule(() -> Tasks.runEach(List.of(task)), delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
   }
 

@@ -70,7 +70,7 @@ public final class CloseWatch {
   private static void check(Response reply, Consumer<Response> take) {
     try {
       take.accept(reply);
-    } catch (IllegalArgumentException e) {
+    } catch (RuntimeException e) {
       LOG.warn("a replica claims an entry that it cannot prove: {}", e.getMessage());
     }
   }

@@ -92,7 +92,7 @@ final class ForkWatch implements AutoCloseable {
         SignedHead head = queue.take();
         try {
           tracker.offer(head);
-        } catch (IOException boardUnreachable) {
+        } catch (IOException | RuntimeException notYet) {
           var _ = queue.offer(head);
         }
         Thread.sleep(BETWEEN_COMPARISONS);

@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.RunningMedian;
+import org.quorate.base.Tasks;
 import org.quorate.client.posting.BoardAnswer.Kind;
 import org.quorate.client.posting.BoardLinks.Link;
 import org.quorate.net.Endpoint;
@@ -163,7 +164,7 @@ final class OpenPosts {
       due = List.copyOf(effects);
       effects.clear();
     }
-    due.forEach(Runnable::run);
+    Tasks.runEach(due);
   }
 
   private long marginMs() {
@@ -311,7 +312,8 @@ final class OpenPosts {
   }
 
   private void finish(Post post, Response reply) {
-    effects.add(() -> post.result.complete(reply));
+    // With a liar's headers her client might reject a true answer.
+    effects.add(() -> post.result.complete(Response.bytes(reply.status(), reply.body())));
     withdraw(post);
   }
 

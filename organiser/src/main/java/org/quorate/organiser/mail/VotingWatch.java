@@ -56,7 +56,7 @@ public final class VotingWatch implements Supplier<VotingState>, AutoCloseable {
   private void lookAgain() {
     try {
       look();
-    } catch (IOException silent) {
+    } catch (IOException | RuntimeException silent) {
       // What the board last said stands.
     }
   }
