@@ -98,8 +98,16 @@ final class Fetcher {
     return owed;
   }
 
-  /** Keeps the blocks that something certified vouches for, and returns them. */
-  List<Block> accept(int peer, List<Block> blocks, long now) {
+  /**
+   * Keeps the blocks that something certified vouches for, and returns them. That need not be the
+   * answer's own finalization, which the tree drops if it is neither the next nor a recent one.
+   */
+  List<Block> accept(int peer, List<Block> answer, long now) {
+    int end = answer.size();
+    while (end > 0 && !isVouchedFor(answer.subList(0, end), end - 1)) {
+      end--;
+    }
+    List<Block> blocks = answer.subList(0, end);
     int first = blocks.size();
     long bytes = 0;
     while (first > 0 && isVouchedFor(blocks, first - 1)) {

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.quorate.base.Futures;
 import org.quorate.base.Require;
@@ -157,7 +158,8 @@ final class OldBoard {
 
   /** Votes of an earlier run in the same rounds would let one liar split the restored board. */
   private void requireNewRounds(Map<String, SequencerStanding> standings) {
-    long own = standings.containsKey(name(self)) ? standings.get(name(self)).round() : 0;
+    long own =
+        Optional.ofNullable(standings.get(name(self))).map(SequencerStanding::round).orElse(0L);
     long honest =
         standings.values().stream()
             .map(SequencerStanding::round)

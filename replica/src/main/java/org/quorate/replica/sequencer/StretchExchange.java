@@ -104,8 +104,8 @@ final class StretchExchange {
    */
   private void requireSameHistory(int number) {
     Digest own = file.digest(number);
-    Digest theirs = own == null ? null : agreed(number);
-    if (theirs != null && !theirs.equals(own)) {
+    Digest theirs = agreed(number);
+    if (own != null && theirs != null && !theirs.equals(own)) {
       throw new IllegalStateException(
           "the other replicas hold another history. " + KeptEntries.AFTER_A_RESTORE);
     }

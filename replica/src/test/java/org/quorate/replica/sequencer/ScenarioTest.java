@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Timing;
 import org.quorate.consensus.Vote;
@@ -70,6 +72,29 @@ class ScenarioTest {
     world.replica(1).loseDisk(new SimDisk());
     List.of(1, 3, 4).forEach(replica -> world.replica(replica).start());
     cast(1, 120_000);
+  }
+
+  /** The first answer to its fetch runs past that block, and ends far short of the latest. */
+  @Test
+  void aReplicaThatWasCutOffBetweenAFinalizationAndItsBlockCatchesUpWithinOneStretch() {
+    start(10, 1, Map.of());
+    world.filter =
+        (_, to, message) -> to == 4 && (message instanceof Block || message instanceof History);
+    // It may lead one of these two rounds, and so have that block.
+    for (int round = 0; round < 2; round++) {
+      submit(world.replica(1), 1);
+      world.runFor(1000);
+    }
+    world.replica(4).side = 1;
+    for (int ballot = 0; ballot < 700; ballot++) {
+      submit(world.replica(1), 1);
+      long size = nextMember + 1;
+      assertTrue(world.runUntil(() -> world.replica(1).view().size() == size, 10_000) >= 0);
+    }
+    world.replica(4).side = 0;
+    world.runFor(2000);
+    world.filter = null;
+    cast(1, 30_000);
   }
 
   private void kill(int replica) {
