@@ -108,6 +108,15 @@ public final class Futures {
     return awaitIo(answer);
   }
 
+  /** The same, for callers with no checked exception: it comes in a CompletionException. */
+  public static <T> T join(CompletableFuture<T> answer, Duration limit) {
+    try {
+      return awaitIo(answer, limit);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
   /** The value, if it has come. It never waits. */
   public static <T> Optional<T> answer(CompletableFuture<T> future) {
     return future.state() == Future.State.SUCCESS

@@ -3,7 +3,10 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.BoardSearch;
@@ -79,7 +82,9 @@ final class ReceiptCommand {
           checkReplicas(receipt, manifest, network);
         } catch (IOException failure) {
           AddressBook before = network.book();
-          var _ = BoardSearch.askAuthorities(network, manifest.definition()).join();
+          Futures.awaitAll(
+              List.of(BoardSearch.askAuthorities(network, manifest.definition())),
+              Duration.ofMinutes(1));
           if (network.book().equals(before)) {
             throw failure;
           }

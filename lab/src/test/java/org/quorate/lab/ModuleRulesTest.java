@@ -11,6 +11,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -24,11 +25,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.Futures;
 
 /** Which module may use which. Maven alone would allow anything that comes in transitively. */
 class ModuleRulesTest {
@@ -159,6 +162,35 @@ class ModuleRulesTest {
                         nameMatching(
                             "write.*|create(?!Temp).*|move|copy|newOutputStream|newBufferedWriter"))))
         .check(CLASSES);
+  }
+
+  /**
+   * A wait for a peer goes through {@link Futures}, with a limit. The classes named here set one of
+   * their own, wait for their own organisation's work, or wait as long as a member likes.
+   */
+  @Test
+  void noWaitOnAPeerIsWithoutALimit() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.quorate.lab..")
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Futures|OperatorPort|Dispatcher|CertifiedLog|PublicRecord|TailCopy|WorkerStore"
+                + "|Directory|SegmentRetirer|Follower|MailCommand|TerminalVote)(\\$.*)?")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe("a wait with no limit", ModuleRulesTest::isUntimedWait))
+        .check(CLASSES);
+  }
+
+  private static boolean isUntimedWait(JavaAccess<?> access) {
+    JavaClass owner = access.getTargetOwner();
+    String method = access.getTarget().getFullName().substring(owner.getName().length() + 1);
+    return owner.isAssignableTo(Future.class)
+        ? method.equals("get()") || method.equals("join()")
+        : owner.isEquivalentTo(Futures.class)
+            && method.endsWith("(java.util.concurrent.Future)")
+            && method.startsWith("await");
   }
 
   @Test

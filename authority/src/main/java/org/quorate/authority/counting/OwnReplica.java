@@ -25,7 +25,7 @@ import org.quorate.tlog.Hash;
  */
 final class OwnReplica {
   /** It is near, and the answer is small. */
-  private static final Duration TIMEOUT = Duration.ofMillis(300);
+  static final Duration TIMEOUT = Duration.ofMillis(300);
 
   private static final Duration REST = Duration.ofSeconds(5);
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.quorate.base.Futures;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
@@ -63,7 +64,8 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
             .get()
             .publicPort(1 + any % replicas, any / replicas);
     try {
-      return read(board.network().send(worker, post, FIRST_TRY).join()) == Answer.LOGGED;
+      return read(Futures.join(board.network().send(worker, post, FIRST_TRY), FIRST_TRY))
+          == Answer.LOGGED;
     } catch (CompletionException | IllegalArgumentException e) {
       return false;
     }

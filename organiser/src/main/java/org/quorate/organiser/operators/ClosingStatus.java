@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
@@ -59,7 +60,7 @@ public final class ClosingStatus {
     SortedMap<Integer, T> said = new TreeMap<>();
     replies.forEach(
         (authority, reply) -> {
-          ClosingState state = reply.join();
+          ClosingState state = Futures.join(reply, StatusProbe.LONGEST);
           T value = state == null ? null : field.apply(state);
           if (value != null) {
             said.put(authority, value);

@@ -30,7 +30,8 @@ public record OwnCounter(Definition definition, int authority, Network network) 
   private Response call(Request request) throws IOException {
     try {
       Response reply =
-          network.send(Endpoints.counter(definition, authority), request, TIMEOUT).join();
+          Futures.join(
+              network.send(Endpoints.counter(definition, authority), request, TIMEOUT), TIMEOUT);
       if (reply.status() != 200) {
         throw new IOException("your counter refused: " + reply.text());
       }

@@ -1,5 +1,6 @@
 package org.quorate.organiser.operators;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +39,9 @@ import org.quorate.protocol.definition.Manifest;
  * replicas reach, so that f lying ones cannot raise them while others answer.
  */
 public final class StatusProbe {
+  /** Well past the time-outs of the requests, each of which ends in a state. */
+  static final Duration LONGEST = Duration.ofMinutes(1);
+
   private static final int MAX_CAUSE_CHARS = 160;
 
   private record Reply<T>(Endpoint from, State state, @Nullable T status, @Nullable String cause) {
@@ -71,13 +75,14 @@ public final class StatusProbe {
     for (int r = 1; r <= workers.size(); r++) {
       List<Part> parts =
           workers.get(r - 1).stream()
-              .map(w -> w.join().part("worker", size, ReplicaStatus::size))
+              .map(w -> Futures.join(w, LONGEST).part("worker", size, ReplicaStatus::size))
               .toList();
       replicas.add(new Node(r, definition.replica(r).name(), parts));
     }
     List<Node> asTheySay = new ArrayList<>();
     for (int j = 1; j <= asked.size(); j++) {
-      List<Part> parts = asked.get(j - 1).stream().map(part -> part.join().apply(size)).toList();
+      List<Part> parts =
+          asked.get(j - 1).stream().map(part -> Futures.join(part, LONGEST).apply(size)).toList();
       asTheySay.add(new Node(j, definition.authority(j).name(), parts));
     }
     StatusLines lines = new StatusLines(asTheySay);
@@ -269,7 +274,7 @@ public final class StatusProbe {
   private static Optional<ReplicaStatus> furthest(
       List<CompletableFuture<Reply<ReplicaStatus>>> workers) {
     return workers.stream()
-        .map(worker -> worker.join().status())
+        .map(worker -> Futures.join(worker, LONGEST).status())
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(ReplicaStatus::size));
   }

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
@@ -145,7 +144,7 @@ final class CoordinatorClient {
   void reportDone(String hash) throws InterruptedException {
     try {
       send(Request.post(own(SetUpApi.DONE + hash), new byte[0]));
-    } catch (ExecutionException e) {
+    } catch (IOException e) {
       operator.say(
           "The coordinator may not have heard that you are done. If it waits for you, run this again.");
     }
@@ -184,15 +183,25 @@ final class CoordinatorClient {
           throw new IllegalStateException("the coordinator refuses: " + tamed(response.text()));
         }
         trouble = "it answers " + response.status();
-      } catch (ExecutionException e) {
-        trouble = String.valueOf(Futures.cause(e).getMessage());
+      } catch (IOException e) {
+        trouble = String.valueOf(e.getMessage());
       }
       waitBecause("Waiting for the coordinator at " + invitation.coordinator() + ": " + trouble);
     }
   }
 
-  private Response send(Request request) throws ExecutionException, InterruptedException {
-    return network.send(invitation.coordinator(), request, TIMEOUT).get();
+  private Response send(Request request) throws IOException, InterruptedException {
+    try {
+      return Futures.awaitIo(network.send(invitation.coordinator(), request, TIMEOUT), TIMEOUT);
+    } finally {
+      requireNoInterrupt();
+    }
+  }
+
+  private static void requireNoInterrupt() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
   }
 
   private void waitBecause(String why) throws InterruptedException {

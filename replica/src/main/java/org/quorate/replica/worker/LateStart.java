@@ -73,7 +73,7 @@ public final class LateStart {
         ;
         LockSupport.parkNanos(RETRY.toNanos())) {
       try {
-        Response response = network.send(sequencer, request, TIMEOUT).join();
+        Response response = Futures.join(network.send(sequencer, request, TIMEOUT), TIMEOUT);
         if (response.status() == 404) {
           throw new IOException(
               "the replica at " + sequencer.address() + " serves another election");
