@@ -40,7 +40,7 @@ class HungShardTest extends CounterHarness {
     eventually(
         "new work for the shard",
         () -> {
-          int size = (int) board.size();
+          int size = board.size();
           if (status(1).size() == size) {
             board.append(ballots.subList(size - 1, size));
           }
