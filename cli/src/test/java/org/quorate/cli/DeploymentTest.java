@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -131,8 +130,8 @@ class DeploymentTest {
         Response answer = network.send(open, Request.get("/metrics"), PATIENCE).join();
         assertEquals(404, answer.status());
       }
-      r1.await("/health", "ok\n"::equals);
-      r1.await("/metrics", text -> text.contains("quorate_state{state=\"ready\"} 1"));
+      assertEquals("ok\n", r1.get("/health"));
+      assertHolds("quorate_state{state=\"ready\"} 1", r1.get("/metrics"));
       assertHolds("quorate_log_size", r1.get("/metrics?address=" + worker.address()));
       List<String> served =
           (a1.get("/metrics") + a2.get("/metrics") + r1.get("/metrics")).lines().toList();
@@ -148,20 +147,6 @@ class DeploymentTest {
     String get(String path) throws IOException {
       try (InputStream in = URI.create("http://" + metrics + path).toURL().openStream()) {
         return new String(in.readAllBytes(), UTF_8);
-      }
-    }
-
-    /** A stall of the machine makes a node unhealthy for a moment. */
-    void await(String path, Predicate<String> wanted) throws InterruptedException {
-      while (true) {
-        try {
-          if (wanted.test(get(path))) {
-            return;
-          }
-        } catch (IOException notHealthy) {
-          // It is asked again, until the test's time is up.
-        }
-        Thread.sleep(100);
       }
     }
   }

@@ -170,17 +170,6 @@ class NoticeCommandTest {
     }
   }
 
-  /** A stall of the machine makes nodes unhealthy for a moment, so this waits for status 0. */
-  private static String soundStatus(Path folder) throws InterruptedException {
-    while (true) {
-      try {
-        return Cli.run(0, "status", "--election", folder);
-      } catch (AssertionError notYet) {
-        Thread.sleep(100);
-      }
-    }
-  }
-
   private VotingClient atHome() {
     return booth.atHome(network.withOwnConnections());
   }
@@ -222,10 +211,11 @@ class NoticeCommandTest {
           Verdict.Receipt.class, booth.post(credential.member(), made.bytes(), 2).join());
     }
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
-    assertTrue(soundStatus(election.electionDir()).contains(server));
+    assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
 
     Cli.run(0, "close", "--election", operators, "--keys", election.officerKeyFile(), "--yes");
-    while (!soundStatus(operators).contains("3 of 3 authorities have opened")) {
+    while (!Cli.run(0, "status", "--election", operators)
+        .contains("3 of 3 authorities have opened")) {
       Thread.sleep(100);
     }
     String audit = Cli.run(0, "audit", operators, "--replicas", "--json");

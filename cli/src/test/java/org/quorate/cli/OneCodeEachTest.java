@@ -111,6 +111,36 @@ class OneCodeEachTest extends DeskFixture {
     assertHolds("no member", roll(1, 1, "lookup", "201"));
   }
 
+  /** Replaces member 02's code, and returns a backup that the first registrar made half way. */
+  private Path replaceWithBackup(Object[] replace) throws IOException {
+    roll(3, 1, replace);
+    Path backup = Files.copy(secret(1), dir.resolve("backup"), REPLACE_EXISTING);
+    roll(0, 2, replace);
+    roll(0, 1, replace);
+    return backup;
+  }
+
+  @Test
+  void aBackupFromHalfWayPrintsNoCodeThatWasRevokedSince() throws Exception {
+    open(2, 10, "");
+    String request = "--request=" + dir.resolve("request");
+    Object[] replace = {"replace", "02", SITE, request};
+    Path backup = replaceWithBackup(replace);
+    roll(3, 1, "revoke", "02", request);
+    roll(0, 2, "revoke", "02", request);
+    Files.copy(backup, secret(1), REPLACE_EXISTING);
+    assertEquals(List.of(), codesIn(roll(1, 1, replace)));
+  }
+
+  @Test
+  @KnownBug(id = "B115", failsWith = "wanted status 3 and no stack trace, and got 0")
+  void aBackupFromHalfWayDoesNotPrintTheSameCodeAgain() throws Exception {
+    open(2, 10, "");
+    Object[] replace = {"replace", "02", SITE, "--request=" + dir.resolve("request")};
+    Files.copy(replaceWithBackup(replace), secret(1), REPLACE_EXISTING);
+    roll(3, 1, with(new Object[] {"--email=new@example.org"}, replace));
+  }
+
   @Test
   void theCodeGoesToTheAddressThatWasGivenLast() throws Exception {
     open(2, 10, "");

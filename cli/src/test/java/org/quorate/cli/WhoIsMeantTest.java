@@ -66,6 +66,23 @@ class WhoIsMeantTest extends DeskFixture {
   }
 
   @Test
+  void theRollsHeadingsDoNotWinOverANewOneThatIsAsLikely() throws Exception {
+    open(1, 10, "ID,Email\n1,\n2,\n3,c@example.org\n4,d@example.org\n5,e@example.org\n");
+    refused("--id-column", replace("ID,Completion time,Member No\n1,noon,4\n"));
+    refused("--id-column", "revoke", "--list", file("ID,Card\n1,4\n"));
+    refused(
+        "--id-column", "add", "--list", file("ID,Member No\n6,7\n"), SITE, "--out=" + dir + "/new");
+    refused(
+        "--email-column",
+        replace("Email,Member No,Member email\nclerk@example.org,4,d@example.org\n"));
+    roll(0, 1, replace("ID,Email\n4,d@example.net\n"));
+
+    roll(0, 1, "revoke", "5");
+    roll(0, 1, "add", "5", "--name=Flo", SITE, "--out", dir.resolve("flo.csv"));
+    assertFalse(Files.readString(dir.resolve("flo.csv")).contains("e@example.org"));
+  }
+
+  @Test
   void anAddressIsNeverGuessedAndEachChangeIsShown() throws Exception {
     open(1, 10, "");
     String calls = "Member No,Taken by\n01,clerk@example.org\n02,clerk@example.org\n";

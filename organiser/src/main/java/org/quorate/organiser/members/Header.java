@@ -76,27 +76,41 @@ public final class Header {
   }
 
   private static Optional<Cells> headerRow(RowSource source, Pattern idHeading) {
-    return source.top().stream()
-        .filter(
-            row -> row.texts().stream().map(Headings::key).anyMatch(idHeading.asMatchPredicate()))
-        .filter(row -> !isAMembers(row, source))
-        .findFirst();
+    for (Cells row : source.top()) {
+      for (int column = 0; column < row.texts().size(); column++) {
+        if (idHeading.matcher(Headings.key(row.get(column))).matches()
+            && !isAMembers(row, column, source)) {
+          return Optional.of(row);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
-  /** A member's cell may say "Member" too. Her row has an address, or another row is a header. */
-  private static boolean isAMembers(Cells row, RowSource source) {
+  /**
+   * A member's cell may say "Member" too. Her row has an address, or else another row is a better
+   * header, and has no id in that column.
+   */
+  private static boolean isAMembers(Cells row, int column, RowSource source) {
     return row.texts().stream().anyMatch(cell -> MailAddress.in(cell).isPresent())
         || (Headings.known(row.texts()) == 1
+            && Headings.means(Headings.ID, row.get(column))
             && source.top().stream()
                 .filter(other -> other.filledFrom(0) >= Math.max(2, row.filledFrom(0)))
+                .filter(other -> !DisplayText.has(other.get(column), Character::isDigit))
                 .anyMatch(
                     other -> Headings.known(other.texts()) > (other.line() < row.line() ? 0 : 1)));
   }
 
-  /** Those of the ids near the top. */
-  Set<String> idShapes() {
+  /** The first members' rows. */
+  List<Cells> rowsNearTop() {
     return source.top().stream()
         .filter(below -> below.line() > row.line() && !below.get(id).isEmpty())
+        .toList();
+  }
+
+  Set<String> idShapes() {
+    return rowsNearTop().stream()
         .map(below -> MemberIds.shape(below.get(id)))
         .collect(Collectors.toSet());
   }
@@ -185,7 +199,7 @@ public final class Header {
   }
 
   /** Those near whose top more than this share of the filled cells are addresses. */
-  private List<Integer> columnsOfAddresses(double share) {
+  List<Integer> columnsOfAddresses(double share) {
     List<Cells> sample = source.top().stream().filter(r -> r.line() > row.line()).toList();
     return IntStream.range(0, width())
         .filter(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 
@@ -34,6 +35,10 @@ public final class LaterList {
           "%s did not hold the ids in the list that the roll was made from. Name the ids' column with %s."
               .formatted(DisplayText.quoted(header.idHeading()), idOption));
     }
+    if (isGuess(list.idHeading(), header.id)
+        && newHeadings().anyMatch(heading -> Headings.means(Headings.MEMBER_ID, heading))) {
+      throw doubt("more than one column may hold the ids. Name it with " + idOption + ".");
+    }
     checked = list.check(Progress.NONE);
     tell.accept(list.file() + ": " + checked.columns());
     checked.warnings().forEach(warning -> tell.accept(list.file() + ": " + warning));
@@ -43,16 +48,25 @@ public final class LaterList {
     return given.isEmpty() && column >= 0 && !header.isOwnFile();
   }
 
+  /** Those of the other columns that the first list did not have. */
+  private Stream<String> newHeadings() {
+    return header.otherHeadings().stream().filter(heading -> !roll.hasOther(heading));
+  }
+
   /** For a list whose addresses will get codes. */
   public void requireSureAddresses() {
-    List<String> unsure =
-        header.addressCandidates.stream().filter(heading -> !roll.hasOther(heading)).toList();
-    if (isGuess(list.emailHeading(), header.email) && roll.hasOther(header.emailHeading())) {
+    if (!list.emailHeading().isEmpty() || header.isOwnFile()) {
+      return;
+    }
+    List<String> withAddresses =
+        header.columnsOfAddresses(0).stream().map(header.row::get).toList();
+    List<String> unsure = newHeadings().filter(withAddresses::contains).toList();
+    if (header.email >= 0 && roll.hasOther(header.emailHeading())) {
       unsure = List.of(header.emailHeading());
     }
     if (!unsure.isEmpty()) {
       throw doubt(
-          "%s may not hold the members' own e-mail addresses. If it does, name it with --email-column. If not, delete that column."
+          "%s holds e-mail addresses, which may or may not be the members' own. Name the column of theirs with --email-column, or delete this one."
               .formatted(DisplayText.quoted(unsure)));
     }
   }
@@ -97,7 +111,7 @@ public final class LaterList {
   /** A vague heading, such as ID, beside a column that could as well hold the ids. */
   private boolean mayNumberSomethingElse() {
     return isGuess(list.idHeading(), header.id)
-        && !Headings.key(header.idHeading()).equals(Headings.key(roll.id()))
+        && Headings.means(Headings.ID, header.idHeading())
         && !Headings.means(Headings.MEMBER_ID, header.idHeading())
         && header
             .otherColumns()

@@ -1,19 +1,35 @@
 package org.quorate.organiser.members;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RowSource.Cells;
 
-/** Finds members who would not be read as rows: those above the header, and those inside a cell. */
-record LostRows(Header header, Findings findings) {
+/**
+ * Finds members who would not be read as rows: those above the header, and those inside a cell. It
+ * holds each such row against the members near the top.
+ */
+final class LostRows {
   private static final Pattern ANY_SEPARATOR =
       Pattern.compile("[\\r\\n" + CsvRows.SEPARATORS + "]");
 
+  private final Header header;
+  private final Findings findings;
+  private final List<Cells> members;
+  private final int fewestCells;
+  private final int fewestFilled;
+
+  LostRows(Header header, Findings findings) {
+    this.header = header;
+    this.findings = findings;
+    members = header.rowsNearTop();
+    fewestCells = members.stream().mapToInt(row -> row.texts().size()).min().orElse(0);
+    fewestFilled = members.stream().mapToInt(row -> row.filledFrom(0)).min().orElse(0);
+  }
+
   /** A sort that took in the header leaves members above it. So does joining two exports. */
   void inspectTitles() {
-    Set<String> shapes = header.idShapes();
     for (Cells cells : header.source.top()) {
       if (cells.line() >= header.row.line()) {
         return;
@@ -21,52 +37,79 @@ record LostRows(Header header, Findings findings) {
       Member row = new Member(header, cells);
       boolean hasId = !row.id().isEmpty() && cells.filledFrom(0) >= Math.min(2, header.width());
       String what = "is above the header on line " + header.row.line();
-      if ((hasId && shapes.contains(MemberIds.shape(row.id()))) || isOfAnyList(cells)) {
+      if ((hasId && isLikeAMember(row)) || isOfAnotherList(cells)) {
         findings.problems.add(
             "line %d: %s %s. Put one header at the top, use one separator, and delete any title like this"
                 .formatted(
                     cells.line(), DisplayText.quoted(hasId ? row.id() : cells.get(0)), what));
       } else if (hasId
-          && !row.id().contains(" ")
-          && (DisplayText.has(row.id(), Character::isDigit) || !row.name().isEmpty())) {
+          && (DisplayText.has(row.id(), Character::isDigit)
+              || hasAddress(cells.texts())
+              || !(row.name().isEmpty() || row.id().contains(" ")))) {
         findings.warnings.add(row.about(what + ", so it is not counted"));
       }
     }
   }
 
-  /** Whether it is a header, or a row with an address, by whichever separator. */
-  private static boolean isOfAnyList(Cells cells) {
-    List<String> pieces = pieces(String.join("\n", cells.texts()));
-    return Headings.known(pieces) > 1
-        || (pieces.size() > 1 && pieces.stream().anyMatch(p -> MailAddress.in(p).isPresent()));
+  private boolean isLikeAMember(Member row) {
+    if (hasAddress(row.cells.texts())) {
+      return (row.address().isPresent() && !row.id().contains(" "))
+          || header.idShapes().contains(MemberIds.shape(row.id()));
+    }
+    return (row.cells.texts().size() >= fewestCells || row.cells.filledFrom(0) + 1 >= fewestFilled)
+        && members.stream()
+            .anyMatch(below -> MemberIds.haveOneFormat(below.get(header.id), row.id()));
   }
 
-  private static List<String> pieces(String text) {
-    return ANY_SEPARATOR.splitAsStream(text).map(String::strip).filter(p -> !p.isEmpty()).toList();
+  /** A header, or a row with an address that another separator parts. */
+  private static boolean isOfAnotherList(Cells cells) {
+    List<String> pieces =
+        ANY_SEPARATOR
+            .splitAsStream(String.join("\n", cells.texts()))
+            .map(String::strip)
+            .filter(piece -> !piece.isEmpty())
+            .toList();
+    return Headings.known(pieces) > 1 || (hasAddress(pieces) && !hasAddress(cells.texts()));
+  }
+
+  private static boolean hasAddress(List<String> cells) {
+    return cells.stream().anyMatch(cell -> MailAddress.in(cell).isPresent());
   }
 
   /** Two stray quotes make one cell of all the rows between them. */
   void inspectCells(Member row) {
-    for (String cell : row.cells.texts()) {
-      if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
-        continue;
-      }
-      long separators =
-          header.source.separator().map(s -> cell.chars().filter(c -> c == s).count()).orElse(0L);
-      boolean unusual = cell.indexOf('@') >= 0 || row.name().contains(cell);
-      String what =
-          row.about(
-              "has a cell of several lines. If those are other members, remove a stray quote");
-      if (separators >= (unusual ? 1 : Math.max(1, header.width() - 1))
-          && pieces(cell).stream()
-              .map(MemberIds::shape)
-              .anyMatch(MemberIds.shape(row.id())::equals)) {
-        findings.doubt(row.line(), what);
-        return;
-      } else if (unusual) {
-        findings.warnings.add(what);
-        return;
+    for (int column = 0; column < row.cells.texts().size(); column++) {
+      String cell = row.cell(column);
+      if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+        String what =
+            row.about(
+                "has a cell of several lines. If those are other members, remove a stray quote");
+        if (unfoldsIntoMembers(row, column)) {
+          findings.doubt(row.line(), what);
+          return;
+        } else if (cell.indexOf('@') >= 0 || row.name().contains(cell)) {
+          findings.warnings.add(what);
+          return;
+        }
       }
     }
+  }
+
+  /** Whether without its quotes the cell would give two rows of a usual width, with like ids. */
+  private boolean unfoldsIntoMembers(Member row, int column) {
+    String separator = header.source.separator().map(String::valueOf).orElse("");
+    if (separator.isEmpty()) {
+      return false;
+    }
+    List<String> cells = new ArrayList<>(row.cells.texts());
+    cells.replaceAll(cell -> ANY_SEPARATOR.matcher(cell).replaceAll(" "));
+    cells.set(column, row.cell(column));
+    return String.join(separator, cells)
+            .lines()
+            .map(line -> new Cells(0, List.of(line.split(Pattern.quote(separator), -1)), false))
+            .filter(line -> line.texts().size() >= Math.max(2, fewestCells))
+            .filter(line -> MemberIds.shape(line.get(header.id)).equals(MemberIds.shape(row.id())))
+            .count()
+        > 1;
   }
 }

@@ -7,11 +7,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
@@ -107,6 +109,15 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
         .flatMap(part -> kind.stream().filter(column -> column.part == part))
         .map(Column::index)
         .toList();
+  }
+
+  /** Of a town and a postcode, those that these cells give. */
+  public static Set<String> placeParts(List<String> headings, List<String> cells) {
+    return columns(headings).stream()
+        .filter(
+            c -> (c.part == Part.TOWN || c.part == Part.POSTCODE) && !cells.get(c.index).isEmpty())
+        .map(c -> c.part.name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.toSet());
   }
 
   /** The columns of all the addresses. */

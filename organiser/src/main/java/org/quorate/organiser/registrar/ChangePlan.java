@@ -124,9 +124,13 @@ final class ChangePlan {
     }
     return register
         .find(asked.id())
-        .filter(
-            earlier -> earlier.hasCode() || TypedWords.mayBeOneName(asked.name(), earlier.name()))
+        .filter(earlier -> earlier.hasCode() || isSamePerson(asked, earlier))
         .orElse(register.newcomer(asked.id()));
+  }
+
+  private static boolean isSamePerson(Holder asked, Holder earlier) {
+    return asked.name().isEmpty()
+        || (!earlier.name().isEmpty() && TypedWords.mayBeOneName(asked.name(), earlier.name()));
   }
 
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
@@ -274,7 +278,9 @@ final class ChangePlan {
    * second registrar knows from the request whether the change is a new one.
    */
   private boolean hasNewCode(Holder holder) {
-    if (action == Action.REVOKE || register.unsent(holder.index()).isEmpty()) {
+    if (action == Action.REVOKE
+        || register.unsent(holder.index()).isEmpty()
+        || ChangePoster.bar(holder, states).isPresent()) {
       return false;
     }
     AmendmentRequest request = requests == null ? null : requests.byId.get(holder.id());

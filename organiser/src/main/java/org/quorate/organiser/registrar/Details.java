@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
@@ -93,34 +93,60 @@ public record Details(List<String> headings, List<String> cells) {
 
   /**
    * The earlier details, with these filled in and any new columns after them. An empty cell changes
-   * nothing. But a street that comes with more of an address, or under a new heading, takes the
-   * place of every earlier address: the lines of two must not mix.
+   * nothing. But a new address takes the place of every earlier one: the lines of two must not mix.
    */
   Details over(Details earlier) {
     Details both = new Details(new ArrayList<>(earlier.headings), new ArrayList<>(earlier.cells));
-    List<Integer> postal = PostalColumns.all(headings);
-    int street = streetColumn();
-    if (street >= 0 && (postal.size() > 1 || earlier.indexOf(headings.get(street)) < 0)) {
+    List<Integer> places = placesIn(earlier);
+    if (isNewAddress(earlier, places)) {
       PostalColumns.all(earlier.headings).forEach(column -> both.cells.set(column, ""));
     }
-    Set<Integer> taken = new HashSet<>(headings.stream().map(earlier::indexOf).toList());
     for (int i = 0; i < headings.size(); i++) {
-      int column = earlier.indexOf(headings.get(i));
-      if (column < 0 && postal.contains(i)) {
-        column =
-            PostalColumns.placesFor(headings.get(i), earlier.headings).stream()
-                .filter(Predicate.not(taken::contains))
-                .findFirst()
-                .orElse(-1);
-        taken.add(column);
-      }
-      if (column < 0) {
+      if (places.get(i) < 0) {
         both.headings.add(headings.get(i));
         both.cells.add(cells.get(i));
       } else if (!cells.get(i).isEmpty()) {
-        both.cells.set(column, cells.get(i));
+        both.cells.set(places.get(i), cells.get(i));
       }
     }
     return both;
+  }
+
+  /** For each column, the earlier one with its heading or its part of an address, or -1. */
+  private List<Integer> placesIn(Details earlier) {
+    List<Integer> places = new ArrayList<>(headings.stream().map(earlier::indexOf).toList());
+    for (int i : PostalColumns.all(headings)) {
+      if (places.get(i) < 0) {
+        places.set(
+            i,
+            PostalColumns.placesFor(headings.get(i), earlier.headings).stream()
+                .filter(place -> !places.contains(place))
+                .findFirst()
+                .orElse(-1));
+      }
+    }
+    return places;
+  }
+
+  /** A first line with a town or a postcode is one, and so is a whole address in a new column. */
+  private boolean isNewAddress(Details earlier, List<Integer> places) {
+    int street = streetColumn();
+    if (street < 0
+        || (places.get(street) >= 0
+            && !PostalColumns.streets(earlier.headings).contains(places.get(street)))) {
+      return false;
+    }
+    Set<String> given = PostalColumns.placeParts(headings, cells);
+    if (given.isEmpty()) {
+      return earlier.indexOf(headings.get(street)) < 0 && street().matches("(?s).*[,\\n].*");
+    }
+    for (String part : PostalColumns.placeParts(earlier.headings, earlier.cells)) {
+      if (!given.contains(part)) {
+        throw new IllegalArgumentException(
+            "the address at %s has no %s, though the earlier one has. Give the whole address."
+                .formatted(DisplayText.quoted(street()), part));
+      }
+    }
+    return true;
   }
 }

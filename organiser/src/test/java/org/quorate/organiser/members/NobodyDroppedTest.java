@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.Progress;
 
 /** Seeded lists with known members. A clean one reads exactly, and a spoiled one is refused. */
@@ -130,6 +131,26 @@ class NobodyDroppedTest {
       String text = sample.any(TITLES) + sample.text();
       assertEquals(sample.members, read(text), text);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Member No,Type,Contact by\n1,Member,Email\n2,Member,Mail\n",
+        "Member No,Name,Address\n1,Al,\"12, High Street,\nLeeds\"\n2,Bo,\"1 Elm St, Troy,\n12180\"\n",
+        "Exported,2026-01-05\nName,Member No,Email\nAl,1,al@example.org\nBo,2,\n",
+        "Total members:,2\nName,Member No,Email,Town\nAl,1,a@example.org,Ely\nBo,2,b@example.org,Ely\n",
+        "Run by,jane@example.org\nMember No,Email\n1,al@example.org\n2,\n"
+      })
+  void whatOnlyLooksLikeAFaultIsRead(String text) throws IOException {
+    assertEquals(2, read(text).size());
+  }
+
+  @Test
+  void strayQuotesShowInRowsThatLeaveOutTheirEmptyCells() {
+    String text = "Member No,Town,Phone,Note\n1,\"Ely\n2,Leeds\"\n3,York\n";
+    String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
+    assertTrue(refusal.contains("stray quote"), refusal);
   }
 
   @ParameterizedTest
