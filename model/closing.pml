@@ -90,7 +90,7 @@ bool fastClock;      /* authority 0's */
 short tally;    /* the first log that was opened */
 short receipts; /* the log under the worker's last receipt, while its disk lasts */
 bool wentBack;
-bool unseen;    /* by a disk snapshot, or past a node that an operator named */
+bool unseen;    /* by a disk snapshot while a witness was silent, or past a node that an operator named */
 
 /* ---- Asking other nodes. `silent` has a bit for each node that does not answer this time ---- */
 
@@ -240,6 +240,15 @@ inline goBack(log) {
   board = log
 }
 
+/* The replicas ask their witnesses, and go on unless one that answers has saved more. */
+inline startOnSnapshots(silent) {
+  goBack(copy);
+#ifndef FAULT_WITNESSES_NOT_ASKED
+  joining = !(explains(copy, 0, silent) && explains(copy, 1, silent) && explains(copy, WORKER, silent));
+#endif
+  unseen = unseen || (!joining && silent != 0)
+}
+
 #define surveyed(log, silent) (!calm && joining && \
   explains(log, 0, silent) && explains(log, 1, silent) && explains(log, WORKER, silent))
 
@@ -332,7 +341,9 @@ active proctype election() {
 #else
   :: d_step { loses && !joining -> goBack(copy); joining = true }
 #endif
-  :: d_step { loses && !joining -> goBack(copy); unseen = true }
+  :: d_step { loses && !joining -> startOnSnapshots(0) }
+  :: d_step { loses && !joining -> startOnSnapshots(4) }
+  :: d_step { loses && !joining -> startOnSnapshots(7) }
   BEGIN_STEPS(0)
   BEGIN_STEPS(1)
   BEGIN_STEPS(4)
