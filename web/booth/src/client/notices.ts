@@ -1,7 +1,7 @@
 // Follows the notices by which organisations add or remove processes, or change their addresses.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { at, type Bytes, check, concat, Reader, times } from "../protocol/bytes.ts";
+import { at, type Bytes, check, concat, Reader, times, u16 } from "../protocol/bytes.ts";
 import { checkSignature } from "../protocol/group.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { shuffled } from "./member/turns.ts";
@@ -25,7 +25,8 @@ const ASK_EVERY = 2000;
  */
 export function followNotices(manifest: Manifest, listed: Network, beyond: Network): Network {
   const places = new Map<string, string>();
-  const applied = new Map<string, number>();
+  /** For each organisation, the rank of the notice in force. A higher one replaces it. */
+  const applied = new Map<string, string>();
   const seen = new Set<string>();
   const askedAt = new Map<string, number>();
   /** Requests to replicas since one last answered. */
@@ -47,8 +48,9 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
       check(single || kind === ADD_WORKER || kind === MOVE, "a change of an unknown kind");
       return { kind, addresses: times(single ? 1 : 2, input.text) };
     });
-    const known = applied.get(party) ?? 0;
-    if (changes.length <= known) return;
+    const workers = changes.filter(({ kind }) => kind === ADD_WORKER);
+    const rank = bytesToHex(concat(u16(workers.length), u16(changes.length), notice));
+    if (rank <= (applied.get(party) ?? "")) return;
 
     const own = isAuthority
       ? at(manifest.authorities, number - 1)
@@ -62,11 +64,13 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     );
 
     const [names, others] = "servers" in own ? [own.servers, [own.counter]] : [own.workers, []];
-    const added = changes
-      .slice(known)
-      .filter(({ kind }) => kind === ADD_SERVER || kind === ADD_WORKER);
-    check(names.length + added.length <= MAX_PROCESSES, "too many processes");
-    for (const [i, { kind, addresses }] of changes.slice(known).entries()) {
+    const defined = names.filter((name) => !name.startsWith(`${party}/`));
+    const added = changes.filter(({ kind }) => kind === ADD_SERVER || kind === ADD_WORKER);
+    check(defined.length + added.length <= MAX_PROCESSES, "too many processes");
+    // It need not begin with the changes of the last, so it starts again from the manifest.
+    for (const name of [...defined, ...others]) places.delete(name);
+    names.splice(0, names.length, ...defined);
+    for (const [i, { kind, addresses }] of changes.entries()) {
       const first = at(addresses, 0);
       // Nothing is found for an address that only other replicas use.
       const name = [...names, ...others].find((name) => (places.get(name) ?? name) === first);
@@ -75,11 +79,11 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
       } else if (kind === REMOVE_SERVER) {
         if (name?.startsWith(`${party}/`)) names.splice(names.indexOf(name), 1);
       } else {
-        places.set(`${party}/${known + i}`, first);
-        names.push(`${party}/${known + i}`);
+        places.set(`${party}/${i}`, first);
+        names.push(`${party}/${i}`);
       }
     }
-    applied.set(party, changes.length);
+    applied.set(party, rank);
   }
 
   async function ask(address: string): Promise<boolean> {

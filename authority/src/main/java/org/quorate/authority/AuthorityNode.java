@@ -47,6 +47,7 @@ import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
 import org.quorate.net.Sockets;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.CastingRequest;
 import org.slf4j.Logger;
@@ -152,7 +153,13 @@ public final class AuthorityNode implements AutoCloseable {
     data = DataFolder.open(config.data());
     try {
       data.claim("authority", self.manifest().idHex(), self.number());
-      network = Directory.ofNode(sockets, self.manifest(), config.election().dir(), data);
+      network =
+          Directory.ofNode(
+              sockets,
+              self.manifest(),
+              config.election().dir(),
+              data,
+              Notice.Author.ofAuthority(self.manifest(), self.number(), self.secrets()));
     } catch (IOException | RuntimeException e) {
       data.close();
       throw e;

@@ -23,8 +23,8 @@ import org.quorate.tlog.Sha256;
 
 /**
  * An election's processes, by its definition and the latest notices. Immutable. A process keeps the
- * address that it was first given as its name, and {@link #place} finds it. Lists of workers only
- * grow, and a list of servers can also lose one that was added.
+ * address that it was first given as its name, and {@link #place} finds it. Lists of workers never
+ * get shorter, and a list of servers can also lose one that was added.
  */
 public final class AddressBook {
   private static final int TAG_BYTES = 16;
@@ -39,16 +39,29 @@ public final class AddressBook {
   private final List<List<Endpoint>> peerPorts = new ArrayList<>();
   private final Map<Endpoint, Endpoint> moved = new HashMap<>();
   private final @Nullable AddressBook listed;
+  private final Notice.@Nullable Author author;
   private final byte[] encoded;
   private final String tag;
 
   /** With no notice. */
   public AddressBook(Definition definition) {
-    this(definition, new TreeMap<>(ORDER), null);
+    this(definition, new TreeMap<>(ORDER), null, null);
+  }
+
+  /**
+   * The same, for one who can sign an organisation's notices. Two of those may have been signed
+   * apart, each with changes that the other lacks. This book then signs one that has both.
+   */
+  public AddressBook(Definition definition, Notice.Author author) {
+    this(definition, new TreeMap<>(ORDER), new AddressBook(definition), author);
   }
 
   private AddressBook(
-      Definition definition, SortedMap<Party, Notice> notices, @Nullable AddressBook listed) {
+      Definition definition,
+      SortedMap<Party, Notice> notices,
+      @Nullable AddressBook listed,
+      Notice.@Nullable Author author) {
+    this.author = author;
     this.listed = listed;
     this.definition = definition;
     this.notices = notices;
@@ -151,15 +164,31 @@ public final class AddressBook {
     return moved.isEmpty() ? first : moved.getOrDefault(first, first);
   }
 
-  /** With that notice, unless it does not follow its signer's last. */
+  /** With that notice, unless it has one that replaces it. */
   public AddressBook with(Notice notice) {
     Notice known = notices.get(notice.party());
-    if (known != null && !notice.follows(known)) {
+    Notice next =
+        known == null
+            ? notice
+            : notice.replaces(known) ? joined(notice, known) : joined(known, notice);
+    if (known != null && !next.replaces(known)) {
       return this;
     }
     SortedMap<Party, Notice> more = new TreeMap<>(notices);
-    more.put(notice.party(), notice);
-    return new AddressBook(definition, more, listed());
+    more.put(notice.party(), next);
+    return new AddressBook(definition, more, listed(), author);
+  }
+
+  private Notice joined(Notice later, Notice earlier) {
+    if (author == null || !author.party().equals(later.party())) {
+      return later;
+    }
+    List<Notice.Change> all = later.changesWith(earlier);
+    try {
+      return all.equals(later.changes()) ? later : author.signer().apply(all);
+    } catch (IllegalArgumentException tooLong) {
+      return later;
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +61,7 @@ public final class Directory extends ForwardingNetwork {
 
   private final Manifest manifest;
   private final AtomicReference<AddressBook> book;
-  private final Runnable onChange;
+  private final Set<Runnable> onChange;
   private final Map<Endpoint, Asked> asked;
 
   /** When each server was last offered notices. Null in a client, which only learns them. */
@@ -73,7 +74,7 @@ public final class Directory extends ForwardingNetwork {
       Network inner,
       Manifest manifest,
       AtomicReference<AddressBook> book,
-      Runnable onChange,
+      Set<Runnable> onChange,
       Map<Endpoint, Asked> asked,
       @Nullable Map<Endpoint, Long> offered) {
     super(inner);
@@ -84,13 +85,19 @@ public final class Directory extends ForwardingNetwork {
     this.offered = offered;
   }
 
-  private Directory(Network inner, Manifest manifest, AddressBook first, Runnable onChange) {
-    this(inner, manifest, new AtomicReference<>(first), onChange, new ConcurrentHashMap<>(), null);
+  private Directory(Network inner, Manifest manifest, AddressBook first) {
+    this(
+        inner,
+        manifest,
+        new AtomicReference<>(first),
+        ConcurrentHashMap.newKeySet(),
+        new ConcurrentHashMap<>(),
+        null);
   }
 
   /** A client that starts from this book. Closing it closes the inner network. */
   public static Directory of(Network inner, Manifest manifest, AddressBook first) {
-    return new Directory(inner, manifest, first, () -> {});
+    return new Directory(inner, manifest, first);
   }
 
   /** A client that knows of no notice yet, unless the network is a directory already. */
@@ -112,20 +119,23 @@ public final class Directory extends ForwardingNetwork {
   }
 
   /**
-   * For a node, which keeps what it learns. At its first start it asks the board before it listens.
+   * For a node, which keeps what it learns. Until a replica has once answered, it asks the board
+   * before it listens.
    */
-  public static Directory ofNode(Network inner, Manifest manifest, Path election, DataFolder data)
+  public static Directory ofNode(
+      Network inner, Manifest manifest, Path election, DataFolder data, Notice.Author self)
       throws IOException {
     AddressBook listed =
-        read(manifest, new AddressBook(manifest.definition()), election.resolve(FILE));
+        read(manifest, new AddressBook(manifest.definition(), self), election.resolve(FILE));
     AtomicReference<AddressBook> book =
         new AtomicReference<>(read(manifest, listed, data.resolve(FILE)));
-    Runnable keep = () -> Thread.ofVirtual().name("notices").start(() -> keep(data, book));
+    boolean isNew = !Files.exists(data.resolve(FILE));
+    Set<Runnable> onChange = ConcurrentHashMap.newKeySet();
+    onChange.add(() -> Thread.ofVirtual().name("notices").start(() -> keep(data, book)));
     Directory directory =
         new Directory(
-            inner, manifest, book, keep, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
-    if (!Files.exists(data.resolve(FILE))) {
-      directory.askBoard();
+            inner, manifest, book, onChange, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+    if ((isNew && directory.askBoard() > 0) || directory.book().hasNotices()) {
       keep(data, book);
     }
     return directory;
@@ -211,6 +221,11 @@ public final class Directory extends ForwardingNetwork {
     return answered.get();
   }
 
+  /** Asks each of these for its notices, and waits for them all. */
+  public void askEach(List<Endpoint> nodes) throws IOException {
+    Futures.awaitAll(nodes.stream().map(this::ask).toList(), TIMEOUT.multipliedBy(2));
+  }
+
   private CompletableFuture<Boolean> askAny(List<Endpoint> workers, int from) {
     return ask(workers.get(from))
         .thenCompose(
@@ -250,7 +265,7 @@ public final class Directory extends ForwardingNetwork {
     AddressBook before = book();
     AddressBook after = Objects.requireNonNull(book.updateAndGet(change));
     if (!after.tag().equals(before.tag())) {
-      onChange.run();
+      onChange.forEach(Runnable::run);
     }
   }
 
@@ -326,12 +341,14 @@ public final class Directory extends ForwardingNetwork {
 
   @Override
   public Listener listen(ListenOptions options, Handler handler) {
-    return super.listen(
-        options
-            .publishedAt(place(options.address(), options.identity()))
-            .takingBodiesOf(Notice.MAX_BYTES),
+    Handler routes =
         request ->
-            request.path().equals(PATH) ? serve(request).now() : tagged(handler.handle(request)));
+            request.path().equals(PATH) ? serve(request).now() : tagged(handler.handle(request));
+    return new MovingListener(
+        () -> place(options.address(), options.identity()),
+        address ->
+            super.listen(options.publishedAt(address).takingBodiesOf(Notice.MAX_BYTES), routes),
+        onChange);
   }
 
   private CompletableFuture<Response> tagged(CompletableFuture<Response> answer) {
@@ -347,8 +364,7 @@ public final class Directory extends ForwardingNetwork {
       adopt(known -> known.with(notice));
       if (!book().changes(notice.party()).equals(notice.changes())) {
         return Response.text(
-            409,
-            "this node has another notice of " + notice.party() + ", which that does not follow");
+            409, "this node has another notice of " + notice.party() + ", which replaces that");
       }
     }
     return Response.ok(book().encode()).withHeader("cache-control", "no-store");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,38 +33,39 @@ public final class NoticeDesk {
   private final Path file;
   private final Manifest manifest;
   private final Definition definition;
-  private final Directory directory;
+  private final Network network;
 
   public NoticeDesk(Path election, Network network) throws IOException {
-    file = election.resolve(Directory.FILE);
-    manifest = ElectionFolder.readManifest(election);
-    definition = manifest.definition();
-    directory =
-        Directory.of(
-            network, manifest, Directory.read(manifest, new AddressBook(definition), file));
+    this.file = election.resolve(Directory.FILE);
+    this.manifest = ElectionFolder.readManifest(election);
+    this.definition = manifest.definition();
+    this.network = network;
   }
 
   /** Safe to repeat. Returns what to tell the operator. */
   public String publish(Keyring keys, Notice.Change change) throws IOException {
-    Notice.Party party =
+    Notice.Author author =
         switch (keys) {
-          case AuthorityKeyring own -> new Notice.Party(true, own.numberIn(definition));
-          case ReplicaKeyring own -> new Notice.Party(false, own.numberIn(definition));
+          case AuthorityKeyring own ->
+              Notice.Author.ofAuthority(manifest, own.numberIn(definition), own.secrets());
+          case ReplicaKeyring own ->
+              Notice.Author.ofReplica(manifest, own.numberIn(definition), own.signing());
           default ->
               throw new IllegalArgumentException("only an authority or a replica has addresses.");
         };
-    directory.askBoard();
+    Notice.Party party = author.party();
+    Directory directory =
+        Directory.of(
+            network, manifest, Directory.read(manifest, new AddressBook(definition, author), file));
+    directory.askEach(publicPorts(directory.book()).toList());
     List<Notice.Change> changes = new ArrayList<>(directory.book().changes(party));
-    if (changes.isEmpty() || !changes.getLast().equals(change)) {
+    if (!isInForce(change, changes)) {
       changes.add(change);
     }
-    Notice notice =
-        keys instanceof ReplicaKeyring own
-            ? Notice.sign(manifest, party, changes, own.signing())
-            : Notice.sign(manifest, party.number(), changes, ((AuthorityKeyring) keys).secrets());
-    requireUsable(notice, change);
-    List<Endpoint> nodes = publicPorts();
-    List<Integer> statuses = post(nodes, notice);
+    Notice notice = author.signer().apply(changes);
+    requireUsable(directory.book().with(notice), change);
+    List<Endpoint> nodes = publicPorts(directory.book()).toList();
+    List<Integer> statuses = post(directory, nodes, notice);
     long took = statuses.stream().filter(status -> status == 200).count();
     if (organisations(nodes, statuses, 409) > organisations(nodes, statuses, 200)) {
       throw new IOException(
@@ -79,7 +81,7 @@ public final class NoticeDesk {
                 ? ", and the others get it from them."
                 : ". Nodes that start on this folder pass it on.",
             file,
-            nextStep(party, change));
+            nextStep(directory.book(), party, change));
   }
 
   /** A liar can list any number of processes, but has one key. */
@@ -91,8 +93,24 @@ public final class NoticeDesk {
         .count();
   }
 
-  private void requireUsable(Notice notice, Notice.Change change) {
-    AddressBook book = directory.book().with(notice);
+  /** Whether it is among them, and no later one names an address of its. */
+  private static boolean isInForce(Notice.Change change, List<Notice.Change> changes) {
+    int at = changes.lastIndexOf(change);
+    return at >= 0
+        && changes.subList(at + 1, changes.size()).stream()
+            .allMatch(later -> Collections.disjoint(addresses(later), addresses(change)));
+  }
+
+  private static List<String> addresses(Notice.Change change) {
+    return switch (change) {
+      case Notice.AddServer add -> List.of(add.address());
+      case Notice.AddWorker add -> List.of(add.address(), add.peerAddress());
+      case Notice.Move move -> List.of(move.from(), move.to());
+      case Notice.RemoveServer remove -> List.of(remove.address());
+    };
+  }
+
+  private void requireUsable(AddressBook book, Notice.Change change) {
     String address =
         switch (change) {
           case Notice.AddServer add -> add.address();
@@ -120,10 +138,6 @@ public final class NoticeDesk {
     }
   }
 
-  private List<Endpoint> publicPorts() {
-    return publicPorts(directory.book()).toList();
-  }
-
   private Stream<Endpoint> publicPorts(AddressBook book) {
     Stream<Endpoint> authorities =
         IntStream.rangeClosed(1, definition.authorities().size())
@@ -139,7 +153,8 @@ public final class NoticeDesk {
     return Stream.concat(authorities, replicas).distinct();
   }
 
-  private List<Integer> post(List<Endpoint> nodes, Notice notice) throws IOException {
+  private List<Integer> post(Directory directory, List<Endpoint> nodes, Notice notice)
+      throws IOException {
     Request request = Request.post(Directory.PATH, notice.encode());
     var answers = nodes.stream().map(node -> directory.send(node, request, TIMEOUT)).toList();
     Futures.awaitAll(answers, TIMEOUT);
@@ -148,16 +163,22 @@ public final class NoticeDesk {
         .toList();
   }
 
-  private String nextStep(Notice.Party party, Notice.Change change) {
-    AddressBook book = directory.book();
+  private static String nextStep(AddressBook book, Notice.Party party, Notice.Change change) {
     return switch (change) {
-      case Notice.AddServer _ ->
+      case Notice.AddServer add ->
           "Now start it: quorate authority run ... --server "
-              + book.numberedServers(party.number()).lastKey();
+              + book.numberedServers(party.number()).entrySet().stream()
+                  .filter(server -> server.getValue().equals(add.address()))
+                  .findAny()
+                  .orElseThrow()
+                  .getKey();
       case Notice.RemoveServer remove ->
           "Now stop the process at %s, if it runs.".formatted(remove.address());
-      case Notice.AddWorker _ ->
-          "Now start it: quorate replica run ... --worker " + book.workers(party.number()).size();
+      case Notice.AddWorker add ->
+          "Now start it: quorate replica run ... --worker "
+              + (1
+                  + book.workers(party.number())
+                      .indexOf(new Definition.Worker(add.address(), add.peerAddress())));
       case Notice.Move move ->
           "Now stop the process at %s, and start it at %s with the same options."
               .formatted(move.from(), move.to());

@@ -1,13 +1,16 @@
 package org.quorate.protocol.entries;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
@@ -40,6 +43,18 @@ public final class Notice {
     }
   }
 
+  /** An organisation, and its means to sign a notice of some changes. */
+  public record Author(Party party, Function<List<Change>, Notice> signer) {
+    public static Author ofAuthority(Manifest manifest, int number, AuthoritySigner key) {
+      return new Author(new Party(true, number), changes -> sign(manifest, number, changes, key));
+    }
+
+    public static Author ofReplica(Manifest manifest, int number, SigningKey key) {
+      Party party = new Party(false, number);
+      return new Author(party, changes -> sign(manifest, party, changes, key));
+    }
+  }
+
   public sealed interface Change {}
 
   public record AddServer(String address) implements Change {}
@@ -57,6 +72,7 @@ public final class Notice {
   private static final int MOVE = 3;
   private static final int REMOVE_SERVER = 4;
 
+  private final Definition definition;
   private final Party party;
   private final List<Change> changes;
   private final byte[] bytes;
@@ -71,6 +87,7 @@ public final class Notice {
   private int processes;
 
   private Notice(Definition definition, Party party, List<Change> changes, byte[] bytes) {
+    this.definition = definition;
     this.party = party;
     this.changes = List.copyOf(changes);
     this.bytes = bytes;
@@ -223,10 +240,34 @@ public final class Notice {
     return places.getOrDefault(first, first);
   }
 
-  /** Whether it has all of the other's changes, and more. Only such a notice replaces another. */
-  public boolean follows(Notice other) {
-    return changes.size() > other.changes.size()
-        && changes.subList(0, other.changes.size()).equals(other.changes);
+  /**
+   * Whether it comes after another notice of its organisation. Any two are in order, so all nodes
+   * come to hold the same. More workers go first, so that no list of workers gets shorter.
+   */
+  public boolean replaces(Notice other) {
+    return Comparator.<Notice>comparingLong(
+                one -> one.changes.stream().filter(AddWorker.class::isInstance).count())
+            .thenComparingInt(one -> one.changes.size())
+            .thenComparing(one -> one.bytes, Arrays::compareUnsigned)
+            .compare(this, other)
+        > 0;
+  }
+
+  /** Its changes, and then each of the other's that it lacks and that is still possible. */
+  public List<Change> changesWith(Notice other) {
+    List<Change> all = new ArrayList<>(changes);
+    List<Change> unmatched = new ArrayList<>(changes);
+    for (Change change : other.changes) {
+      if (!unmatched.remove(change)) {
+        all.add(change);
+        try {
+          var _ = new Notice(definition, party, all, new byte[0]);
+        } catch (IllegalArgumentException impossible) {
+          all.removeLast();
+        }
+      }
+    }
+    return all;
   }
 
   public byte[] encode() {

@@ -37,6 +37,7 @@ import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
 import org.quorate.replica.sequencer.Committee;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Ordering;
@@ -110,7 +111,13 @@ public final class ReplicaNode implements AutoCloseable {
     DataFolder data = own(DataFolder.open(config.data()));
     String election = manifest.idHex();
     data.claim("replica", election, self);
-    Directory network = Directory.ofNode(sockets, manifest, config.election().dir(), data);
+    Directory network =
+        Directory.ofNode(
+            sockets,
+            manifest,
+            config.election().dir(),
+            data,
+            Notice.Author.ofReplica(manifest, self, config.keys().signing()));
     Replica replica = replica(config, network);
     Definition.Replica own = manifest.definition().replica(self);
     List<Definition.Worker> all = network.book().workers(self);

@@ -1,0 +1,111 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
+import org.quorate.net.Request;
+import org.quorate.protocol.entries.Notice;
+
+/** A node and notices that its organisation signed in other copies of the election folder. */
+class OwnNoticesTest extends OneAuthority {
+  private static final Notice.Change ADD_A = new Notice.AddServer("a:1");
+  private static final Notice.Change ADD_B = new Notice.AddServer("b:1");
+
+  private Notice notice(int authority, Notice.Change... changes) {
+    return Notice.sign(
+        fixture.manifest, authority, List.of(changes), fixture.authority(authority).secrets());
+  }
+
+  private AddressBook book(Notice... notices) {
+    AddressBook book = new AddressBook(fixture.definition);
+    for (Notice notice : notices) {
+      book = book.with(notice);
+    }
+    return book;
+  }
+
+  private void post(Notice notice) {
+    var _ = ask(Request.post(Directory.PATH, notice.encode()));
+  }
+
+  private List<Notice.Change> served() {
+    return book()
+        .withAll(fixture.manifest, ask(Request.get(Directory.PATH)).body())
+        .changes(new Notice.Party(true, 1));
+  }
+
+  @Test
+  void othersHoldTheSameOfTwoBranchesWhicheverTheyHearFirst() {
+    Notice a = notice(2, ADD_A);
+    Notice b = notice(2, ADD_B);
+    assertEquals(book(a, b).servers(2), book(b, a).servers(2));
+  }
+
+  @Test
+  void aLongerBranchTakesNoWorkerOffTheList() {
+    var key = fixture.election.replicaKeys(2).signing();
+    var party = new Notice.Party(false, 2);
+    String first = fixture.definition.replica(2).sequencer();
+    Notice adds =
+        Notice.sign(fixture.manifest, party, List.of(new Notice.AddWorker("w:1", "w:2")), key);
+    Notice moves =
+        Notice.sign(
+            fixture.manifest,
+            party,
+            List.of(new Notice.Move(first, "s:1"), new Notice.Move("s:1", "s:2")),
+            key);
+    assertEquals(2, book(adds, moves).workers(2).size());
+    assertEquals(2, book(moves, adds).workers(2).size());
+  }
+
+  @Test
+  void itJoinsTwoBranchesOfItsOwnAndAReplayThenChangesNothing() {
+    List<Notice> branches = List.of(notice(1, ADD_A), notice(1, ADD_B));
+    branches.forEach(this::post);
+    assertEquals(Set.of(ADD_A, ADD_B), Set.copyOf(served()));
+
+    Notice.Change[] removed =
+        Stream.concat(served().stream(), Stream.of(new Notice.RemoveServer("a:1")))
+            .toArray(Notice.Change[]::new);
+    post(notice(1, removed));
+    branches.forEach(this::post);
+    assertEquals(List.of(removed), served());
+  }
+
+  @Test
+  void itJoinsTheBranchInItsElectionFolderWithTheOneThatItKept() throws IOException {
+    node.close();
+    Files.write(folder.resolve("data").resolve(Directory.FILE), book(notice(1, ADD_A)).encode());
+    Files.write(
+        fixture.election.electionDir().resolve(Directory.FILE), book(notice(1, ADD_B)).encode());
+    start();
+    assertEquals(Set.of(ADD_A, ADD_B), Set.copyOf(served()));
+  }
+
+  @Test
+  void itListensAtItsNewAddressOnceItHearsOfItsOwnMove() {
+    post(notice(1, new Notice.Move(counterAddress(1), "new:1")));
+    eventually("it listens there", () -> network.handlers.containsKey("new:1"));
+    assertTrue(
+        network
+            .handlers
+            .get("new:1")
+            .handle(Request.get("/status"))
+            .join()
+            .text()
+            .contains("authority"));
+    node.close();
+    assertFalse(
+        network.handlers.containsKey("new:1") || network.handlers.containsKey(counterAddress(1)));
+  }
+}
