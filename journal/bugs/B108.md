@@ -9,5 +9,5 @@ State: fixed
   address for good.
 - **Fix:** A process that hears of its own move, at any time and from anyone, listens at the new address too. It asks the board at
   every start until a replica has answered.
-- **Test:** `OwnNoticesTest.itListensAtItsNewAddressOnceItHearsOfItsOwnMove`, which timed out before. REPRO108
+- **Test:** `OwnNoticesTest.itListensAtItsNewAddressOnceItHearsOfItsOwnMove`, which timed out before.
 - **Cost:** None.

@@ -12,5 +12,5 @@ State: fixed
   asks every node, and not only the replicas. The page applies a replacing notice from the start. The format is unchanged. Of two
   changes that exclude each other, one is dropped.
 - **Test:** `OwnNoticesTest`: `othersHoldTheSameOfTwoBranchesWhicheverTheyHearFirst` and both `itJoins` tests failed before. So
-  did the page's `notice-order.test.ts`. REPRO84
+  did the page's `notice-order.test.ts`.
 - **Cost:** None.

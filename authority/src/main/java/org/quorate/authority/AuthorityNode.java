@@ -66,9 +66,6 @@ public final class AuthorityNode implements AutoCloseable {
    */
   private static final int BACKLOG_PER_CORE = 4096;
 
-  /** Room for an extension that 32 authorities have signed. */
-  private static final int EXTENSION_BYTES = 4096;
-
   /**
    * What to run.
    *
@@ -309,10 +306,7 @@ public final class AuthorityNode implements AutoCloseable {
                 .and(around.get())
                 .noting(casting == null ? "" : casting.describeLine());
     Parameters parameters = self.parameters();
-    int longest =
-        Math.max(
-            EXTENSION_BYTES,
-            Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes()));
+    int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(CastingServer.peerKeys(self.definition()))

@@ -53,7 +53,8 @@ final class ExtendCommand implements Callable<Integer> {
               operator.folder.dir,
               AuthorityKeyring.read(operator.keys),
               network,
-              InstantSource.system());
+              InstantSource.system(),
+              LaterClose.PATIENCE);
       if (step.closes == null) {
         later.withdraw().forEach(System.out::println);
         return 0;

@@ -232,7 +232,8 @@ class ExtendingTest {
   }
 
   private LaterClose command(int j) throws IOException {
-    return new LaterClose(dir.resolve("election-" + j), election.authorityKeys(j), client, clock);
+    return new LaterClose(
+        dir.resolve("election-" + j), election.authorityKeys(j), client, clock, PATIENCE);
   }
 
   private String extend(int j, Instant time) throws Exception {
@@ -338,7 +339,7 @@ class ExtendingTest {
   void aWordThatAFastClockDatedCanBeWithdrawnFromAnotherFolder() throws Exception {
     start();
     Clock fast = Clock.offset(clock, Duration.ofDays(2));
-    new LaterClose(election.electionDir(), election.authorityKeys(1), client, fast)
+    new LaterClose(election.electionDir(), election.authorityKeys(1), client, fast, PATIENCE)
         .replaceHold(times.get(1));
     assertHolds("no longer holds", command(1).withdraw().getFirst());
   }

@@ -20,6 +20,7 @@ import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
+import org.quorate.tlog.ForkEvidence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,7 +166,7 @@ final class CounterWitnesses {
   private CompletableFuture<Void> fetch(
       Endpoint node, String path, Duration timeout, Consumer<byte[]> take) {
     return network
-        .send(node, Request.get(path), timeout)
+        .send(node, Request.get(path).allowingAnswerOf(ForkEvidence.MAX_BYTES), timeout)
         .thenAcceptAsync(
             response -> {
               switch (response.status()) {

@@ -9,7 +9,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.Endpoints;
@@ -21,7 +20,6 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.HoldFile;
 import org.quorate.election.Zones;
-import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -37,10 +35,13 @@ import org.quorate.protocol.entries.ExtensionSignature;
  */
 public final class LaterClose {
   /** How long to wait for nodes that may well be down. */
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  public static final Duration PATIENCE = Duration.ofSeconds(3);
 
   /** How long to wait for a board that has taken an extension to log it. */
   private static final Duration LOGGING = Duration.ofSeconds(10);
+
+  /** How long its own counter, once it has answered, gets to store a word. */
+  private static final Duration STORING = Duration.ofSeconds(30);
 
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -54,15 +55,19 @@ public final class LaterClose {
   private final int self;
   private final Network network;
   private final InstantSource clock;
+  private final Duration replyTime;
   private final BoardQuery board;
 
   /** The latest deadline that the log is known to have. */
   private Instant current;
 
-  public LaterClose(Path dir, AuthorityKeyring keys, Network network, InstantSource clock)
+  /** A node gets {@code replyTime} to answer one request. */
+  public LaterClose(
+      Path dir, AuthorityKeyring keys, Network network, InstantSource clock, Duration replyTime)
       throws IOException {
     this.dir = dir;
     this.clock = clock;
+    this.replyTime = replyTime;
     this.manifest = ElectionFolder.readManifest(dir);
     this.definition = manifest.definition();
     this.keys = keys;
@@ -87,9 +92,8 @@ public final class LaterClose {
       throw new IllegalStateException(
           "this election was defined by release 0.2.0, whose deadline cannot be moved.");
     }
-    var own = send(ownCounter(), Request.get(SignatureList.PATH));
     Optional<Instant> proven = board.provenDeadline(PATIENCE);
-    requireOpen(await(own));
+    requireOpen(askOwnCounter(Request.get(SignatureList.PATH), replyTime));
     if (proven.equals(Optional.of(deadline))) {
       return false;
     }
@@ -129,7 +133,7 @@ public final class LaterClose {
     ExtensionFiles files = new ExtensionFiles(manifest, dir);
     files.write(signature);
     Optional<String> holdNote = replaceHold(deadline);
-    ExtensionPost.Reach reach = new ExtensionPost(manifest, network, PATIENCE).spread(signature);
+    ExtensionPost.Reach reach = new ExtensionPost(manifest, network, replyTime).spread(signature);
     boolean agreed = reach.signers() >= definition.threshold();
 
     List<String> lines = new ArrayList<>();
@@ -210,15 +214,18 @@ public final class LaterClose {
    */
   public Optional<String> replaceHold(Instant until) throws IOException {
     HoldFile file = new HoldFile(manifest, dir, self);
+    Optional<Response> counters = askOwnCounter(Request.get(ClosingState.HOLD), replyTime);
     // The last word may be dated by a clock that was fast, and in another copy of the folder.
     Instant givenAt =
-        Stream.concat(lastWord(file).stream(), countersWord().stream())
+        Stream.concat(lastWord(file).stream(), wordIn(counters).stream())
             .map(last -> last.givenAt().plusMillis(1))
             .reduce(clock.instant(), (a, b) -> a.isAfter(b) ? a : b);
     CloseHold hold = CloseHold.sign(manifest, self, keys.secrets(), givenAt, until);
     file.write(hold);
     Optional<Response> reply =
-        await(send(ownCounter(), Request.post(ClosingState.HOLD, hold.encode())));
+        askOwnCounter(
+            Request.post(ClosingState.HOLD, hold.encode()),
+            counters.isPresent() ? STORING : replyTime);
     if (reply.filter(answer -> answer.status() == 200).isPresent()) {
       return Optional.empty();
     }
@@ -237,8 +244,8 @@ public final class LaterClose {
     }
   }
 
-  private Optional<CloseHold> countersWord() throws IOException {
-    return await(send(ownCounter(), Request.get(ClosingState.HOLD)))
+  private Optional<CloseHold> wordIn(Optional<Response> answer) {
+    return answer
         .filter(reply -> reply.status() == 200)
         .map(reply -> CloseHold.decode(manifest, reply.body()));
   }
@@ -255,16 +262,9 @@ public final class LaterClose {
     }
   }
 
-  private Endpoint ownCounter() {
-    return Endpoints.counter(definition, self);
-  }
-
-  private CompletableFuture<Response> send(Endpoint to, Request request) {
-    return network.send(to, request, PATIENCE);
-  }
-
-  private static Optional<Response> await(CompletableFuture<Response> reply) throws IOException {
-    Futures.awaitAll(List.of(reply), PATIENCE);
+  private Optional<Response> askOwnCounter(Request request, Duration limit) throws IOException {
+    var reply = network.send(Endpoints.counter(definition, self), request, limit);
+    Futures.awaitAll(List.of(reply), limit);
     return Futures.answer(reply);
   }
 

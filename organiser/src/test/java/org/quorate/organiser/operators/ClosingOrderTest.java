@@ -24,6 +24,7 @@ import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Close;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
@@ -33,7 +34,11 @@ import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
 
 class ClosingOrderTest {
+  /** For a step that must run out. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** For a call whose every step ends by itself. */
+  private static final Duration AMPLE = Duration.ofSeconds(90);
 
   @TempDir static Path dir;
   private static LocalElection election;
@@ -44,6 +49,9 @@ class ClosingOrderTest {
   static void create() throws IOException {
     election = LocalElection.offline(2, 4).members(2).create(dir.resolve("officer"));
     manifest = election.folder().manifest();
+    // The first check of a signature loads the curve, which no step's patience is to pay for.
+    manifest.policy().verify(signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note());
+    Close.decode(manifest, election.scheduledClose());
   }
 
   private static SignedHead signed(TreeHead head, int signers) {
@@ -95,7 +103,7 @@ class ClosingOrderTest {
     String message = assertThrows(IOException.class, () -> order.post(PATIENCE)).getMessage();
     assertTrue(message.contains("no replica proved the close"), message);
     claimClosed(byThisOrder, 3);
-    assertEquals(1, order.post(PATIENCE));
+    assertEquals(1, order.post(byThisOrder ? AMPLE : PATIENCE));
   }
 
   @Test
@@ -117,7 +125,7 @@ class ClosingOrderTest {
               posts.incrementAndGet() <= 2 ? behind : Response.ok(receipt(request.body(), 3)));
         };
     ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
-    assertEquals(1, order.post(PATIENCE));
+    assertEquals(1, order.post(AMPLE));
   }
 
   @ParameterizedTest
@@ -133,7 +141,8 @@ class ClosingOrderTest {
                     : request.body().length == 0 ? open : Response.text(409, "never"));
     ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
     String said =
-        assertThrows(IllegalStateException.class, () -> order.post(PATIENCE)).getMessage();
+        assertThrows(IllegalStateException.class, () -> order.post(shown ? AMPLE : PATIENCE))
+            .getMessage();
     assertEquals(shown, said.contains("voting goes on"), said);
   }
 

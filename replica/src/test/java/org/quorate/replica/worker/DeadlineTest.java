@@ -37,6 +37,9 @@ import org.quorate.tlog.TreeHead;
 class DeadlineTest {
   private static final Duration LATE = Duration.ofHours(25);
 
+  /** Many of a worker's ticks, each of which would make an entry that was due. */
+  private static final Duration TIME_FOR_AN_ENTRY = Duration.ofSeconds(1);
+
   @TempDir Path folder;
   private final List<SetClock> clocks = Stream.generate(SetClock::new).limit(4).toList();
 
@@ -132,6 +135,7 @@ class DeadlineTest {
           () -> board.send(1, 1, notABallot).join().text().contains("the deadline has passed"));
 
       for (int j : List.of(1, 1, 2, 3, 4)) {
+        Thread.sleep(TIME_FOR_AN_ENTRY);
         assertFalse(query.provenDeadline(TestBoard.PATIENCE).isPresent());
         assertEquals(
             202,
@@ -151,6 +155,8 @@ class DeadlineTest {
               spoiled(board.election.extension(5, later).encode())));
 
       signClose(board, later, 202, 2, 4, 6, 7);
+      Thread.sleep(TIME_FOR_AN_ENTRY);
+      assertEquals(List.of(3L), board.cast(board.ballots(1, 2), 1, 1));
       assertFalse(isClosed(board));
       clocks.forEach(clock -> clock.ahead = LATE.plusHours(2));
       TestBoard.eventually("it closes", () -> isClosed(board));
@@ -227,7 +233,7 @@ class DeadlineTest {
       for (int replica = 1; replica <= 4; replica++) {
         awaitTheDeadline(board, replica);
       }
-      Thread.sleep(2000);
+      Thread.sleep(TIME_FOR_AN_ENTRY.multipliedBy(2));
       assertFalse(isClosed(board));
 
       // It withdraws, and its counter posts both signatures again. Another's close comes last.
@@ -283,7 +289,7 @@ class DeadlineTest {
       Request close = Request.post("/close", board.election.scheduledClose());
       assertTrue(board.ask(1, 1, close).text().contains("signed a later deadline"));
       var _ = board.send(3, 1, close);
-      Thread.sleep(2000);
+      Thread.sleep(TIME_FOR_AN_ENTRY.multipliedBy(2));
       assertFalse(isClosed(board));
 
       board.lost = _ -> false;
