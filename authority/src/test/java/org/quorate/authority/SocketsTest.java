@@ -63,11 +63,11 @@ class SocketsTest {
   }
 
   @Test
-  void anAuthorityReadsANoticeOfTheLongestLength() throws IOException {
-    serveBoard();
-    start(config(1, "all"));
-    Request notice = Request.post("/notices", new byte[4096]);
-    assertEquals(400, send(Endpoints.counter(fixture.definition, 1), notice).status());
+  void aPortThatTakesOnlyShortBodiesReadsANoticeOfTheLongestLength() {
+    Endpoint port = Endpoints.counter(fixture.definition, 1);
+    var options = ListenOptions.open(port.address(), fixture.election.authorityKeys(1).tls(), 1400);
+    keep(Directory.of(client, fixture.manifest).listen(options, _ -> Response.text(404, "").now()));
+    assertEquals(400, send(port, Request.post("/notices", new byte[4096])).status());
   }
 
   @Test
