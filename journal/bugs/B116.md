@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** Anything with a digit was like an id, wherever in a cell it stood.
 - **Fix:** A row above the header is held against the members' own format and width. A cell is unfolded, and refused only if it gives two such rows. A row with an id in that column is no rival header.
 - **Test:** `NobodyDroppedTest`: `whatOnlyLooksLikeAFaultIsRead` and `strayQuotesShowInRowsThatLeaveOutTheirEmptyCells`. Every case failed before.
-- **Cost:** None.
+- **Cost:** A title such as `Total members:,2`, above rows of three cells with numbers for ids in the second, is still refused. It is just like a member with no address.
