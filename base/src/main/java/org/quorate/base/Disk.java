@@ -51,4 +51,10 @@ public interface Disk {
 
   /** Durably replaces a closed file. A crash leaves the old contents or the new. */
   void replace(String name, byte[] contents);
+
+  /**
+   * Writes each open file again whose name is gone or leads to another, since the next run would
+   * not find it. Any thread may call this.
+   */
+  default void restoreNames() {}
 }

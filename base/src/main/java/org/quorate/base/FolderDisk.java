@@ -9,15 +9,29 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A real folder. The caller holds the lock that keeps other processes out of it. */
 public final class FolderDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderDisk.class);
+  private static final int COPY_BYTES = 1 << 20;
+
   private final Path folder;
+  private final Object folderKey;
+  private final List<ChannelFile> opened = new CopyOnWriteArrayList<>();
 
   public FolderDisk(Path folder) throws IOException {
     this.folder = PendingFile.createFolder(folder.toAbsolutePath());
     PendingFile.sweep(this.folder);
+    folderKey = keyOf(this.folder);
   }
 
   @Override
@@ -26,7 +40,10 @@ public final class FolderDisk implements Disk {
     try {
       FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
       PendingFile.syncFolder(folder);
-      return new ChannelFile(path, channel, channel.size());
+      ChannelFile file = new ChannelFile(path, channel, channel.size());
+      opened.removeIf(old -> old.closed);
+      opened.add(file);
+      return file;
     } catch (IOException e) {
       throw failure("open", path, e);
     }
@@ -38,6 +55,28 @@ public final class FolderDisk implements Disk {
       PendingFile.replace(folder.resolve(name), contents);
     } catch (IOException e) {
       throw failure("replace", folder.resolve(name), e);
+    }
+  }
+
+  @Override
+  public void restoreNames() {
+    for (ChannelFile file : opened) {
+      if (file.isAstray()) {
+        // Another folder in this one's place is an operator's doing, and must not be overwritten.
+        if (!keyOf(folder).equals(folderKey)) {
+          throw failure("write", folder, new IOException("the folder was moved or deleted"));
+        }
+        file.restoreName();
+      }
+    }
+  }
+
+  /** What tells the file that a path leads to from any other. */
+  private static Object keyOf(Path path) {
+    try {
+      return Optional.ofNullable(Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+    } catch (IOException absent) {
+      return "absent";
     }
   }
 
@@ -55,13 +94,43 @@ public final class FolderDisk implements Disk {
 
   private static final class ChannelFile implements File {
     private final Path path;
-    private final FileChannel channel;
+
+    /** Earlier channels stay open too, since a reader may be using one. */
+    private final List<FileChannel> channels = new ArrayList<>();
+
+    private volatile FileChannel channel;
+    private volatile Object key;
+    private volatile boolean closed;
     private volatile long size;
 
     ChannelFile(Path path, FileChannel channel, long size) {
       this.path = path;
       this.channel = channel;
       this.size = size;
+      key = keyOf(path);
+      channels.add(channel);
+    }
+
+    boolean isAstray() {
+      return !closed && !keyOf(path).equals(key);
+    }
+
+    synchronized void restoreName() {
+      if (!isAstray()) {
+        return;
+      }
+      LOG.warn("{} was deleted or replaced, and is written again", path);
+      try (PendingFile copy = PendingFile.open(path)) {
+        for (long at = 0; at < size; at += COPY_BYTES) {
+          copy.write(at, readWhatIsLeft(at, (int) Math.min(COPY_BYTES, size - at)));
+        }
+        copy.commit();
+        channel = FileChannel.open(path, READ, WRITE);
+        channels.add(channel);
+        key = keyOf(path);
+      } catch (IOException e) {
+        throw failure("write", path, e);
+      }
     }
 
     @Override
@@ -85,7 +154,7 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public void append(byte[] bytes) {
+    public synchronized void append(byte[] bytes) {
       try {
         long end = size;
         for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
@@ -99,7 +168,7 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public void truncate(long newSize) {
+    public synchronized void truncate(long newSize) {
       try {
         channel.truncate(newSize);
         size = newSize;
@@ -109,7 +178,7 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public void sync() {
+    public synchronized void sync() {
       try {
         channel.force(false);
       } catch (IOException e) {
@@ -118,9 +187,12 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+      closed = true;
       try {
-        channel.close();
+        for (FileChannel each : channels) {
+          each.close();
+        }
       } catch (IOException e) {
         throw failure("close", path, e);
       }

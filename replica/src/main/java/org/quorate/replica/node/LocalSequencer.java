@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
+import org.quorate.base.Overloaded;
 import org.quorate.client.addresses.Directory;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
@@ -44,6 +46,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   /** The round of the sender's latest restore follows it. */
   private static final String STRETCHES = PeerProtocol.STRETCHES + "/";
+
+  /** A feed is answered within a second, unless reading it hangs. */
+  private static final Duration FEED_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Response DONE = Response.ok(new byte[0]);
 
@@ -208,6 +213,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
       return Health.joining(
           "it was restored, and a quorum goes on without that. Start it on an empty folder");
     }
+    if (sequencer.hangs()) {
+      return Health.damaged(DiskWatch.CAUSE);
+    }
     if (sequencer.isDamaged()) {
       return Health.damaged("its disk has lost history that no peer has sent yet");
     }
@@ -233,7 +241,12 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   @Override
   public CompletableFuture<Feed> feed(long position, long headSize) {
-    return sequencer.feed(position, headSize);
+    if (sequencer.hangs()) {
+      return CompletableFuture.failedFuture(new Overloaded("the sequencer's disk"));
+    }
+    CompletableFuture<Feed> feed = sequencer.feed(position, headSize);
+    var _ = Futures.gather(List.of(feed), FEED_TIMEOUT);
+    return feed;
   }
 
   @Override

@@ -21,6 +21,9 @@ final class RemoteSequencer implements Ordering {
   /** A feed is answered within a second, even if it is empty. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** The largest feed at the slowest pace that counts as progress. */
+  private static final Duration LONGEST_FEED = Duration.ofMinutes(25);
+
   private final PeerPorts peers;
   private final Endpoint sequencer;
   private final SequencerPaths paths;
@@ -48,7 +51,10 @@ final class RemoteSequencer implements Ordering {
   public CompletableFuture<Feed> feed(long position, long headSize) {
     Request request = Request.get(paths.of(PeerProtocol.FEED + position + "/" + headSize));
     return peers
-        .send(sequencer, request.allowingAnswerOf(Request.LONGEST_ANSWER), TIMEOUT)
+        .send(
+            sequencer,
+            request.allowingAnswerOf(Request.LONGEST_ANSWER).untilStalled(TIMEOUT),
+            LONGEST_FEED)
         .thenApply(
             response -> {
               Feed feed = Feed.decode(body(response));

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.quorate.base.Disk;
+import org.quorate.base.DiskWatch;
 import org.quorate.base.FolderDisk;
 import org.quorate.base.RepeatedTask;
 import org.quorate.base.Require;
@@ -98,6 +99,7 @@ public final class Sequencer implements AutoCloseable {
   private final Inbox inbox;
   private final Inbox stretchInbox;
   private final FeedServer feeds;
+  private final DiskWatch turns = new DiskWatch();
   private final List<Thread> threads;
   private final List<RepeatedTask> chores = new CopyOnWriteArrayList<>();
   private final long startedAt = System.nanoTime();
@@ -262,6 +264,11 @@ public final class Sequencer implements AutoCloseable {
     return core.isDamaged();
   }
 
+  /** Tells whether a turn is stuck, so that its status and its feed are stale. */
+  public boolean hangs() {
+    return turns.hangs();
+  }
+
   /** Stops after the current turn. Feeds that wait then fail. */
   @Override
   public void close() {
@@ -301,7 +308,9 @@ public final class Sequencer implements AutoCloseable {
           }
         }
       }
-      wakeAt = core.turn(now, outbox);
+      try (var _ = turns.begin()) {
+        wakeAt = core.turn(now, outbox);
+      }
       SequencerCore.View view = core.view();
       if (view.ready() && !feeds.view().ready()) {
         LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());

@@ -72,6 +72,7 @@ final class SequencerCore implements AutoCloseable {
   private final Joining joining;
   private final Retirement retirement;
   private final LongConsumer onRestore;
+  private final Disk disk;
   private final ChainStore chain;
   private final StretchSealer sealer;
   private final Journal journal;
@@ -100,6 +101,7 @@ final class SequencerCore implements AutoCloseable {
     joining = new Joining(disk, permit);
     retirement = new Retirement(disk);
     onRestore = setup.onRestore();
+    this.disk = disk;
     mark = new HighWaterMark(disk, owner);
     chain = new ChainStore(disk, owner, setup.journalBytes(), setup.stretches(), ledger);
     List<Message> journalled = new ArrayList<>();
@@ -295,6 +297,7 @@ final class SequencerCore implements AutoCloseable {
       return chain.stretches().read(piece - 1) != null
           || chain.stretches().digest(piece - 1) != null;
     }
+    disk.restoreNames();
     chain.scrub();
     journal.scrub();
     mark.scrub();

@@ -1,34 +1,41 @@
 package org.quorate.replica.worker;
 
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.quorate.base.Futures;
+import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.replica.worker.EntrySources.Source;
 
-/** Finds committed batches at the workers that hold them, in this replica or another. */
+/**
+ * Finds batches at the workers that hold them, in this replica or another. Patience is given to a
+ * replica, however many workers it lists, so no liar can use up the time that is meant for others.
+ * Calls block, and leave no request open.
+ */
 final class BatchFetcher {
   /** A holder that sends nothing for this long is passed over. */
   static final Duration SILENCE = Duration.ofSeconds(1);
-
-  /** Ends a request that nobody has given up sooner. */
-  private static final Duration LONGEST = Duration.ofMinutes(2);
 
   private final PeerPorts peers;
   private final int worker;
@@ -39,142 +46,180 @@ final class BatchFetcher {
     this.worker = worker;
   }
 
-  /** Asks only the workers of this replica whose lanes they are. */
+  /** Asks only the workers of this replica whose lanes they are, all at once. */
   Map<Digest, Batch> fromSiblings(Collection<Source> wanted) {
-    Map<Endpoint, List<byte[]>> questions = new HashMap<>();
+    Map<Endpoint, Set<Digest>> shares = new LinkedHashMap<>();
     for (Source source : wanted) {
       Endpoint sibling = peers.worker(peers.self(), source.lane(), 0);
       if (!sibling.equals(self()) && !peers.shunned(sibling)) {
-        questions.computeIfAbsent(sibling, _ -> new ArrayList<>()).add(source.digest().bytes());
+        shares.computeIfAbsent(sibling, _ -> new LinkedHashSet<>()).add(source.digest());
       }
     }
-    return ask(questions, SILENCE);
+    Map<Endpoint, Request> questions = new LinkedHashMap<>();
+    shares.forEach((holder, digests) -> questions.put(holder, fetching(digests)));
+    Map<Digest, Batch> found = new HashMap<>();
+    askAll(questions, SILENCE)
+        .forEach((holder, answer) -> found.putAll(batchesIn(answer, holder, shares.get(holder))));
+    return found;
   }
 
   private Endpoint self() {
     return peers.worker(peers.self(), worker, 0);
   }
 
-  /**
-   * Blocks, and returns those that were found, each checked against its digest. No new holder is
-   * asked once the patience has run out.
-   */
+  /** Asks one replica after another, until all are found or each has had its turn. */
   Map<Digest, Batch> fetch(Collection<Source> wanted, Duration patience) {
     Map<Digest, Batch> found = new HashMap<>();
-    Map<Source, Set<Endpoint>> tried = new HashMap<>();
-    wanted.forEach(source -> tried.put(source, new HashSet<>(Set.of(self()))));
-    long deadline = System.nanoTime() + patience.toNanos();
-    while (!tried.isEmpty() && System.nanoTime() - deadline < 0) {
-      Map<Endpoint, List<byte[]>> questions = new HashMap<>();
-      tried.forEach(
-          (source, asked) ->
-              nextHolder(source, asked)
-                  .ifPresent(
-                      holder -> {
-                        asked.add(holder);
-                        questions
-                            .computeIfAbsent(holder, _ -> new ArrayList<>())
-                            .add(source.digest().bytes());
-                      }));
-      if (questions.isEmpty()) {
-        break;
+    Set<Digest> lacking = new LinkedHashSet<>(wanted.stream().map(Source::digest).toList());
+    int lane = wanted.stream().mapToInt(Source::lane).findFirst().orElse(0);
+    List<Integer> replicas = new ArrayList<>(List.of(peers.self()));
+    replicas.addAll(
+        othersInTurn(replica -> peers.worker(replica, lane % peers.keeperCount(replica), 0)));
+    for (int replica : replicas) {
+      Supplier<Duration> left = countdown(patience);
+      for (Endpoint holder : shunnedLast(workers(replica, lane), Function.identity())) {
+        // A long answer is cut short, so a holder is asked until it has no more.
+        boolean more = !holder.equals(self());
+        while (more && !lacking.isEmpty() && left.get().isPositive()) {
+          Map<Digest, Batch> given = from(holder, lacking, left.get());
+          found.putAll(given);
+          more = lacking.removeAll(given.keySet());
+        }
       }
-      found.putAll(ask(questions, patience));
-      tried.keySet().removeIf(source -> found.containsKey(source.digest()));
     }
     return found;
   }
 
-  /**
-   * Likeliest first: the lane's worker in each replica from the origin on, then their stand-ins.
-   * Those that have failed lately come last.
-   */
-  private Optional<Endpoint> nextHolder(Source source, Set<Endpoint> asked) {
-    int mostWorkers =
-        IntStream.rangeClosed(1, peers.count()).map(peers::workerCount).max().orElseThrow();
-    return IntStream.range(0, mostWorkers * peers.count())
-        .mapToObj(
-            i ->
-                peers.worker(
-                    Math.floorMod(source.origin() - 1 + i, peers.count()) + 1,
-                    source.lane(),
-                    i / peers.count()))
-        .filter(holder -> !asked.contains(holder))
-        .min(Comparator.comparing(peers::shunned));
+  /** Those of the batches that one worker sends in one answer. */
+  Map<Digest, Batch> from(Endpoint holder, Set<Digest> wanted, Duration patience) {
+    return batchesIn(ask(holder, fetching(wanted), patience), holder, wanted);
   }
 
-  private Map<Digest, Batch> ask(Map<Endpoint, List<byte[]>> questions, Duration patience) {
-    Map<Endpoint, CompletableFuture<Response>> answers = new HashMap<>();
-    questions.forEach(
-        (holder, digests) ->
-            answers.put(
-                holder, ask(holder, Request.post(PeerProtocol.FETCH, PeerProtocol.join(digests)))));
+  /** From a random one on, but last those whose first worker to be asked has failed lately. */
+  List<Integer> othersInTurn(Function<Integer, Endpoint> firstAsked) {
+    int first = ThreadLocalRandom.current().nextInt(peers.count());
+    return shunnedLast(
+        IntStream.range(0, peers.count())
+            .mapToObj(i -> (first + i) % peers.count() + 1)
+            .filter(replica -> replica != peers.self())
+            .toList(),
+        firstAsked);
+  }
+
+  /** The definition's workers from the lane's on, and then the added ones. */
+  private List<Endpoint> workers(int replica, int lane) {
+    int keepers = peers.keeperCount(replica);
+    return IntStream.range(0, peers.workerCount(replica))
+        .mapToObj(i -> peers.worker(replica, i < keepers ? (lane + i) % keepers : i, 0))
+        .toList();
+  }
+
+  private <T> List<T> shunnedLast(List<T> all, Function<T, Endpoint> endpoint) {
+    List<T> first = new ArrayList<>();
+    List<T> last = new ArrayList<>();
+    all.forEach(one -> (peers.shunned(endpoint.apply(one)) ? last : first).add(one));
+    first.addAll(last);
+    return first;
+  }
+
+  private static Supplier<Duration> countdown(Duration patience) {
+    long began = System.nanoTime();
+    return () -> patience.minusNanos(System.nanoTime() - began);
+  }
+
+  private static Request fetching(Collection<Digest> digests) {
+    return Request.post(PeerProtocol.FETCH, PeerProtocol.encodeDigests(digests));
+  }
+
+  private Map<Digest, Batch> batchesIn(byte[] answer, Endpoint holder, Set<Digest> wanted) {
     Map<Digest, Batch> found = new HashMap<>();
-    answers.forEach(
-        (holder, answer) -> {
-          ByteBuffer list = ByteBuffer.wrap(await(holder, answer, patience));
-          try {
-            for (byte[] encoded : PeerProtocol.split(list, PeerProtocol.MAX_FETCH)) {
-              Batch batch = Batch.decode(encoded);
-              found.put(batch.digest(), batch);
-            }
-          } catch (IllegalArgumentException e) {
-            peers.shun(holder);
-          }
-        });
-    return found;
+    try {
+      for (byte[] encoded : PeerProtocol.split(ByteBuffer.wrap(answer), wanted.size())) {
+        Batch batch = Batch.decode(encoded);
+        Require.that(wanted.contains(batch.digest()), "that batch was not asked for");
+        found.put(batch.digest(), batch);
+      }
+      return found;
+    } catch (IllegalArgumentException e) {
+      peers.shun(holder);
+      return Map.of();
+    }
   }
 
-  /** Asks every worker, this one too, for what is left of batches that none has whole. Blocks. */
+  /** Asks every replica at once, this one too, for what is left of batches that none has whole. */
   Map<Digest, Batch> mend(Collection<Source> wanted, Duration patience) {
     List<Digest> digests = wanted.stream().map(Source::digest).toList();
-    Request question =
-        Request.post(
-            PeerProtocol.REMAINS, PeerProtocol.join(digests.stream().map(Digest::bytes).toList()));
-    List<Endpoint> holders = new ArrayList<>();
-    for (int replica = 1; replica <= peers.count(); replica++) {
-      for (int lane = 0; lane < peers.workerCount(replica); lane++) {
-        holders.add(peers.worker(replica, lane, 0));
+    List<Future<List<byte[]>>> answers = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int replica : IntStream.rangeClosed(1, peers.count()).toArray()) {
+        answers.add(threads.submit(() -> remainsIn(replica, digests, patience)));
       }
     }
-    List<List<byte[]>> answers = new ArrayList<>();
-    for (byte[] answer : askAll(holders, question, patience)) {
+    return BatchRemains.mend(
+        digests,
+        answers.stream()
+            .filter(answer -> answer.state() == Future.State.SUCCESS)
+            .map(Future::resultNow)
+            .toList());
+  }
+
+  /** One copy of each at most, so that no replica outvotes the others. */
+  private List<byte[]> remainsIn(int replica, List<Digest> digests, Duration patience) {
+    Request question = Request.post(PeerProtocol.REMAINS, PeerProtocol.encodeDigests(digests));
+    List<byte[]> copies = new ArrayList<>(Collections.nCopies(digests.size(), new byte[0]));
+    Supplier<Duration> left = countdown(patience);
+    long room = Request.LONGEST_ANSWER;
+    for (Endpoint holder : shunnedLast(workers(replica, 0), Function.identity())) {
+      if (room <= 0 || !left.get().isPositive()) {
+        break;
+      }
       try {
-        answers.add(PeerProtocol.split(ByteBuffer.wrap(answer), digests.size()));
+        List<byte[]> given =
+            PeerProtocol.split(ByteBuffer.wrap(ask(holder, question, left.get())), digests.size());
+        for (int i = 0; i < given.size(); i++) {
+          if (copies.get(i).length == 0) {
+            copies.set(i, given.get(i));
+            room -= given.get(i).length;
+          }
+        }
       } catch (IllegalArgumentException malformed) {
         // The other copies may be enough.
       }
     }
-    return BatchRemains.mend(digests, answers);
-  }
-
-  /** Asks them all at once, and returns their answers as {@link #await} does. */
-  List<byte[]> askAll(List<Endpoint> holders, Request request, Duration patience) {
-    List<CompletableFuture<Response>> answers =
-        holders.stream().map(holder -> ask(holder, request)).toList();
-    return IntStream.range(0, holders.size())
-        .mapToObj(i -> await(holders.get(i), answers.get(i), patience))
-        .toList();
-  }
-
-  CompletableFuture<Response> ask(Endpoint holder, Request request) {
-    return peers.send(
-        holder, request.untilStalled(SILENCE).allowingAnswerOf(Request.LONGEST_ANSWER), LONGEST);
+    return copies;
   }
 
   /** The body of a good answer that comes in time, or no bytes. */
-  byte[] await(Endpoint holder, CompletableFuture<Response> answer, Duration patience) {
+  byte[] ask(Endpoint holder, Request request, Duration patience) {
+    return askAll(Map.of(holder, request), patience).getOrDefault(holder, new byte[0]);
+  }
+
+  /** Asks them all at once, and gives the bodies of the good answers that come in time. */
+  Map<Endpoint, byte[]> askAll(Map<Endpoint, Request> questions, Duration patience) {
+    Map<Endpoint, CompletableFuture<Response>> answers = new LinkedHashMap<>();
+    questions.forEach(
+        (holder, request) ->
+            answers.put(
+                holder,
+                peers.send(
+                    holder,
+                    request.untilStalled(SILENCE).allowingAnswerOf(Request.LONGEST_ANSWER),
+                    patience)));
+    Map<Endpoint, byte[]> bodies = new LinkedHashMap<>();
     try {
-      Response response = answer.get(patience.toNanos(), TimeUnit.NANOSECONDS);
-      return response.status() == 200 ? response.body() : new byte[0];
-    } catch (ExecutionException | TimeoutException e) {
-      peers.shun(holder);
-      return new byte[0];
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return new byte[0];
-    } finally {
-      answer.cancel(false);
+      Futures.awaitAll(answers.values(), patience);
+    } catch (InterruptedIOException stopping) {
+      return bodies;
     }
+    answers.forEach(
+        (holder, answer) -> {
+          Response response = Futures.answer(answer).orElse(null);
+          if (response == null) {
+            peers.shun(holder);
+          } else if (response.status() == 200) {
+            bodies.put(holder, response.body());
+          }
+        });
+    return bodies;
   }
 }

@@ -8,19 +8,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Disk;
 import org.quorate.base.FolderDisk;
 import org.quorate.base.RecordLog;
 import org.quorate.consensus.Digest;
+import org.quorate.replica.sequencer.BatchHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +41,10 @@ import org.slf4j.LoggerFactory;
 public final class BatchStore implements Closeable {
   /** What memory indexes is a segment or two, however long the election runs. */
   static final long SEGMENT_BYTES = 32 << 20;
+
+  /** The order of {@link #undecided}: by bytes, unsigned. */
+  static final Comparator<Digest> ORDER =
+      Comparator.comparing(Digest::bytes, Arrays::compareUnsigned);
 
   private static final Logger LOG = LoggerFactory.getLogger(BatchStore.class);
   private static final String TITLE = "quorate/batches/2";
@@ -54,6 +65,11 @@ public final class BatchStore implements Closeable {
   private final List<String> earlier;
   private final List<Segment> full = new CopyOnWriteArrayList<>();
   private final Map<Digest, Place> places = new ConcurrentHashMap<>();
+
+  /** Those of them that are not known to be {@link #logged}. */
+  private final NavigableSet<Digest> unlogged = new ConcurrentSkipListSet<>(ORDER);
+
+  private final AtomicInteger losses = new AtomicInteger();
   private volatile Segment current;
   private int lastNumber;
   private boolean unusable;
@@ -89,14 +105,11 @@ public final class BatchStore implements Closeable {
   /** Blocks while it reads them all, and moves those of release 0.2.0 into new segments. */
   void indexEarlierRuns() throws IOException {
     for (String name : earlier.reversed()) {
-      Map<Digest, Long> found = new HashMap<>();
-      Segment segment =
-          new Segment(
-              name,
-              RecordLog.openFinished(
-                  disk, name, TITLE, (record, at) -> found.put(digestIn(record), at)));
+      Finder finder = new Finder();
+      Segment segment = new Segment(name, RecordLog.openFinished(disk, name, TITLE, finder));
       full.addFirst(segment);
-      found.forEach((digest, at) -> places.putIfAbsent(digest, new Place(segment, at)));
+      finder.found.forEach((digest, at) -> places.putIfAbsent(digest, new Place(segment, at)));
+      unlogged.addAll(finder.found.keySet());
     }
     for (String name : names("batches-")) {
       FirstFormatSegment.read(
@@ -107,6 +120,30 @@ public final class BatchStore implements Closeable {
             rotateIfLarge();
           });
       Files.delete(folder.resolve(name));
+    }
+  }
+
+  /** Past damage, what looks like a record may lie in a batch, whose bytes a liar chose. */
+  private static final class Finder implements ObjLongConsumer<byte[]> {
+    final Map<Digest, Long> found = new HashMap<>();
+    private long soundThrough = RecordLog.FRAME_BYTES + TITLE.length();
+
+    @Override
+    public void accept(byte[] record, long at) {
+      if (at == soundThrough) {
+        soundThrough += RecordLog.FRAME_BYTES + record.length;
+      } else if (!isBatch(record)) {
+        return;
+      }
+      found.put(digestIn(record), at);
+    }
+
+    private static boolean isBatch(byte[] record) {
+      try {
+        return Batch.decode(batchIn(record)).digest().equals(digestIn(record));
+      } catch (IllegalArgumentException planted) {
+        return false;
+      }
     }
   }
 
@@ -137,7 +174,9 @@ public final class BatchStore implements Closeable {
       current.log().sync();
       unusable = false;
       for (int i = 0; i < offsets.length; i++) {
-        places.put(digestIn(records.get(i)), new Place(current, offsets[i]));
+        Digest digest = digestIn(records.get(i));
+        places.put(digest, new Place(current, offsets[i]));
+        unlogged.add(digest);
       }
     }
   }
@@ -146,6 +185,35 @@ public final class BatchStore implements Closeable {
   void logged(Digest digest, long below) {
     places.computeIfPresent(
         digest, (_, place) -> new Place(place.segment(), place.offset(), below));
+    unlogged.remove(digest);
+  }
+
+  /**
+   * Lists the batches that the log may yet take, from after a digest on.
+   *
+   * @param neededBelow as {@link LogIndex#neededBelow}
+   */
+  List<Digest> undecided(Digest after, int most, ToLongFunction<BatchHeader> neededBelow) {
+    List<Digest> found = new ArrayList<>();
+    for (var each = unlogged.tailSet(after, false).iterator();
+        each.hasNext() && found.size() < most; ) {
+      Digest digest = each.next();
+      byte[] batch = get(digest);
+      if (batch != null) {
+        long below = neededBelow.applyAsLong(Batch.decode(batch).header());
+        if (below == Long.MAX_VALUE) {
+          found.add(digest);
+        } else {
+          logged(digest, below);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** How many batches this run has found damaged, and forgotten. */
+  int losses() {
+    return losses.get();
   }
 
   boolean has(Digest digest) {
@@ -160,6 +228,7 @@ public final class BatchStore implements Closeable {
       return batchIn(record);
     }
     if (place != null && places.remove(digest, place)) {
+      losses.incrementAndGet();
       LOG.warn("a batch in {} is damaged, and will be fetched again", place.segment().name());
     }
     return null;
@@ -204,7 +273,9 @@ public final class BatchStore implements Closeable {
     for (Place place : places.values()) {
       if (place.segment().equals(segment) && place.loggedBelow() > settled) {
         byte[] record = segment.log().read(place.offset());
-        if (record != null && needed.test(Batch.decode(batchIn(record)))) {
+        if (record == null) {
+          losses.incrementAndGet();
+        } else if (needed.test(Batch.decode(batchIn(record)))) {
           keep.add(record);
         }
       }
@@ -216,18 +287,36 @@ public final class BatchStore implements Closeable {
     append(keep);
     full.remove(segment);
     places.values().removeIf(place -> place.segment().equals(segment));
+    synchronized (this) {
+      unlogged.removeIf(digest -> !has(digest));
+    }
     segment.log().close();
     Files.delete(folder.resolve(segment.name()));
     return true;
   }
 
+  /** Finds a segment that is gone or cut short, without reading the others. */
+  void checkFiles() {
+    disk.restoreNames();
+    for (Segment segment : segments()) {
+      long written = segment.log().size();
+      if (!segment.log().isDamaged()
+          && folder.resolve(segment.name()).toFile().length() < written) {
+        scrub(segment);
+      }
+    }
+  }
+
   /** Reads one segment again, and forgets what is damaged. Tells whether there was one. */
   boolean scrub(int piece) {
     List<Segment> all = segments();
-    if (piece >= all.size()) {
-      return false;
+    if (piece < all.size()) {
+      scrub(all.get(piece));
     }
-    Segment segment = all.get(piece);
+    return piece < all.size();
+  }
+
+  private void scrub(Segment segment) {
     segment.log().scrub();
     if (segment.log().isDamaged()) {
       places.forEach(
@@ -237,7 +326,6 @@ public final class BatchStore implements Closeable {
             }
           });
     }
-    return true;
   }
 
   private static Digest digestIn(byte[] record) {

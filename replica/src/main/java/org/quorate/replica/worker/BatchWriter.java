@@ -9,9 +9,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.base.Batcher;
+import org.quorate.base.DiskWatch;
 import org.quorate.consensus.Digest;
 
-/** Syncs admitted batches, many to a sync, and only then signs for them. */
+/** Syncs admitted batches, many to a sync, and has them copied. Only then do their acks leave. */
 final class BatchWriter implements AutoCloseable {
   private static final int MAX_PER_SYNC = 128;
 
@@ -21,39 +22,62 @@ final class BatchWriter implements AutoCloseable {
   /** Under load, the least time between two syncs. A beat's batches then need two or three. */
   private static final Duration BETWEEN_SYNCS = Duration.ofNanos(1_500_000);
 
-  private record Job(Batch batch, boolean verified) {}
+  private enum Signing {
+    VERIFIED,
+    STORED,
+    NONE
+  }
+
+  private record Job(Batch batch, Signing signing) {}
 
   private final Replica replica;
   private final BatchStore store;
+  private final DiskWatch disk;
+  private final SiblingCopy copy;
   private final Batcher<Job, byte[]> writer;
   private volatile boolean closed;
 
-  BatchWriter(Replica replica, BatchStore store) {
+  /** {@code worker} counts from 0. */
+  BatchWriter(Replica replica, int worker, BatchStore store, DiskWatch disk) {
     this.replica = replica;
     this.store = store;
+    this.disk = disk;
+    this.copy = new SiblingCopy(replica.peers(), worker);
     this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, BETWEEN_SYNCS, this::keepAll);
   }
 
   /** Completes with this replica's ack. If the disk fails, the node stops and no ack is made. */
   CompletableFuture<byte[]> storeAndSign(Batch batch, boolean verified) {
-    return writer.submit(new Job(batch, verified));
+    return writer
+        .submit(new Job(batch, verified ? Signing.VERIFIED : Signing.STORED))
+        .thenCombine(copy.make(batch), (ack, _) -> ack);
   }
 
-  boolean has(Batch batch) {
-    return store.has(batch.digest());
+  /** Completes once the batch is synced here. */
+  CompletableFuture<?> store(Batch batch) {
+    return writer.submit(new Job(batch, Signing.NONE));
   }
 
   private List<byte[]> keepAll(List<Job> jobs) {
     put(jobs.stream().map(Job::batch).toList());
-    Iterator<byte[]> verified = sign(jobs, true);
-    Iterator<byte[]> stored = sign(jobs, false);
-    return jobs.stream().map(job -> (job.verified() ? verified : stored).next()).toList();
+    Iterator<byte[]> verified = sign(jobs, Signing.VERIFIED);
+    Iterator<byte[]> stored = sign(jobs, Signing.STORED);
+    return jobs.stream()
+        .map(
+            job ->
+                switch (job.signing()) {
+                  case VERIFIED -> verified.next();
+                  case STORED -> stored.next();
+                  case NONE -> new byte[0];
+                })
+        .toList();
   }
 
-  private Iterator<byte[]> sign(List<Job> jobs, boolean verified) {
+  private Iterator<byte[]> sign(List<Job> jobs, Signing signing) {
+    boolean verified = signing == Signing.VERIFIED;
     List<Digest> digests =
         jobs.stream()
-            .filter(job -> job.verified() == verified)
+            .filter(job -> job.signing() == signing)
             .map(job -> job.batch().digest())
             .toList();
     return digests.isEmpty()
@@ -67,7 +91,7 @@ final class BatchWriter implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("the store is closed");
     }
-    try {
+    try (var _ = disk.begin()) {
       store.put(batches);
     } catch (IOException e) {
       if (!closed) {

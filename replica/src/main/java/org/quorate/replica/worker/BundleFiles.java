@@ -20,12 +20,14 @@ import org.quorate.tlog.Tile;
 public final class BundleFiles {
   private static final String CHECKPOINT = "checkpoint";
 
+  private record Known(int length, int checksum) {}
+
   private final Path folder;
 
   /**
    * Of the bundles that were checked against the tree in this run. A CRC costs a twentieth of that.
    */
-  private final Map<Long, Integer> checksums = new ConcurrentHashMap<>();
+  private final Map<Long, Known> known = new ConcurrentHashMap<>();
 
   public BundleFiles(Path workerFolder) throws IOException {
     folder = PendingFile.createFolder(workerFolder.resolve("record"));
@@ -44,8 +46,10 @@ public final class BundleFiles {
     return folder.resolve(new Tile(Tile.ENTRIES, bundle, Tile.WIDTH).path());
   }
 
-  boolean has(long bundle) {
-    return Files.exists(path(bundle));
+  /** Tells, without reading it, whether a file has the length that was last written or checked. */
+  boolean seemsWhole(long bundle) {
+    Known good = known.get(bundle);
+    return good != null && good.length() == path(bundle).toFile().length();
   }
 
   /** The file's bytes, unchecked; none if it is absent. */
@@ -63,12 +67,11 @@ public final class BundleFiles {
 
   /** Tells whether these are the bytes that were last written or {@link #checked}. */
   boolean isKnownGood(long bundle, byte[] bytes) {
-    Integer known = checksums.get(bundle);
-    return known != null && known == Checksum.of(bytes);
+    return new Known(bytes.length, Checksum.of(bytes)).equals(known.get(bundle));
   }
 
   void checked(long bundle, byte[] bytes) {
-    checksums.put(bundle, Checksum.of(bytes));
+    known.put(bundle, new Known(bytes.length, Checksum.of(bytes)));
   }
 
   /** Takes a bundle that has been checked, and returns once it is durable. */

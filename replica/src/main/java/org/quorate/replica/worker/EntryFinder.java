@@ -1,16 +1,14 @@
 package org.quorate.replica.worker;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.base.DiskWatch;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -32,18 +30,31 @@ final class EntryFinder {
   private final LogIndex log;
   private final BatchStore store;
   private final BundleFiles files;
+  private final DiskWatch disk;
   private final BatchFetcher fetcher;
+  private final BundleOwners owners;
   private final Set<Long> damaged = ConcurrentHashMap.newKeySet();
 
   /** {@code worker} counts from 0. */
-  EntryFinder(Replica replica, int worker, LogIndex log, BatchStore store, BundleFiles files) {
+  EntryFinder(
+      Replica replica,
+      int worker,
+      LogIndex log,
+      BatchStore store,
+      BundleFiles files,
+      DiskWatch disk) {
     this.manifest = replica.manifest().encode();
     this.peers = replica.peers();
     this.worker = worker;
     this.log = log;
     this.store = store;
     this.files = files;
+    this.disk = disk;
     this.fetcher = new BatchFetcher(peers, worker);
+    owners =
+        new BundleOwners(
+            IntStream.rangeClosed(1, peers.count()).mapToObj(peers::keeperCount).toList(),
+            replica.committee().faults());
   }
 
   BatchFetcher fetcher() {
@@ -56,11 +67,7 @@ final class EntryFinder {
   }
 
   boolean owns(long bundle) {
-    return ownerIn(peers.self(), bundle) == worker;
-  }
-
-  private int ownerIn(int replica, long bundle) {
-    return Endpoints.bundleOwner(replica, peers.keeperCount(replica), bundle);
+    return owners.in(peers.self(), bundle).contains(worker);
   }
 
   private boolean isFull(long bundle) {
@@ -70,7 +77,10 @@ final class EntryFinder {
   /** Reads this worker's own file, and notes if it is damaged. */
   BundleAssembly inOwnFile(long from, long to) {
     BundleAssembly found = new BundleAssembly(log, from, to);
-    byte[] file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
+    byte[] file;
+    try (var _ = disk.begin()) {
+      file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
+    }
     if (file.length > 0 && files.isKnownGood(found.bundle(), file)) {
       found.takeFrom(file);
       return found;
@@ -86,6 +96,10 @@ final class EntryFinder {
     return found;
   }
 
+  boolean hasWholeFile(long bundle) {
+    return inOwnFile(bundle * Tile.WIDTH, (bundle + 1) * Tile.WIDTH).isComplete();
+  }
+
   /** Looks within this replica only. */
   BundleAssembly nearby(long from, long to) {
     BundleAssembly found = inOwnFile(from, to);
@@ -95,14 +109,19 @@ final class EntryFinder {
     }
     Map<Digest, List<byte[]>> held = new HashMap<>();
     for (Source source : found.missingBatches()) {
-      byte[] batch = store.get(source.digest());
-      if (batch != null) {
-        held.put(source.digest(), Batch.entriesOf(batch));
+      try (var _ = disk.begin()) {
+        byte[] batch = store.get(source.digest());
+        if (batch != null) {
+          held.put(source.digest(), Batch.entriesOf(batch));
+        }
       }
     }
     found.offerBatches(held);
-    if (!owns(found.bundle()) && !peers.shunned(owner(peers.self(), found))) {
-      askOwner(peers.self(), found, BatchFetcher.SILENCE);
+    for (int owner : owners.in(peers.self(), found.bundle())) {
+      Endpoint sibling = peers.worker(peers.self(), owner, 0);
+      if (owner != worker && !peers.shunned(sibling)) {
+        askOwner(sibling, found, BatchFetcher.SILENCE);
+      }
     }
     if (!found.isComplete()) {
       offer(found, fetcher.fromSiblings(found.missingBatches()));
@@ -137,10 +156,12 @@ final class EntryFinder {
 
   private void mendBundle(BundleAssembly found, Duration patience) {
     long first = found.bundle() * Tile.WIDTH;
-    List<Endpoint> owners =
-        IntStream.rangeClosed(1, peers.count()).mapToObj(one -> owner(one, found)).toList();
     Request whole = Request.get(PeerProtocol.ENTRIES + first + "/" + (first + Tile.WIDTH));
-    found.offerDamagedBundles(fetcher.askAll(owners, whole, patience));
+    Map<Endpoint, Request> questions = new LinkedHashMap<>();
+    for (int replica = 1; replica <= peers.count(); replica++) {
+      ownersIn(replica, found).forEach(owner -> questions.put(owner, whole));
+    }
+    found.offerDamagedBundles(List.copyOf(fetcher.askAll(questions, patience).values()));
   }
 
   private static void offer(BundleAssembly found, Map<Digest, Batch> batches) {
@@ -150,32 +171,21 @@ final class EntryFinder {
   }
 
   private void askOtherOwners(BundleAssembly found, Duration patience) {
-    int first = ThreadLocalRandom.current().nextInt(peers.count());
-    Deque<Integer> untried = new ArrayDeque<>();
-    IntStream.range(0, peers.count())
-        .map(i -> (first + i) % peers.count() + 1)
-        .filter(replica -> replica != peers.self())
-        .forEach(untried::add);
-    while (!found.isComplete() && !untried.isEmpty()) {
-      int next =
-          untried.stream()
-              .filter(replica -> !peers.shunned(owner(replica, found)))
-              .findFirst()
-              .orElse(untried.getFirst());
-      untried.remove(next);
-      askOwner(next, found, patience);
+    for (int replica : fetcher.othersInTurn(other -> ownersIn(other, found).getFirst())) {
+      ownersIn(replica, found).forEach(owner -> askOwner(owner, found, patience));
     }
   }
 
-  private Endpoint owner(int replica, BundleAssembly found) {
-    return peers.worker(replica, ownerIn(replica, found.bundle()), 0);
+  private List<Endpoint> ownersIn(int replica, BundleAssembly found) {
+    return owners.in(replica, found.bundle()).stream()
+        .map(owner -> peers.worker(replica, owner, 0))
+        .toList();
   }
 
-  private void askOwner(int replica, BundleAssembly found, Duration patience) {
+  private void askOwner(Endpoint owner, BundleAssembly found, Duration patience) {
     if (!found.isComplete() && isFull(found.bundle())) {
-      Endpoint owner = owner(replica, found);
       Request request = Request.get(PeerProtocol.ENTRIES + found.from() + "/" + found.to());
-      byte[] answer = fetcher.await(owner, fetcher.ask(owner, request), patience);
+      byte[] answer = fetcher.ask(owner, request, patience);
       found.offerBundle(found.from(), answer);
       if (answer.length > 0 && !found.isComplete()) {
         peers.shun(owner);

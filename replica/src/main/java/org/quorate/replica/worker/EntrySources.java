@@ -65,6 +65,10 @@ final class EntrySources implements Closeable {
     written += Tile.WIDTH;
   }
 
+  Source at(long position) {
+    return between(position, position + 1).getFirst();
+  }
+
   /** The sources of logged positions within one bundle. */
   List<Source> between(long from, long to) {
     ByteBuffer bytes = ByteBuffer.allocate((int) (to - from) * BYTES);

@@ -2,9 +2,8 @@ package org.quorate.replica.worker;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.replica.sequencer.Feed;
@@ -14,9 +13,6 @@ import org.quorate.tlog.SignedHead;
 /** Keeps a worker's index up with its sequencer's feed. */
 final class Follower {
   private static final Duration RETRY = Duration.ofMillis(100);
-
-  /** A feed is answered within a second; this only guards against a sequencer that has stopped. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** How far a busy board's worker falls behind while no request waits on it. */
   private static final Duration IDLE_LAG = Duration.ofMillis(250);
@@ -53,15 +49,17 @@ final class Follower {
 
   /** One long poll. */
   void step() throws IOException, InterruptedException {
+    Feed feed = null;
     try {
-      long headSize = newest == null ? 0 : newest.size();
-      apply(
-          ordering
-              .feed(log.tree().size(), headSize)
-              .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-    } catch (ExecutionException | TimeoutException e) {
+      feed = ordering.feed(log.tree().size(), newest == null ? 0 : newest.size()).get();
+    } catch (ExecutionException | CancellationException e) {
       ready = false;
       Thread.sleep(RETRY);
+    }
+    if (feed != null) {
+      try (var _ = store.disk().begin()) {
+        apply(feed);
+      }
     }
     waiters.wake();
   }

@@ -16,6 +16,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
+import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.tlog.Hash;
@@ -181,13 +182,31 @@ final class LogIndex implements Closeable {
    */
   long decidedAt(Item item) {
     if (item.kind() == Item.Kind.BALLOT) {
-      return decidedAt(item.key());
+      return item.key() < positions.length() ? decidedAt(item.key()) : 0;
     }
     return fit(item).never() ? others.getOrDefault(Hash.of(item.leafHash()), 0L) : UNDECIDED;
   }
 
   boolean decided(Item item) {
     return decidedAt(item) != UNDECIDED;
+  }
+
+  /**
+   * The position below which the entries that this batch brought lie: 0 if it brought none, and the
+   * greatest long while the log may yet take one from it.
+   */
+  long neededBelow(BatchHeader batch) {
+    long[] decided = batch.items().stream().mapToLong(this::decidedAt).sorted().toArray();
+    if (decided[0] == UNDECIDED) {
+      return Long.MAX_VALUE;
+    }
+    for (int i = decided.length - 1; i >= 0 && decided[i] > 0; i--) {
+      boolean repeat = i + 1 < decided.length && decided[i] == decided[i + 1];
+      if (!repeat && sources.at(decided[i]).digest().equals(batch.digest())) {
+        return decided[i] + 1;
+      }
+    }
+    return 0;
   }
 
   boolean holds(long position, Item item) {

@@ -10,7 +10,10 @@ public interface Ordering {
   /** May be lost; the worker repeats it until the log has decided the batch. */
   void submit(Certificate certificate);
 
-  /** A long poll for the entries from a position on, and for a newer certified head. */
+  /**
+   * A long poll for the entries from a position on, and for a newer certified head. It fails once
+   * the sequencer has been silent for some seconds, and lasts while an answer is arriving.
+   */
   CompletableFuture<Feed> feed(long position, long headSize);
 
   CompletableFuture<Sequencer.Status> status();

@@ -57,20 +57,14 @@ final class SegmentRetirer {
     }
     long settled = settledInReplica();
     for (BatchStore.Segment segment : full) {
-      if (dueAt.getOrDefault(segment.name(), 0L) <= settled && settled > 0) {
-        if (store.retire(segment, settled, batch -> isNeeded(batch, settled))) {
+      if (dueAt.getOrDefault(segment.name(), 0L) <= settled) {
+        if (store.retire(segment, settled, batch -> log.neededBelow(batch.header()) > settled)) {
           dueAt.remove(segment.name());
         } else {
           dueAt.put(segment.name(), size + size / 8);
         }
       }
     }
-  }
-
-  private boolean isNeeded(Batch batch, long settled) {
-    return batch.header().items().stream()
-        .mapToLong(log::decidedAt)
-        .anyMatch(position -> position == LogIndex.UNDECIDED || position >= settled);
   }
 
   /** The least of the workers' own figures, or 0 if one of them does not answer. */

@@ -4,7 +4,10 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,7 +19,8 @@ import org.quorate.replica.worker.Admission.Verdict;
  * A worker's one queue for verifying, so that voters' ballots and peers' batches share threads and
  * vector lanes. A run starts when there is enough to fill the lanes, or when something is due:
  * voters' ballots at the next {@link BatchPace}, and a peer's batch after a moment's wait for
- * others. Callers bound what they submit. Futures complete on the queue's threads.
+ * others. Voters and peers take turns, and so do the peers among themselves. Callers bound what
+ * they submit. Futures complete on the queue's threads.
  */
 final class VerifyQueue implements AutoCloseable {
   /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
@@ -28,6 +32,9 @@ final class VerifyQueue implements AutoCloseable {
   /** The batches of one beat arrive within about this time. */
   private static final long LINGER_NANOS = 1_000_000;
 
+  /** The origin of this worker's own entries. Replicas count from 1. */
+  private static final int VOTERS = 0;
+
   private record Job(List<Candidate> candidates, CompletableFuture<Verdict> verdict) {}
 
   private record Run(List<Job> jobs, boolean own) {}
@@ -38,7 +45,11 @@ final class VerifyQueue implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final ArrayDeque<Job> own = new ArrayDeque<>();
-  private final ArrayDeque<Job> peers = new ArrayDeque<>();
+
+  /** The jobs of each replica that has any. The one whose turn it is comes first. */
+  private final SequencedMap<Integer, ArrayDeque<Job>> peers = new LinkedHashMap<>();
+
+  private boolean lastRunWasOwn;
   private int peerEntries;
   private long peersDueAt;
 
@@ -69,12 +80,12 @@ final class VerifyQueue implements AutoCloseable {
 
   /** Judges a voter's entry. If it is admitted, it goes off in this worker's next batch. */
   CompletableFuture<Verdict> submitOwn(Candidate candidate) {
-    return submit(List.of(candidate), true);
+    return submit(VOTERS, List.of(candidate));
   }
 
   /** Judges a peer's batch, which is as bad as its worst entry. */
-  CompletableFuture<Verdict> submitPeers(List<Candidate> batch) {
-    return submit(batch, false);
+  CompletableFuture<Verdict> submitPeers(int origin, List<Candidate> batch) {
+    return submit(origin, batch);
   }
 
   /** How many voters' entries have not been started. */
@@ -87,7 +98,7 @@ final class VerifyQueue implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Verdict> submit(List<Candidate> candidates, boolean isOwn) {
+  private CompletableFuture<Verdict> submit(int origin, List<Candidate> candidates) {
     Job job = new Job(candidates, new CompletableFuture<>());
     lock.lock();
     try {
@@ -95,13 +106,13 @@ final class VerifyQueue implements AutoCloseable {
         return CompletableFuture.failedFuture(new Overloaded("the verifier"));
       }
       long now = System.nanoTime();
-      if (isOwn) {
+      if (origin == VOTERS) {
         own.add(job);
         beatAt = beatWanted ? beatAt : now + beat.nanosToNext(Instant.now());
         beatWanted = true;
       } else {
         peersDueAt = peers.isEmpty() ? now + (beat.periodMs() > 0 ? LINGER_NANOS : 0) : peersDueAt;
-        peers.add(job);
+        peers.computeIfAbsent(origin, _ -> new ArrayDeque<>()).add(job);
         peerEntries += candidates.size();
       }
       signalIfNeeded(now);
@@ -149,13 +160,12 @@ final class VerifyQueue implements AutoCloseable {
     lock.lock();
     try {
       long now = awaitDue();
-      // Peers first: theirs are further on, and a backlog of voters must not starve them.
-      boolean isOwn = nanosUntilPeersDue(now) > 0;
+      boolean isOwn = nanosUntilPeersDue(now) > 0 || (!lastRunWasOwn && nanosUntilOwnDue(now) <= 0);
+      lastRunWasOwn = isOwn;
       List<Job> jobs = new ArrayList<>();
-      ArrayDeque<Job> from = isOwn ? own : peers;
       int entries = 0;
-      while (!from.isEmpty() && entries < MOST) {
-        jobs.add(from.remove());
+      while (!(isOwn ? own.isEmpty() : peers.isEmpty()) && entries < MOST) {
+        jobs.add(isOwn ? own.remove() : takeFromNextPeer());
         entries += jobs.getLast().candidates().size();
       }
       if (isOwn) {
@@ -172,6 +182,15 @@ final class VerifyQueue implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  private Job takeFromNextPeer() {
+    Map.Entry<Integer, ArrayDeque<Job>> next = peers.pollFirstEntry();
+    Job job = next.getValue().remove();
+    if (!next.getValue().isEmpty()) {
+      peers.putLast(next.getKey(), next.getValue());
+    }
+    return job;
   }
 
   private long awaitDue() throws InterruptedException {

@@ -58,6 +58,19 @@ final class Waiters {
         .completeOnTimeout(LogIndex.UNDECIDED, time.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  /** Ends the waits that are over time. Call it often, from a thread that no disk can hold up. */
+  void expire() {
+    long now = System.nanoTime();
+    waiting.stream()
+        .takeWhile(waiter -> now - waiter.since() > MAX_WAIT.toNanos())
+        .forEach(
+            waiter ->
+                waiter
+                    .covered()
+                    .completeExceptionally(
+                        new Overloaded("the board has no quorum, or its queue")));
+  }
+
   /** Call after each new head, and at least once a second, from one thread. */
   void wake() {
     for (var each = waiting.iterator(); each.hasNext(); ) {
@@ -87,10 +100,6 @@ final class Waiters {
     long position = waiter.position().getAsLong();
     if (head != null && position != LogIndex.UNDECIDED && position < head.size()) {
       waiter.covered().complete(position);
-    } else if (System.nanoTime() - waiter.since() > MAX_WAIT.toNanos()) {
-      waiter
-          .covered()
-          .completeExceptionally(new Overloaded("the board has no quorum, or its queue"));
     }
     return waiter.covered().isDone();
   }

@@ -2,19 +2,19 @@ package org.quorate.replica.worker;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.DiskWatch;
 import org.quorate.base.Overloaded;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.reading.HeadFile;
@@ -43,7 +43,7 @@ final class WorkerStore implements Closeable {
   private static final Duration STEP = Duration.ofMillis(100);
   private static final Duration UPKEEP = Duration.ofSeconds(1);
 
-  /** A search for a reader gives up after this; she asks again, here or elsewhere. */
+  /** What a search for a reader gives each replica, and what a voter waits for her entry. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private record Recent(long position, CompletableFuture<byte[]> entry) {}
@@ -51,9 +51,13 @@ final class WorkerStore implements Closeable {
   private final Replica replica;
   private final LogIndex log;
   private final BatchStore batches;
+  private final DiskWatch disk = new DiskWatch();
+  private final BatchWriter writer;
   private final BundleFiles files;
   private final EntryFinder finder;
   private final Bundler bundler;
+  private final OpenBundle open;
+  private final UndecidedBatches undecided;
   private final SegmentRetirer retirer;
   private final AtomicReferenceArray<Recent> recent = new AtomicReferenceArray<>(RECENT);
   private final ReadPool forVoters = new ReadPool("read-entry", 8, 2048);
@@ -68,14 +72,17 @@ final class WorkerStore implements Closeable {
   private final CompletableFuture<Void> indexed = new CompletableFuture<>();
 
   /** {@code worker} counts from 0. */
-  WorkerStore(Replica replica, int worker, Path folder, LogIndex log, IntPredicate ownLane)
+  WorkerStore(Replica replica, int worker, Path folder, LogIndex log, Admission admission)
       throws IOException {
     this.replica = replica;
     this.log = log;
     batches = new BatchStore(folder);
     files = new BundleFiles(folder);
-    finder = new EntryFinder(replica, worker, log, batches, files);
-    bundler = new Bundler(log, batches, files, finder, ownLane);
+    finder = new EntryFinder(replica, worker, log, batches, files, disk);
+    writer = new BatchWriter(replica, worker, batches, disk);
+    bundler = new Bundler(log, files, finder, disk);
+    open = new OpenBundle(log, batches, writer, finder.fetcher());
+    undecided = new UndecidedBatches(replica, worker, log, batches, writer, admission);
     retirer = new SegmentRetirer(replica.peers(), worker, log, batches, bundler::settledBelow);
     Policy policy = replica.manifest().policy();
     heads = new HeadFile(folder, "head", policy);
@@ -100,24 +107,53 @@ final class WorkerStore implements Closeable {
     replica
         .metrics()
         .gauge(
-            "quorate.batches.missing", "Bundles and batches still to be fetched", bundler::behind);
+            "quorate.batches.missing",
+            "Bundles and batches still to be fetched",
+            () -> bundler.behind() + open.missing());
     Consumer<Throwable> onFatal = replica.onFatal();
-    chores.add(
-        new RepeatedTask("bundle", STEP, () -> bundle(indexCurrent.getAsBoolean()), onFatal));
-    chores.add(
-        new RepeatedTask("retire", UPKEEP, () -> upkeep(indexCurrent.getAsBoolean()), onFatal));
+    BooleanSupplier current = () -> isReadable() && indexCurrent.getAsBoolean();
+    chores.add(new RepeatedTask("bundle", STEP, this::bundle, onFatal));
+    repeat(
+        "open-bundle",
+        STEP,
+        this::isReadable,
+        () -> open.step(current.getAsBoolean() && undecided.areCopied()));
+    repeat("copy-others", STEP, current, undecided::copyFromOthers);
+    repeat("copy-siblings", UPKEEP, current, undecided::copyFromSiblings);
+    repeat("retire", UPKEEP, current, this::upkeep);
+    chores.add(new RepeatedTask("check-files", STEP, this::checkFiles, onFatal));
     chores.add(RepeatedTask.scrub("scrub-bundles", bundler::scrub, onFatal));
     chores.add(RepeatedTask.scrub("scrub-batches", batches::scrub, onFatal));
   }
 
-  private void bundle(boolean indexCurrent) throws IOException, InterruptedException {
+  private void repeat(String name, Duration pause, BooleanSupplier when, RepeatedTask.Task task) {
+    RepeatedTask.Task guarded =
+        () -> {
+          if (when.getAsBoolean()) {
+            task.run();
+          }
+        };
+    chores.add(new RepeatedTask(name, pause, guarded, replica.onFatal()));
+  }
+
+  /** Whether earlier runs' batches can be found, and the index covers what those runs saved. */
+  private boolean isReadable() {
+    return indexed.isDone() && knowsAllItOnceDid();
+  }
+
+  private void checkFiles() {
+    batches.checkFiles();
+    bundler.checkFiles();
+  }
+
+  private void bundle() throws IOException, InterruptedException {
     if (!indexed.isDone()) {
       files.sweep();
       batches.indexEarlierRuns();
       indexed.complete(null);
     }
     if (knowsAllItOnceDid()) {
-      bundler.step(indexCurrent);
+      bundler.step();
     } else if (hasAnotherHistory()) {
       throw new IOException(
           "the board's log does not extend the one in this data folder. Keep the folder: its"
@@ -125,15 +161,15 @@ final class WorkerStore implements Closeable {
     }
   }
 
-  private void upkeep(boolean indexCurrent) throws IOException, InterruptedException {
-    if (indexed.isDone() && indexCurrent && knowsAllItOnceDid()) {
-      SignedHead head = savedHead();
-      if (head != null && !Arrays.equals(files.readHead(), head.note())) {
+  private void upkeep() throws IOException, InterruptedException {
+    SignedHead head = savedHead();
+    if (head != null && !Arrays.equals(files.readHead(), head.note())) {
+      try (var _ = disk.begin()) {
         files.writeHead(head);
       }
-      batches.rotateIfLarge();
-      retirer.step();
     }
+    batches.rotateIfLarge();
+    retirer.step();
   }
 
   /** False while the log is shorter than the head that an earlier run saved, or lacks it. */
@@ -161,13 +197,33 @@ final class WorkerStore implements Closeable {
         && !log.tree().root(head.size()).equals(head.root());
   }
 
-  /** Call it once the index has caught up with a quorum. */
+  /**
+   * Call it once the index has caught up with a quorum. It is not ready from a start until all that
+   * was missing is stored, nor with a large gap later, nor while any ballot is nowhere to be found.
+   */
   Health health() {
     SignedHead head = knowsAllItOnceDid() ? null : onceKnown;
-    return head == null
-        ? bundler.health()
-        : Health.damaged(
-            "it once held %d entries, and the board shows fewer".formatted(head.size()));
+    if (head != null) {
+      return Health.damaged(
+          "it once held %d entries, and the board shows fewer".formatted(head.size()));
+    }
+    if (bundler.isDamaged() || open.missing() > 0) {
+      return Health.damaged("stored ballots are damaged or missing, and no peer has sent them yet");
+    }
+    if (!undecided.areCopied()) {
+      return Health.starting("it awaits the unordered ballots of a quorum, from all their workers");
+    }
+    return open.wholeFrom().stream().anyMatch(bundler::hasCaughtUp)
+        ? Health.READY
+        : Health.starting("it is checking its ballots, and fetching those that it lacks");
+  }
+
+  DiskWatch disk() {
+    return disk;
+  }
+
+  BatchWriter writer() {
+    return writer;
   }
 
   BatchStore batches() {
@@ -183,7 +239,12 @@ final class WorkerStore implements Closeable {
               position, forVoters.run(() -> find(position, position + 1).entries().getFirst()));
       recent.set(slot, known);
     }
-    return known.entry();
+    // The search goes on, and serves her when she asks again.
+    return known
+        .entry()
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(entry -> entry.orElseThrow(() -> new Overloaded("the search for her entry")));
   }
 
   /** Logged entries within one bundle, encoded as a bundle. */
@@ -215,8 +276,20 @@ final class WorkerStore implements Closeable {
             _ -> Response.text(200, Long.toString(bundler.settledBelow())).now());
   }
 
+  /** Call it once the index has caught up, or it lists much that the log has long decided. */
+  CompletableFuture<Response> listUndecided(Request request) {
+    Digest after = Digest.of(request.body());
+    return indexed.isDone()
+        ? forPeers.run(
+            () ->
+                Response.ok(
+                    PeerProtocol.encodeDigests(
+                        batches.undecided(after, PeerProtocol.MAX_FETCH, log::neededBelow))))
+        : Response.busy(STEP, "this worker is reading its batches").now();
+  }
+
   private CompletableFuture<Response> heldBatches(Request request) {
-    List<Digest> digests = digestsIn(request);
+    List<Digest> digests = PeerProtocol.decodeDigests(request.body());
     return forPeers.run(
         () -> {
           List<byte[]> held = new ArrayList<>();
@@ -233,14 +306,8 @@ final class WorkerStore implements Closeable {
   }
 
   private CompletableFuture<Response> remainsOfBatches(Request request) {
-    List<Digest> digests = digestsIn(request);
+    List<Digest> digests = PeerProtocol.decodeDigests(request.body());
     return forPeers.run(() -> Response.ok(PeerProtocol.join(batches.remains(digests))));
-  }
-
-  private static List<Digest> digestsIn(Request request) {
-    return PeerProtocol.split(ByteBuffer.wrap(request.body()), PeerProtocol.MAX_FETCH).stream()
-        .map(Digest::of)
-        .toList();
   }
 
   /** Reads {@code from/to} at the end of a path. */
@@ -273,6 +340,7 @@ final class WorkerStore implements Closeable {
   @Override
   public void close() {
     chores.forEach(RepeatedTask::stop);
+    writer.close();
     batches.close();
     chores.forEach(RepeatedTask::close);
     List.of(forVoters, forReaders, forPeers).forEach(ReadPool::close);

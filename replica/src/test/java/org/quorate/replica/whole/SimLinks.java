@@ -1,8 +1,10 @@
 package org.quorate.replica.whole;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -112,10 +114,13 @@ final class SimLinks {
                 .formatted(replica, number, to.address(), request, request.body().length));
       }
       CompletableFuture<Response> answer = new CompletableFuture<>();
+      // An answer comes whole, so a request that is watched for progress has had none until then.
+      Request.Progress watch = request.progress();
+      Duration limit = watch == null ? timeout : Collections.min(List.of(timeout, watch.silence()));
       Port port = closed ? null : ports.get(to.address());
       Cancel timer =
           threads.after(
-              port == null ? 1_000_000 : timeout.toNanos(),
+              port == null ? 1_000_000 : limit.toNanos(),
               () -> answer.completeExceptionally(new Unreachable("no answer", port != null)));
       Futures.then(answer, (_, _) -> timer.cancel());
       if (port != null) {

@@ -19,7 +19,7 @@ enum WorkerBug {
   BELIEVES_FETCHED_ENTRIES(
       "BundleAssembly", "&& Merkle.leaf(entry).equals(log.tree().leaf(position))", ""),
   NEVER_FETCHES_A_BUNDLE("Bundler", "finder.elsewhere(found, window.patience());", ""),
-  NEVER_FETCHES_THE_TAIL("Bundler", "fetchTail(sizeAtLastTail);", "");
+  NEVER_FETCHES_THE_TAIL("OpenBundle", "fetch(from, anew ? size : sizeAtLastLook)", "0");
 
   private final String type;
   private final String right;

@@ -105,4 +105,43 @@ class BatchStoreTest {
       assertArrayEquals(batches.get(1).encode(), store.get(batches.get(1).digest()));
     }
   }
+
+  @Test
+  void aRecordThatALiarPlantedInHerBatchIsNotIndexedWhenItsFrameRots() throws IOException {
+    Batch real = batch(0);
+    byte[] planted = new ByteWriter().raw(real.digest().bytes()).raw(new byte[8]).bytes();
+    byte[] length = new ByteWriter().u32(planted.length).bytes();
+    ByteWriter entry = new ByteWriter().u16(0x0101).u32(7).raw(length);
+    entry.raw(
+        ByteBuffer.allocate(8).putInt(Checksum.of(length)).putInt(Checksum.of(planted)).array());
+    try (BatchStore store = new BatchStore(folder)) {
+      store.put(List.of(real, Batch.of(4, 0, List.of(entry.raw(planted).bytes())), batch(1)));
+    }
+    Path segment = folder.resolve("segment-000001");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[12 + "quorate/batches/2".length() + 12 + Digest.BYTES + real.encode().length] ^= 1;
+    Files.write(segment, bytes);
+
+    try (BatchStore store = new BatchStore(folder)) {
+      store.indexEarlierRuns();
+      assertArrayEquals(real.encode(), store.get(real.digest()));
+      assertArrayEquals(batch(1).encode(), store.get(batch(1).digest()));
+      assertTrue(store.retire(store.fullSegments().getFirst(), 0, _ -> true));
+    }
+  }
+
+  @Test
+  void aSegmentThatIsDeletedWhileOpenIsThereAtTheNextStart() throws IOException {
+    try (BatchStore store = new BatchStore(folder)) {
+      store.put(List.of(batch(0)));
+      Files.delete(folder.resolve("segment-000001"));
+      store.checkFiles();
+      store.put(List.of(batch(1)));
+    }
+    try (BatchStore store = new BatchStore(folder)) {
+      store.indexEarlierRuns();
+      assertArrayEquals(batch(0).encode(), store.get(batch(0).digest()));
+      assertArrayEquals(batch(1).encode(), store.get(batch(1).digest()));
+    }
+  }
 }

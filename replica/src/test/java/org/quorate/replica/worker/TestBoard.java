@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.fail;
 
@@ -28,6 +29,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
@@ -41,11 +43,14 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
+import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Receipt;
+import org.quorate.tlog.Tile;
 
 /** Four replicas on real sockets, with each worker and sequencer a node of its own. */
 final class TestBoard implements AutoCloseable {
@@ -73,6 +78,9 @@ final class TestBoard implements AutoCloseable {
   /** Requests between processes that fail. */
   volatile Predicate<Request> lost = _ -> false;
 
+  /** Goes round the sockets of each process that starts from now on. */
+  UnaryOperator<Network> wrapper = wire -> wire;
+
   final AtomicLong entriesSpread = new AtomicLong();
 
   private final PortBlock ports = PortBlock.reserve();
@@ -81,6 +89,7 @@ final class TestBoard implements AutoCloseable {
   private final LocalCaster caster;
   private final Set<Path> everStarted = new HashSet<>();
   private final Map<Path, Running> running = new HashMap<>();
+  private volatile AddressBook book;
 
   TestBoard(Path folder, int workers) throws IOException {
     this(folder, workers, builder -> builder);
@@ -112,6 +121,7 @@ final class TestBoard implements AutoCloseable {
             .ownReplicas()
             .create(folder.resolve("set-up"));
     manifest = election.folder().manifest();
+    book = new AddressBook(manifest.definition());
     List<AuthoritySecrets> secrets = new ArrayList<>();
     for (int j = 1; j <= 7; j++) {
       secrets.add(election.authorityKeys(j).secrets());
@@ -125,6 +135,57 @@ final class TestBoard implements AutoCloseable {
     }
     awaitReady();
     return this;
+  }
+
+  /** Gives each replica one more worker by a notice, and starts them all. */
+  TestBoard startAllWithAddedWorkers() throws IOException {
+    for (int replica = 1; replica <= REPLICAS; replica++) {
+      book =
+          book.with(
+              Notice.sign(
+                  manifest,
+                  new Notice.Party(false, replica),
+                  List.of(new Notice.AddWorker(ports.nextAddress(), ports.nextAddress())),
+                  election.replicaKeys(replica).signing()));
+    }
+    Files.write(election.electionDir().resolve(Directory.FILE), book.encode());
+    startAll();
+    for (int replica = 1; replica <= REPLICAS; replica++) {
+      start(replica, workers + 1, Clock.systemUTC());
+      assertEquals(200, ask(replica, workers + 1, Request.get("/health")).status());
+    }
+    return this;
+  }
+
+  /** Sends a batch to a replica's first worker, with the key of the batch's origin. */
+  Response spread(String route, Batch batch, int replica) {
+    try (Network origin =
+        HttpNetwork.node(election.replicaKeys(batch.header().origin()).tls(), 1)) {
+      return spread(origin, route, batch, replica);
+    }
+  }
+
+  Response spread(Network origin, String route, Batch batch, int replica) {
+    Request request = Request.post(route, batch.encode());
+    return origin.send(book.peerPorts(replica).getFirst(), request, PATIENCE).join();
+  }
+
+  /** Checks that a worker serves each of these entries at its position. */
+  void assertServes(int replica, int worker, List<byte[]> entries, List<Long> positions) {
+    long size = Collections.max(positions) + 1;
+    List<byte[]> log = new ArrayList<>();
+    for (long from = 0; from < size; from += Tile.WIDTH) {
+      long to = Math.min(size, from + Tile.WIDTH);
+      Request read =
+          Request.get("/entries/" + from + "/" + to).allowingAnswerOf(EntryBundle.MAX_BYTES);
+      eventually(
+          "replica %d serves %s".formatted(replica, read.path()),
+          () -> send(replica, worker, read).join().status() == 200);
+      log.addAll(EntryBundle.decode(ask(replica, worker, read).body(), (int) (to - from)));
+    }
+    for (int i = 0; i < entries.size(); i++) {
+      assertArrayEquals(entries.get(i), log.get(positions.get(i).intValue()));
+    }
   }
 
   void awaitReady() {
@@ -145,7 +206,7 @@ final class TestBoard implements AutoCloseable {
     var keys = election.replicaKeys(replica);
     WatchedNetwork network =
         new WatchedNetwork(
-            HttpNetwork.node(keys.tls(), 1),
+            wrapper.apply(HttpNetwork.node(keys.tls(), 1)),
             to -> isCut(replica, to) || (noLoopBack.contains(replica) && isAt(replica, part, to)),
             entriesSpread);
     network.lost = request -> lost.test(request);
@@ -205,7 +266,8 @@ final class TestBoard implements AutoCloseable {
   }
 
   void stop(int replica) {
-    IntStream.rangeClosed(SEQUENCER, workers).forEach(part -> stop(replica, part));
+    IntStream.rangeClosed(SEQUENCER, book.workers(replica).size())
+        .forEach(part -> stop(replica, part));
   }
 
   void stop(int replica, int part) {
@@ -242,10 +304,7 @@ final class TestBoard implements AutoCloseable {
   }
 
   CompletableFuture<Response> send(int replica, int worker, Request request) {
-    return client.send(
-        new AddressBook(manifest.definition()).publicPorts(replica).get(worker - 1),
-        request,
-        PATIENCE);
+    return client.send(book.publicPorts(replica).get(worker - 1), request, PATIENCE);
   }
 
   /** The first answer that is not "try again". */

@@ -1,0 +1,39 @@
+package org.quorate.replica.worker;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.client.addresses.Endpoints;
+
+/**
+ * Which of the definition's workers keep each full bundle. One does in every replica. In f + 1 of
+ * the replicas that have several, the next does too, so that one worker down in each hides nothing.
+ */
+final class BundleOwners {
+  /** The replicas take turns at the second copy, each turn for this many bundles. */
+  private static final int TURN = 64;
+
+  private final List<Integer> keepers;
+  private final int faults;
+  private final List<Integer> withSeveral;
+
+  /** Takes how many workers the definition gives each replica, replica 1 first. */
+  BundleOwners(List<Integer> keepers, int faults) {
+    this.keepers = keepers;
+    this.faults = faults;
+    withSeveral =
+        IntStream.rangeClosed(1, keepers.size())
+            .filter(r -> keepers.get(r - 1) > 1)
+            .boxed()
+            .toList();
+  }
+
+  /** One worker or two, from 0. */
+  List<Integer> in(int replica, long bundle) {
+    int count = keepers.get(replica - 1);
+    int first = Endpoints.bundleOwner(replica, count, bundle);
+    int place = withSeveral.indexOf(replica);
+    return place >= 0 && (bundle / TURN + place) % withSeveral.size() <= faults
+        ? List.of(first, (first + 1) % count)
+        : List.of(first);
+  }
+}
