@@ -76,7 +76,7 @@ public final class DataFolder implements AutoCloseable {
   public void claim(String role, String election, int number) throws IOException {
     String mark = "quorate-" + role + "/1 " + election + " " + number;
     Path file = resolve(OWNER);
-    String found = Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
+    String found = Files.exists(file) ? new String(FolderDisk.readWhatIsLeft(file), US_ASCII) : "";
     if (found.equals(sealed(mark))) {
       guard(OWNER, found.getBytes(US_ASCII));
       return;

@@ -72,7 +72,7 @@ public final class FolderDisk implements Disk {
   }
 
   /** What tells the file that a path leads to from any other. */
-  private static Object keyOf(Path path) {
+  public static Object keyOf(Path path) {
     try {
       return Optional.ofNullable(Files.readAttributes(path, BasicFileAttributes.class).fileKey());
     } catch (IOException absent) {

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ public final class RecordLog implements AutoCloseable {
   public static final int FRAME_BYTES = 12;
 
   private static final int READ_AHEAD_BYTES = 64 << 10;
+  private static final Duration BEFORE_REREADING = Duration.ofSeconds(1);
 
   private final Disk.File file;
 
@@ -116,11 +119,25 @@ public final class RecordLog implements AutoCloseable {
 
   private void cutTail(String name, long from, Consumer<byte[]> saveTail) {
     if (from < size()) {
-      // A tail that cannot be read just now may be whole, so this read must not pass over errors.
-      saveTail.accept(file.read(from, Math.toIntExact(size() - from)));
+      saveTail.accept(readTail(from, Math.toIntExact(size() - from)));
       LOG.warn("Cut a torn tail of {} bytes from '{}'", size() - from, name);
       file.truncate(from);
       gaps.remove(from);
+    }
+  }
+
+  /** A tail that cannot be read just now may be whole, so it is given up only if it stays so. */
+  private byte[] readTail(long from, int length) {
+    try {
+      return file.read(from, length);
+    } catch (UncheckedIOException failure) {
+      LockSupport.parkNanos(BEFORE_REREADING.toNanos());
+      try {
+        file.read(from, length);
+      } catch (UncheckedIOException again) {
+        return file.readWhatIsLeft(from, length);
+      }
+      throw failure;
     }
   }
 

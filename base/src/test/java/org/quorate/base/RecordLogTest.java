@@ -132,6 +132,26 @@ class RecordLogTest {
     assertEquals(List.of(0L, 1L, 2L, 8L, 9L, 10L, 11L), offsets);
   }
 
+  @Test
+  void aLastPageThatTheDeviceCannotReadIsCutLikeAnyDamagedTail() {
+    List<byte[]> records = Collections.nCopies(6, new byte[1012]);
+    records.forEach(record -> Arrays.fill(record, (byte) 7));
+    RecordLog.rewrite(disk, "log", "title/1", records).close();
+    List<Long> offsets = new ArrayList<>();
+    List<byte[]> tails = new ArrayList<>();
+    try (RecordLog log =
+        RecordLog.open(
+            new BadSecondPage(disk),
+            "log",
+            "title/1",
+            (_, at) -> offsets.add(at / 1024),
+            tails::add)) {
+      assertEquals(List.of(0L, 1L, 2L), offsets);
+      assertEquals(7, tails.getFirst()[RecordLog.FRAME_BYTES], "what could be read is saved");
+      assertTrue(log.size() < Disk.PAGE_BYTES);
+    }
+  }
+
   private record BadSecondPage(Disk real) implements Disk {
     @Override
     public File open(String name) {

@@ -2,6 +2,7 @@ package org.quorate.election;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.AwaitingRepair;
 import org.quorate.base.Checksum;
+import org.quorate.base.Content;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.slf4j.Logger;
@@ -95,6 +97,52 @@ public final class Column {
     return Stream.concat(withinBlock.stream(), upper.path(member / BLOCK_MEMBERS).stream())
         .map(Hash::bytes)
         .toList();
+  }
+
+  /** The whole file as it should be. Reading a damaged part throws {@link AwaitingRepair}. */
+  Content content(ColumnFile.Kind kind) {
+    return new Content(
+        ColumnFile.offset(size()),
+        (from, length) -> {
+          ByteBuffer out = ByteBuffer.allocate(length);
+          while (out.hasRemaining()) {
+            long at = from + out.position();
+            int member = (int) Math.floorDiv(at - ColumnFile.offset(0), ColumnFile.ENTRY_BYTES);
+            byte[] part = member < 0 ? kind.header() : blockOf(member);
+            int skip =
+                (int) (member < 0 ? at : at - ColumnFile.offset(member - member % BLOCK_MEMBERS));
+            out.put(part, skip, Math.min(out.remaining(), part.length - skip));
+          }
+          return out.array();
+        });
+  }
+
+  /** Takes up a right file that has come in this one's place, or else writes one from memory. */
+  void restoreName(ColumnFile.Kind kind) throws IOException {
+    if (!holdsRightFile(kind)) {
+      LOG.warn("{} was deleted or replaced, and is written again", file.path());
+      ColumnFile.write(
+          file.path(),
+          kind,
+          size(),
+          (from, to) -> {
+            ByteBuffer out = ByteBuffer.allocate((to - from) * ColumnFile.ENTRY_BYTES);
+            for (int member = from; member < to; member += BLOCK_MEMBERS) {
+              out.put(blockOf(member));
+            }
+            return out.array();
+          },
+          _ -> {});
+    }
+    file.follow(ColumnFile.map(file.path(), kind, size()));
+  }
+
+  private boolean holdsRightFile(ColumnFile.Kind kind) {
+    try {
+      return Arrays.equals(hash(ColumnFile.map(file.path(), kind, size()), _ -> {}).root(), root());
+    } catch (IOException | IllegalArgumentException | InternalError absentOrDamaged) {
+      return false;
+    }
   }
 
   /** Brings the file into the page cache, so that no later lookup waits for the disk. */

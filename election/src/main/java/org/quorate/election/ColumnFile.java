@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import org.quorate.base.FolderDisk;
 import org.quorate.base.PendingFile;
 
 /** The roll or a standby table as stored: a header, then 32 bytes a member. Nothing is checked. */
@@ -37,7 +38,7 @@ final class ColumnFile {
       return column == 0 ? ROLL : TABLE;
     }
 
-    private byte[] header() {
+    byte[] header() {
       return Arrays.copyOf(header.getBytes(US_ASCII), HEADER_BYTES);
     }
   }
@@ -48,15 +49,20 @@ final class ColumnFile {
   }
 
   private final Path path;
-  private final MemorySegment entries;
+  private volatile MemorySegment entries;
 
-  private ColumnFile(Path path, MemorySegment entries) {
+  /** Of the file that is mapped. */
+  private volatile Object key;
+
+  private ColumnFile(Path path, MemorySegment entries, Object key) {
+    this.key = key;
     this.path = path;
     this.entries = entries;
   }
 
   /** Maps the file. A memory segment, unlike a byte buffer, has no limit of 2 GiB. */
   static ColumnFile map(Path path, Kind kind, int members) throws IOException {
+    Object key = FolderDisk.keyOf(path);
     try (FileChannel channel = FileChannel.open(path)) {
       long expected = offset(members);
       if (channel.size() != expected) {
@@ -70,7 +76,7 @@ final class ColumnFile {
             "%s does not start with the header %s. Copy it again."
                 .formatted(path, kind.header.strip()));
       }
-      return new ColumnFile(path, all.asSlice(HEADER_BYTES));
+      return new ColumnFile(path, all.asSlice(HEADER_BYTES), key);
     }
   }
 
@@ -104,6 +110,17 @@ final class ColumnFile {
         overwrite(0, kind.header());
       }
     }
+  }
+
+  /** Whether its name is gone, or leads to another file than the one that is mapped. */
+  boolean isAstray() {
+    return !key.equals(FolderDisk.keyOf(path));
+  }
+
+  /** Reads from now on what another mapping of its name does. */
+  void follow(ColumnFile other) {
+    entries = other.entries;
+    key = other.key;
   }
 
   void load() {

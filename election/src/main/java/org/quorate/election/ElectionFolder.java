@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.quorate.base.Content;
 import org.quorate.base.PendingFile;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -183,27 +184,43 @@ public final class ElectionFolder implements PublicFiles {
     return columns;
   }
 
-  /** Writes again from memory what has changed of the manifest, the policy and the headers. */
-  public void repairSmallParts() throws IOException {
+  /**
+   * Writes again from memory what has changed of the manifest, the policy and the headers, and a
+   * roll or table that was deleted or replaced.
+   */
+  public void repairFromMemory() throws IOException {
+    if (holdsAnotherElection()) {
+      return;
+    }
     repair(MANIFEST, manifestBytes());
     repair(POLICY, policyBytes(manifest));
     for (int j = 0; j < columns.size(); j++) {
-      columns.get(j).file().repairHeader(ColumnFile.Kind.of(j));
+      Column column = columns.get(j);
+      if (column.file().isAstray()) {
+        column.restoreName(ColumnFile.Kind.of(j));
+      } else {
+        column.file().repairHeader(ColumnFile.Kind.of(j));
+      }
     }
   }
 
   private void repair(String name, byte[] right) throws IOException {
     Path file = dir.resolve(name);
-    if (!Arrays.equals(SmallFile.read(file, right.length), right) && !holdsAnotherElection()) {
-      PendingFile.replace(file, right);
+    try {
+      if (Arrays.equals(SmallFile.read(file, right.length), right)) {
+        return;
+      }
+    } catch (IOException absentOrUnreadable) {
+      // It is written again, like one that is wrong.
     }
+    PendingFile.replace(file, right);
   }
 
   /** An operator may have put one there, and a signed manifest is not damage. */
-  private boolean holdsAnotherElection() throws IOException {
+  private boolean holdsAnotherElection() {
     try {
       return !readManifest(dir).idHex().equals(manifest.idHex());
-    } catch (IllegalArgumentException damaged) {
+    } catch (IOException | IllegalArgumentException damaged) {
       return false;
     }
   }
@@ -245,6 +262,21 @@ public final class ElectionFolder implements PublicFiles {
       throw new IllegalArgumentException("the election has no such file");
     }
     return dir.resolve(name);
+  }
+
+  /** One of {@link #fileNames()} to be served, from memory or checked as it is read. */
+  public Content content(String name) {
+    for (int j = 0; j < columns.size(); j++) {
+      if (name.equals(columnName(j))) {
+        return columns.get(j).content(ColumnFile.Kind.of(j));
+      }
+    }
+    return Content.of(
+        switch (name) {
+          case MANIFEST -> manifestBytes();
+          case POLICY -> policyBytes(manifest);
+          default -> throw new IllegalArgumentException("the election has no such file");
+        });
   }
 
   public List<String> fileNames() {

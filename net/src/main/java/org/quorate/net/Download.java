@@ -4,12 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.AwaitingRepair;
+import org.quorate.base.Content;
 
 /** Sends a large answer or a file piece by piece, each once the socket has taken the last. */
 final class Download {
@@ -51,8 +51,9 @@ final class Download {
     new Download(exchange, source, 0, body.length, 0, done).start(response);
   }
 
-  static void ofFile(Exchange exchange, Response response, Path file, @Nullable String range) {
-    long size = file.toFile().length();
+  static void ofContent(
+      Exchange exchange, Response response, Content content, @Nullable String range) {
+    long size = content.size();
     long from = 0;
     long to = size;
     Response head = response;
@@ -74,21 +75,17 @@ final class Download {
         (at, length, then) ->
             EventLoops.BLOCKING.execute(
                 () -> {
-                  ByteBuf piece = read(file, at, length);
+                  ByteBuf piece = read(content, at, length);
                   EventLoops.run(loop, () -> then.accept(piece));
                 });
     long held = Math.clamp(to - from, LEAST_FILE_BYTES, Exchanges.DOWNLOAD_BYTES);
     new Download(exchange, source, from, to, held, () -> {}).start(head);
   }
 
-  /** The file is opened for each piece, so that a stalled reader holds no descriptor. */
-  private static @Nullable ByteBuf read(Path file, long at, int length) {
-    try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
-      byte[] piece = new byte[length];
-      in.seek(at);
-      in.readFully(piece);
-      return Unpooled.wrappedBuffer(piece);
-    } catch (IOException e) {
+  private static @Nullable ByteBuf read(Content content, long at, int length) {
+    try {
+      return Unpooled.wrappedBuffer(content.reader().read(at, length));
+    } catch (IOException | AwaitingRepair e) {
       return null;
     }
   }

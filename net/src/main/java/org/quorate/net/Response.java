@@ -10,15 +10,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Content;
 import org.quorate.base.Json;
 
 /**
  * An HTTP response. Header names are in lower case.
  *
- * @param file on a server, a file to stream in place of the body; a Range header is honoured
+ * @param content on a server, what to stream in place of the body; a Range header is honoured
  */
 public record Response(
-    int status, String type, byte[] body, Map<String, String> headers, @Nullable Path file) {
+    int status, String type, byte[] body, Map<String, String> headers, @Nullable Content content) {
   public static final String BINARY = "application/octet-stream";
   public static final String TEXT = "text/plain; charset=utf-8";
   public static final String JSON = "application/json";
@@ -55,7 +56,12 @@ public record Response(
   }
 
   public static Response ofFile(Path file) {
-    return new Response(200, BINARY, new byte[0], Map.of(), file);
+    return of(Content.of(file));
+  }
+
+  /** A piece that cannot be read ends the answer as a failure. */
+  public static Response of(Content content) {
+    return new Response(200, BINARY, new byte[0], Map.of(), content);
   }
 
   /** 503 with a hint of when to come back. */
@@ -93,7 +99,7 @@ public record Response(
   public Response withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
-    return new Response(status, type, body, more, file);
+    return new Response(status, type, body, more, content);
   }
 
   /** The server's retry hint, or zero. It is the server's word: cap it before waiting. */

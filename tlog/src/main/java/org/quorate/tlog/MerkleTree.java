@@ -14,23 +14,27 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only tree that keeps every complete subtree's hash outside the heap, at 64 bytes a
+ * An append-only tree that keeps every complete subtree's hash outside the heap, at 72 bytes a
  * leaf. One thread appends; any number may read at the same time, and see a leaf once {@link #size}
- * counts it. Nothing is durable: the owner rebuilds the tree from its own log.
+ * counts it. Nothing is durable: the owner rebuilds the tree from its own log. Each hash has a
+ * checksum, and reading a damaged one throws UncheckedIOException.
  */
 public final class MerkleTree implements Tree, AutoCloseable {
-  /** 2 MiB a chunk: growing stalls the writer briefly, and 42M leaves need 1,282 mappings. */
+  /** 2.25 MiB a chunk: growing stalls the writer briefly, and 42M leaves need 1,282 mappings. */
   private static final int HASHES_PER_CHUNK = 1 << 16;
 
-  private static final int CHUNK_BYTES = HASHES_PER_CHUNK * Hash.SIZE;
+  private static final int SLOT_BYTES = Hash.SIZE + Integer.BYTES;
+  private static final int CHUNK_BYTES = HASHES_PER_CHUNK * SLOT_BYTES;
 
   private final Arena arena;
   private final @Nullable FileChannel file;
   private volatile MemorySegment[] chunks = {};
   private volatile long size;
+  private volatile boolean damaged;
 
   private MerkleTree(Arena arena, @Nullable FileChannel file) {
     this.arena = arena;
@@ -92,12 +96,38 @@ public final class MerkleTree implements Tree, AutoCloseable {
   private Hash load(long slot) {
     byte[] value = new byte[Hash.SIZE];
     MemorySegment.copy(chunk(slot), ValueLayout.JAVA_BYTE, offset(slot), value, 0, Hash.SIZE);
+    if (chunk(slot).get(ValueLayout.JAVA_INT_UNALIGNED, offset(slot) + Hash.SIZE)
+        != checksum(slot, value)) {
+      damaged = true;
+      requireWhole();
+    }
     return Hash.wrap(value);
+  }
+
+  /** Throws UncheckedIOException if any read has met damage. The tree must then be built again. */
+  public void requireWhole() {
+    if (damaged) {
+      throw new UncheckedIOException(
+          new IOException(
+              "the Merkle tree's scratch file is damaged. A new start builds it again."));
+    }
+  }
+
+  /** With its place, so that a page which lands elsewhere shows too. */
+  private static int checksum(long slot, byte[] hash) {
+    CRC32C crc = new CRC32C();
+    crc.update(hash);
+    return (int) (crc.getValue() + slot);
   }
 
   private void store(long slot, Hash hash) {
     MemorySegment.copy(
         hash.shared(), 0, chunk(slot), ValueLayout.JAVA_BYTE, offset(slot), Hash.SIZE);
+    chunk(slot)
+        .set(
+            ValueLayout.JAVA_INT_UNALIGNED,
+            offset(slot) + Hash.SIZE,
+            checksum(slot, hash.shared()));
   }
 
   private MemorySegment chunk(long slot) {
@@ -105,7 +135,7 @@ public final class MerkleTree implements Tree, AutoCloseable {
   }
 
   private static long offset(long slot) {
-    return slot % HASHES_PER_CHUNK * Hash.SIZE;
+    return slot % HASHES_PER_CHUNK * SLOT_BYTES;
   }
 
   private void grow() {

@@ -159,7 +159,7 @@ public final class Directory extends ForwardingNetwork {
     }
     try (InputStream in = Files.newInputStream(file)) {
       return known.withAll(manifest, in.readNBytes(MAX_SET_BYTES));
-    } catch (IllegalArgumentException e) {
+    } catch (IOException | IllegalArgumentException e) {
       LOG.warn("ignoring {}: {}", file, e.getMessage());
       return known;
     }

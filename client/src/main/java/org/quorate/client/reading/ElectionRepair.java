@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.quorate.base.AwaitingRepair;
 import org.quorate.base.RepeatedTask;
 import org.quorate.election.Column;
 import org.quorate.election.ElectionFolder;
@@ -64,8 +65,8 @@ public final class ElectionRepair implements AutoCloseable {
     int perColumn = Math.ceilDiv(members, MEMBERS_PER_PIECE);
     if (piece == perColumn * columns.size()) {
       try {
-        election.repairSmallParts();
-      } catch (IOException e) {
+        election.repairFromMemory();
+      } catch (IOException | AwaitingRepair e) {
         LOG.warn("cannot repair the election folder, so copy it again: {}", e.toString());
       }
       return false;

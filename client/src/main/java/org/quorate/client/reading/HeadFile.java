@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.FolderDisk;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
@@ -39,7 +41,7 @@ public final class HeadFile {
     FileChannel.open(file, CREATE, WRITE).close();
     PendingFile.syncFolder(folder);
     written = Files.size(file) > 0;
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = new ByteArrayInputStream(read(file))) {
       for (int slot = 0; slot < 2; slot++) {
         SignedHead head = decode(in.readNBytes(SLOT_BYTES), policy);
         if (head != null && isHigher(head)) {
@@ -47,6 +49,17 @@ public final class HeadFile {
           nextSlot = 1 - slot;
         }
       }
+    }
+  }
+
+  /** A file with a bad sector is moved to sound ones, since its slots are written in place. */
+  private static byte[] read(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return in.readNBytes(2 * SLOT_BYTES);
+    } catch (IOException badSector) {
+      byte[] left = FolderDisk.readWhatIsLeft(file);
+      PendingFile.replace(file, left);
+      return left;
     }
   }
 

@@ -153,4 +153,24 @@ class ElectionRepairTest {
       awaitSameAsGood("roll");
     }
   }
+
+  @Test
+  void filesThatAreDeletedOrReplacedByBadCopiesAreWrittenAgain(@TempDir Path other)
+      throws Exception {
+    flip(copy(other).resolve("tables/1"), 32 + 32 * MEMBER);
+    PendingFile.replace(own.resolve("tables/1"), Files.readAllBytes(other.resolve("tables/1")));
+    List<String> deleted = List.of("manifest", "policy", "roll", "tables/2");
+    for (String name : deleted) {
+      Files.delete(own.resolve(name));
+    }
+    try (var _ =
+        new ElectionRepair(election, () -> List.of(RecordSource.folder(good)), fatal::add)) {
+      while (!deleted.stream().map(own::resolve).allMatch(Files::exists)) {
+        Thread.sleep(20);
+      }
+      awaitSameAsGood("manifest", "policy", "roll", "tables/1", "tables/2");
+      flip(own.resolve("roll"), 32 + 32 * MEMBER);
+      awaitSameAsGood("roll");
+    }
+  }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quorate.base.FolderDisk;
 import org.quorate.base.PendingFile;
 
 /**
@@ -25,8 +25,6 @@ import org.quorate.base.PendingFile;
 final class FolderStamp {
   /** The time is there twice, so that a damaged stamp is not taken for a copied one. */
   private static final Pattern FORMAT = Pattern.compile("quorate/stamp/1 (-?[0-9]+) \\1\n");
-
-  private static final int MAX_BYTES = 128;
 
   private final Path folder;
   private final Path file;
@@ -42,10 +40,8 @@ final class FolderStamp {
     if (!Files.exists(file)) {
       return false;
     }
-    try (InputStream in = Files.newInputStream(file)) {
-      Matcher stamp = FORMAT.matcher(new String(in.readNBytes(MAX_BYTES), US_ASCII));
-      return stamp.matches() && !stamp.group(1).equals(String.valueOf(born(file).toMillis()));
-    }
+    Matcher stamp = FORMAT.matcher(new String(FolderDisk.readWhatIsLeft(file), US_ASCII));
+    return stamp.matches() && !stamp.group(1).equals(String.valueOf(born(file).toMillis()));
   }
 
   /** Stamps the folder, unless it was stamped at this size of the log. */

@@ -48,7 +48,7 @@ final class HighWaterMark {
 
   private @Nullable QuorumCertificate read() {
     List<History> found = new ArrayList<>();
-    RecordLog.open(
+    RecordLog.openFinished(
             disk, NAME, title, (bytes, _) -> found.add(ByteReader.whole(bytes, History::read)))
         .close();
     return found.isEmpty() ? null : found.getLast().finalization();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.base.Checksum;
 import org.quorate.consensus.Digest;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.tlog.Tile;
@@ -27,10 +28,13 @@ final class EntrySources implements Closeable {
 
   private final FileChannel file;
 
-  /** The positions from {@link #written} on, which go to the file a bundle at a time. */
+  /** The positions after those in the file, which go to the file a bundle at a time. */
   private final ByteBuffer latest = ByteBuffer.allocate(Tile.WIDTH * BYTES);
 
-  private long written;
+  /** Of each bundle's part of the file. */
+  private final List<Integer> checksums = new ArrayList<>();
+
+  private volatile boolean damaged;
 
   EntrySources(Path folder) throws IOException {
     file =
@@ -56,13 +60,13 @@ final class EntrySources implements Closeable {
   private void flush() {
     try {
       for (latest.flip(); latest.hasRemaining(); ) {
-        file.write(latest, written * BYTES + latest.position());
+        file.write(latest, (long) checksums.size() * latest.capacity() + latest.position());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    checksums.add(Checksum.of(latest.array()));
     latest.clear();
-    written += Tile.WIDTH;
   }
 
   Source at(long position) {
@@ -71,28 +75,56 @@ final class EntrySources implements Closeable {
 
   /** The sources of logged positions within one bundle. */
   List<Source> between(long from, long to) {
-    ByteBuffer bytes = ByteBuffer.allocate((int) (to - from) * BYTES);
-    synchronized (this) {
-      if (from >= written) {
-        bytes.put(latest.array(), (int) (from - written) * BYTES, bytes.capacity());
-      }
-    }
-    try {
-      while (bytes.hasRemaining()) {
-        if (file.read(bytes, from * BYTES + bytes.position()) < 0) {
-          throw new EOFException("the scratch file has shrunk");
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    ByteBuffer bytes =
+        ByteBuffer.wrap(
+            read((int) (from / Tile.WIDTH)),
+            (int) (from % Tile.WIDTH) * BYTES,
+            (int) (to - from) * BYTES);
     List<Source> sources = new ArrayList<>();
     byte[] digest = new byte[Digest.BYTES];
-    for (bytes.flip(); bytes.hasRemaining(); ) {
+    while (bytes.hasRemaining()) {
       bytes.get(digest);
       sources.add(new Source(Digest.of(digest), bytes.getChar(), bytes.getChar(), bytes.getChar()));
     }
     return sources;
+  }
+
+  private byte[] read(int bundle) {
+    int checksum;
+    synchronized (this) {
+      if (bundle == checksums.size()) {
+        return latest.array().clone();
+      }
+      checksum = checksums.get(bundle);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(latest.capacity());
+    try {
+      while (bytes.hasRemaining()) {
+        if (file.read(bytes, (long) bundle * bytes.capacity() + bytes.position()) < 0) {
+          throw new EOFException("the scratch file has shrunk");
+        }
+      }
+      if (Checksum.of(bytes.array()) == checksum) {
+        return bytes.array();
+      }
+    } catch (IOException unreadable) {
+      // It is as lost as one that is wrong.
+    }
+    damaged = true;
+    throw damage();
+  }
+
+  /** Throws if any read has met damage. */
+  void requireWhole() {
+    if (damaged) {
+      throw damage();
+    }
+  }
+
+  private static UncheckedIOException damage() {
+    return new UncheckedIOException(
+        new IOException(
+            "the scratch file of batches' digests is damaged. A new start builds it again."));
   }
 
   @Override

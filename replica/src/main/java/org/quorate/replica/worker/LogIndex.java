@@ -144,6 +144,12 @@ final class LogIndex implements Closeable {
     head = certified;
   }
 
+  /** Throws if a scratch file was found damaged, which only building the index again mends. */
+  void requireWhole() {
+    tree.requireWhole();
+    sources.requireWhole();
+  }
+
   Tree tree() {
     return tree;
   }

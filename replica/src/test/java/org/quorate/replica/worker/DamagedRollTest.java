@@ -1,16 +1,20 @@
 package org.quorate.replica.worker;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 
 class DamagedRollTest {
   @TempDir Path folder;
@@ -36,6 +40,28 @@ class DamagedRollTest {
       PendingFile.replace(roll, whole);
       board.awaitReady();
       assertEquals(List.of(2L), board.cast(ballots.subList(1, 2), 1, 1));
+    }
+  }
+
+  @Test
+  void noDownloadOfTheElectionsFilesHoldsADamagedByte() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      for (String name : List.of("roll", "tables/1", "manifest", "policy")) {
+        Path file = board.election.electionDir().resolve(name);
+        byte[] whole = Files.readAllBytes(file);
+        Request all = Request.get("/" + name);
+        assertArrayEquals(whole, board.send(1, 1, all).join().body());
+
+        BitRotTest.flip(file, 0.9);
+        Response reply =
+            board.send(1, 1, all).exceptionally(_ -> Response.busy(Duration.ZERO)).join();
+        assertTrue(
+            reply.status() == 503 || Arrays.equals(whole, reply.body()), name + " came damaged");
+        // Peers repair their own copies from the parts that are sound.
+        Response part = board.send(1, 1, all.withHeader("range", "bytes=7-99")).join();
+        assertEquals(206, part.status());
+        assertArrayEquals(Arrays.copyOfRange(whole, 7, 100), part.body());
+      }
     }
   }
 }

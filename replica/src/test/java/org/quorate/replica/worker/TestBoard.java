@@ -176,8 +176,7 @@ final class TestBoard implements AutoCloseable {
     List<byte[]> log = new ArrayList<>();
     for (long from = 0; from < size; from += Tile.WIDTH) {
       long to = Math.min(size, from + Tile.WIDTH);
-      Request read =
-          Request.get("/entries/" + from + "/" + to).allowingAnswerOf(EntryBundle.MAX_BYTES);
+      Request read = Request.get("/entries/" + from + "/" + to);
       eventually(
           "replica %d serves %s".formatted(replica, read.path()),
           () -> send(replica, worker, read).join().status() == 200);
@@ -304,7 +303,10 @@ final class TestBoard implements AutoCloseable {
   }
 
   CompletableFuture<Response> send(int replica, int worker, Request request) {
-    return client.send(book.publicPorts(replica).get(worker - 1), request, PATIENCE);
+    return client.send(
+        book.publicPorts(replica).get(worker - 1),
+        request.allowingAnswerOf(Request.LONGEST_ANSWER),
+        PATIENCE);
   }
 
   /** The first answer that is not "try again". */

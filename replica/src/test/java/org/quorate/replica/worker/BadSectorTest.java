@@ -1,0 +1,44 @@
+package org.quorate.replica.worker;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A small file that the device cannot read does not stop a start. */
+@EnabledOnOs(OS.LINUX)
+class BadSectorTest {
+  /** It opens like any file, and reading its first page fails with "Input/output error". */
+  private static final Path UNREADABLE = Path.of("/proc/self/mem");
+
+  @TempDir Path folder;
+
+  @Test
+  void aReplicaStartsAndTakesBallots() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      Path sequencer = board.data(1, TestBoard.SEQUENCER);
+      Path worker = board.data(1, 1);
+      for (Path file :
+          List.of(
+              worker.resolve("worker-1/head"),
+              worker.resolve("owner"),
+              worker.resolve("notices"),
+              sequencer.resolve("sequencer/stamp"))) {
+        board.stop(1);
+        Files.delete(file);
+        Files.createSymbolicLink(file, UNREADABLE);
+        board.start(1, Clock.systemUTC());
+        board.awaitReady();
+      }
+      assertEquals(List.of(2L), board.cast(board.ballots(1, 2), 1, 1));
+    }
+  }
+}
