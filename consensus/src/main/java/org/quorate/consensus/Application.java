@@ -2,6 +2,7 @@ package org.quorate.consensus;
 
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What consensus orders blocks for. It is called only from inside {@link Simplex}. */
 public interface Application {
@@ -28,4 +29,9 @@ public interface Application {
 
   /** Returns what {@link #commit} was given, from the first that goes past the round. */
   Iterator<History> committedAfter(long round);
+
+  /** A certified block that no peer may have whole, once it has been pieced together. */
+  default @Nullable Block mended(BlockId absent) {
+    return null;
+  }
 }

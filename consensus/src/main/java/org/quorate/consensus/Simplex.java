@@ -149,7 +149,13 @@ public final class Simplex {
     } while (round != current);
 
     Footing footing = footing(tree.at(current));
-    fetcher.want(firstAbsent(footing), now, effects);
+    BlockId absent = firstAbsent(footing);
+    Block mended = absent == null ? null : application.mended(absent);
+    if (mended != null) {
+      tree.at(mended.round()).fetched = mended;
+      effects.record(mended);
+    }
+    fetcher.want(absent, now, effects);
     historyServer.answer(now, effects);
     repair.run(
         current,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.CopyMerger;
@@ -17,7 +18,7 @@ import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Vote;
 
 /**
- * Gets back committed blocks that are whole on no replica, from what is left of them on each. The
+ * Gets back certified blocks that are whole on no replica, from what is left of them on each. The
  * records of a chain differ between replicas, but the blocks inside them do not. It works back from
  * a block that a finalization vouches for, since each block names its parent's hash. Thread-safe.
  */
@@ -27,15 +28,27 @@ final class ChainMender {
 
   private static final int OWN = 0;
 
-  /** The runs of bytes in this replica's chain that were in no whole record at the start. */
+  /**
+   * The runs of bytes in this replica's chain and journal that were in no whole record at the
+   * start.
+   */
   private final List<byte[]> remains;
 
   private final Map<BlockId, Block> mended = new HashMap<>();
   private final Map<Integer, List<byte[]>> copiesByReplica = new TreeMap<>();
   private @Nullable BlockId wanted;
 
+  /** The block that consensus last lacked, and the same if anything is left of it here. */
+  private @Nullable BlockId absent;
+
+  private @Nullable BlockId uncommitted;
+
   ChainMender(List<byte[]> remains) {
-    this.remains = List.copyOf(remains);
+    this.remains = new CopyOnWriteArrayList<>(remains);
+  }
+
+  void addRemains(List<byte[]> more) {
+    remains.addAll(more);
   }
 
   /** All that looks like a finalization in the remains. No signature has been checked. */
@@ -83,6 +96,9 @@ final class ChainMender {
    * becomes the {@link #wanted} one, and the list is empty.
    */
   synchronized List<Block> between(BlockId committed, BlockId tip) {
+    if (uncommitted != null && uncommitted.round() <= committed.round()) {
+      uncommitted = null;
+    }
     List<Block> newestFirst = new ArrayList<>();
     for (BlockId next = tip; next.round() > committed.round(); ) {
       Block block = mended.get(next);
@@ -93,9 +109,18 @@ final class ChainMender {
       newestFirst.add(block);
       next = block.parent();
     }
-    want(null);
-    mended.clear();
+    want(mended.containsKey(uncommitted) ? null : uncommitted);
+    mended.keySet().removeIf(block -> !block.equals(uncommitted));
     return newestFirst.reversed();
+  }
+
+  /** Gives a block that consensus lacks once it is mended. Committed ones are mended first. */
+  synchronized @Nullable Block uncommitted(BlockId block) {
+    if (!block.equals(absent)) {
+      absent = block;
+      uncommitted = copiesOf(block.round()).isEmpty() ? null : block;
+    }
+    return mended.get(block);
   }
 
   private void want(@Nullable BlockId block) {

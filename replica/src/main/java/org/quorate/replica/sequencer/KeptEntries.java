@@ -27,6 +27,7 @@ final class KeptEntries {
   private final List<Feed.Batch> open = new ArrayList<>();
   private long size = 1;
   private int openBlocks;
+  private int openBytes;
 
   /** The last whole stretch, which workers that keep up may still ask for. */
   private @Nullable Stretch latest;
@@ -45,7 +46,10 @@ final class KeptEntries {
       Block block, List<Feed.Batch> batches, Supplier<Frontier> tree) {
     open.addAll(batches);
     size += count(batches);
-    if (++openBlocks < length.blocks() && size - openStart() < length.entries()) {
+    openBytes += Payload.isCurrent(block.payload()) ? block.payload().length : 0;
+    if (++openBlocks < length.blocks()
+        && openBytes < Stretch.PAYLOAD_BYTES
+        && size - openStart() < length.entries()) {
       return null;
     }
     Stretch whole = new Stretch(ends.size(), block.id(), tree.get(), List.copyOf(open));
@@ -78,6 +82,7 @@ final class KeptEntries {
     ends.add(size);
     open.clear();
     openBlocks = 0;
+    openBytes = 0;
   }
 
   private long openStart() {

@@ -10,7 +10,10 @@ public final class Payload {
   /** The room for certificates in one block, in bytes. */
   static final int ROOM = Block.MAX_PAYLOAD_BYTES - 1 - Integer.BYTES;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** Release 0.4.0 wrote the same list, and its size had no bearing on where a stretch ends. */
+  private static final int SECOND_VERSION = 2;
 
   private Payload() {}
 
@@ -22,10 +25,15 @@ public final class Payload {
 
   /**
    * Releases up to 0.3.0 wrote the list alone, which starts with a zero, and set no limit on
-   * revocations. Their committed blocks keep that meaning, so no replica votes for a new one.
+   * revocations. Their committed blocks keep that meaning.
    */
   static boolean isFirstVersion(byte[] payload) {
     return payload.length > 0 && payload[0] == 0;
+  }
+
+  /** No replica votes for a new block of an earlier version. */
+  static boolean isCurrent(byte[] payload) {
+    return payload.length == 0 || payload[0] == VERSION;
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
@@ -36,7 +44,7 @@ public final class Payload {
             payload,
             in -> {
               if (!isFirstVersion(payload)) {
-                in.version(VERSION);
+                in.version(payload[0] == SECOND_VERSION ? SECOND_VERSION : VERSION);
               }
               return in.countedList(Integer.MAX_VALUE, Certificate::read);
             });

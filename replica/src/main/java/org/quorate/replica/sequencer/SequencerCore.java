@@ -126,6 +126,7 @@ final class SequencerCore implements AutoCloseable {
                     .filter(found -> found.verifies(config.members(), config.signatures())))
             .toList();
     onceReached.forEach(chain::vouch);
+    chain.mender().addRemains(journal.remains());
     journalled.addAll(onceReached);
     simplex = new Simplex(config, new Ordering(), chain.lastCommit(), journalled);
     simplex.skipTo(chain.committed(), chain.lastCommit());
@@ -381,7 +382,7 @@ final class SequencerCore implements AutoCloseable {
       if (lacking != null || (block.parent().equals(BlockId.GENESIS) && !permit.isGranted())) {
         return false;
       }
-      if (Payload.isFirstVersion(block.payload())) {
+      if (!Payload.isCurrent(block.payload())) {
         return false;
       }
       List<Certificate> certificates;
@@ -391,6 +392,11 @@ final class SequencerCore implements AutoCloseable {
         return false;
       }
       return gossip.checkProposed(certificates, now);
+    }
+
+    @Override
+    public @Nullable Block mended(BlockId absent) {
+      return chain.mender().uncommitted(absent);
     }
 
     @Override

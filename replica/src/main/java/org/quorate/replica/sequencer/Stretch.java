@@ -9,8 +9,8 @@ import org.quorate.tlog.Frontier;
 
 /**
  * What a run of committed blocks added to the log, without their signatures. A stretch ends with
- * the first block that brings it to {@link #ENTRIES} entries or {@link #BLOCKS} blocks, so every
- * honest replica makes the same ones, byte for byte.
+ * the first block that brings it to {@link #ENTRIES} entries, {@link #BLOCKS} blocks or {@link
+ * #PAYLOAD_BYTES}, so every honest replica makes the same ones, byte for byte.
  *
  * @param number its place among the stretches, from 0
  * @param last its last block
@@ -19,6 +19,9 @@ import org.quorate.tlog.Frontier;
 record Stretch(int number, BlockId last, Frontier tree, List<Feed.Batch> batches) {
   static final int ENTRIES = 1024;
   static final int BLOCKS = 1024;
+
+  /** The blocks of two stretches stay in memory, and a lying leader may fill each of its own. */
+  static final int PAYLOAD_BYTES = 8 << 20;
 
   /** Where a stretch ends. It is part of the protocol: only the simulator makes them shorter. */
   record Length(int entries, int blocks) {

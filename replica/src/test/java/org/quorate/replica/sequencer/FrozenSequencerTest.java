@@ -104,7 +104,8 @@ class FrozenSequencerTest {
         new Envelope(List.of(CERTIFICATE), MESSAGES, List.of(new HeadVote(7, filled(9, 12), true)));
     Frozen.same("envelope", Envelope.decode(Frozen.same("envelope", envelope.encode())).encode());
     assertEquals(CERTIFICATE, Certificate.decode(Frozen.same("certificate", CERTIFICATE.encode())));
-    byte[] payload = Frozen.same("payload", Payload.encode(List.of(CERTIFICATE)));
+    byte[] payload = Frozen.same("payload-3", Payload.encode(List.of(CERTIFICATE)));
+    assertEquals(List.of(CERTIFICATE), Payload.decode(Frozen.read("payload")));
     assertEquals(List.of(CERTIFICATE), Payload.decode(payload));
     List<Feed.Entry> entries = List.of(new Feed.Entry(EVERY_KIND.items().get(1), 511));
     Feed.Batch batch = new Feed.Batch(EVERY_KIND.digest(), 2, 300, entries);

@@ -42,7 +42,7 @@ enum PlantedBug {
   VOTES_FOR_OLD_PAYLOADS(
       "replica/sequencer",
       "SequencerCore",
-      "if (Payload.isFirstVersion(block.payload()))",
+      "if (!Payload.isCurrent(block.payload()))",
       "if (false)"),
   COUNTS_FORGED_HEADS(
       "replica/sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Disk;
 import org.quorate.consensus.Message;
 import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Vote;
@@ -246,5 +248,53 @@ class StartTest {
     IntStream.of(1, 2, 3).forEach(r -> Joining.begin(disks.get(r)));
     start(1, 2, 3, 4);
     assertAllStayUnready();
+  }
+
+  @Test
+  void aBlockThatIsNotCommittedYetAndIsDamagedInEveryJournalIsPiecedTogether() {
+    start(1, 2, 3, 4);
+    wallClock = OPENS;
+    assertAllStart();
+    arrives = (_, message) -> !(message instanceof Vote vote && vote.kind() == Vote.Kind.FINALIZE);
+    long round = running.get(1).view().round();
+    submit(1, 0, 1);
+    assertTrue(comeTo(view -> view.round() > round + 3, 1, 2, 3, 4));
+    stop(1, 2, 3, 4);
+    arrives = (_, _) -> true;
+    String leaf = new String(LocalBoard.ballot(0).leafHash(), ISO_8859_1);
+    disks.forEach(
+        (r, disk) -> {
+          Disk.File journal = disk.open("journal");
+          byte[] bytes = journal.read(0, (int) journal.size());
+          int at = new String(bytes, ISO_8859_1).indexOf(leaf);
+          assertTrue(at > 0);
+          bytes[at + 7 * r] ^= 4;
+          disk.replace("journal", bytes);
+        });
+    start(1, 2, 3, 4);
+    stop(1, 2, 3, 4);
+
+    start(1, 2, 3, 4);
+    submit(1, 1, 2);
+    Map<Integer, StretchExchange> exchanges = new TreeMap<>();
+    running.forEach(
+        (r, core) ->
+            exchanges.put(
+                r,
+                new StretchExchange(
+                    r, board.committee.members(), core.stretches(), core.mender(), core.sealer())));
+    assertTrue(
+        runUntil(
+            () -> {
+              exchanges.forEach(
+                  (r, exchange) ->
+                      exchange.step(
+                          now,
+                          false,
+                          (to, sent) ->
+                              exchanges.get(to).receive(r, StretchMessage.decode(sent), now)));
+              return running.values().stream().allMatch(core -> core.view().headSize() == 3);
+            }),
+        "the board never goes on");
   }
 }

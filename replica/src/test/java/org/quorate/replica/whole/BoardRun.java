@@ -1,13 +1,16 @@
 package org.quorate.replica.whole;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.replica.whole.SimElection.MEMBERS;
 import static org.quorate.replica.whole.SimElection.REPLICAS;
 import static org.quorate.replica.whole.SimElection.WORKERS;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +18,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -26,7 +31,8 @@ import org.quorate.replica.worker.PeerProtocol;
 /**
  * One seed's run: voting under random faults, then a healed board that must answer every voter, and
  * then a power cut that costs one disk and one bit, after which each replica alone must serve the
- * whole log.
+ * whole log. In a third of the runs each replica adds a worker for the voting, and gives it back
+ * afterwards. Last, a bundle is emptied, and one worker of each replica is switched off.
  */
 public final class BoardRun {
   private static final int FAULTS_MS = 5000;
@@ -42,7 +48,7 @@ public final class BoardRun {
   private final SimThreads threads;
   private final SimLinks links;
   private final List<SimProcess> processes = new ArrayList<>();
-  private final List<SimProcess> workers;
+  private final List<SimProcess> workers = new ArrayList<>();
   private final List<Thread> closing = new ArrayList<>();
   private final SimVoters voters;
 
@@ -58,11 +64,11 @@ public final class BoardRun {
     threads = new SimThreads(election.manifest().definition().opens().minusMillis(100));
     links = new SimLinks(threads, seed);
     for (int replica = 1; replica <= REPLICAS; replica++) {
-      for (int worker = 0; worker <= WORKERS; worker++) {
+      for (int worker = 0; worker <= WORKERS + (seed % 3 == 2 ? 1 : 0); worker++) {
         processes.add(new SimProcess(threads, links, election, folder, replica, worker));
       }
     }
-    workers = processes.stream().filter(process -> process.worker > 0).toList();
+    processes.stream().filter(process -> process.worker > 0).forEach(workers::add);
     voters = new SimVoters(election, links.new Host(SimLinks.VOTERS, null), workers);
     faulty = 1 + random.nextInt(REPLICAS);
     threads.files.onStep = this::crashIfDue;
@@ -82,8 +88,9 @@ public final class BoardRun {
   }
 
   private void run() {
-    processes.forEach(SimProcess::start);
+    processes.stream().filter(one -> !one.isAdded()).forEach(SimProcess::start);
     threads.pause(1000);
+    processes.forEach(SimProcess::start);
     links.liar = random.nextBoolean() ? faulty : -1;
     scheduleVoters();
     for (int faults = random.nextInt(4, 24); faults > 0; faults--) {
@@ -100,6 +107,10 @@ public final class BoardRun {
     await("a voter has no answer after healing", () -> voters.waiting == 0);
     awaitHealth();
 
+    processes.stream().filter(SimProcess::isAdded).forEach(one -> closing.add(one.wipe()));
+    processes.removeIf(SimProcess::isAdded);
+    workers.removeIf(SimProcess::isAdded);
+
     SimProcess wiped = anyWorker();
     wiped.promised = 0;
     processes.forEach(one -> closing.add(one.equals(wiped) ? one.wipe() : one.crash(true)));
@@ -108,6 +119,32 @@ public final class BoardRun {
     awaitHealth();
     processes.forEach(process -> links.cutOff.add(process.replica));
     workers.forEach(voters::checkLog);
+
+    links.cutOff.clear();
+    emptyBundle(firstOwner(1 + random.nextInt(REPLICAS)));
+    IntStream.rangeClosed(1, REPLICAS)
+        .forEach(replica -> closing.add(firstOwner(replica).crash(false)));
+    workers.stream().filter(SimProcess::isUp).forEach(voters::checkLog);
+  }
+
+  private SimProcess firstOwner(int replica) {
+    return workers.get((replica - 1) * WORKERS + Endpoints.bundleOwner(replica, WORKERS, 0));
+  }
+
+  /** All restart, so that all move the batches that they still need at once. */
+  private void emptyBundle(SimProcess worker) {
+    processes.forEach(one -> closing.add(one.crash(false)));
+    File bundle = worker.firstBundle().toFile();
+    long whole = bundle.length();
+    try {
+      Files.write(bundle.toPath(), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    processes.forEach(this::restart);
+    await("a worker stays unhealthy", () -> voters.isHealthy(worker));
+    assertEquals(whole, bundle.length(), "a worker is healthy with an empty bundle");
+    awaitHealth();
   }
 
   /** Members come in groups, so that a run has few batches to sign. */

@@ -16,6 +16,7 @@ import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.roll.MemberKey;
 
 /**
@@ -80,8 +81,18 @@ public record SimElection(
         address(replica, 0));
   }
 
+  /** The replica's word that it has one more worker than the definition gives it. */
+  public Notice addingWorker(int replica) {
+    int added = WORKERS + 1;
+    return Notice.sign(
+        manifest(),
+        new Notice.Party(false, replica),
+        List.of(new Notice.AddWorker(address(replica, added), address(replica, 10 + added))),
+        keys.get(replica - 1).signing());
+  }
+
   /** No socket is opened. */
-  private static String address(int replica, int port) {
+  public static String address(int replica, int port) {
     return "127.0.0.1:" + (1100 + 100 * replica + port);
   }
 

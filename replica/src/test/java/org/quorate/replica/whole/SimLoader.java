@@ -36,7 +36,7 @@ final class SimLoader extends ClassLoader {
   private static final Pattern OWN =
       Pattern.compile(
           "org\\.quorate\\.(replica(?!\\.whole\\.SimElection)|client"
-              + "|base(?!\\.(ByteReader|ByteWriter|Overloaded|AwaitingRepair)))\\..*");
+              + "|base(?!\\.(ByteReader|ByteWriter|Content|Overloaded|AwaitingRepair)))\\..*");
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());
   private static final Set<String> REPLACED =

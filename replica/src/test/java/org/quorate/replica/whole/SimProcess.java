@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Endpoint;
 import org.quorate.replica.node.ReplicaNode;
@@ -57,7 +58,12 @@ final class SimProcess {
   }
 
   Endpoint publicPort() {
-    return new AddressBook(election.manifest().definition()).publicPort(replica, worker - 1);
+    return new Endpoint(
+        SimElection.address(replica, worker), election.keys().get(replica - 1).tls().pin());
+  }
+
+  boolean isAdded() {
+    return worker > SimElection.WORKERS;
   }
 
   boolean isUp() {
@@ -88,6 +94,12 @@ final class SimProcess {
               }
             });
     try {
+      if (isAdded()) {
+        // The others learn of it when it calls them.
+        AddressBook book =
+            new AddressBook(election.manifest().definition()).with(election.addingWorker(replica));
+        Files.write(Files.createDirectories(folder).resolve(Directory.FILE), book.encode());
+      }
       started.complete(ReplicaNode.start(config, own));
     } catch (IOException e) {
       started.completeExceptionally(e);
@@ -120,6 +132,11 @@ final class SimProcess {
     host = null;
     CompletableFuture<ReplicaNode> old = node;
     return threads.start(() -> old.join().close());
+  }
+
+  /** The file of the first bundle, which may not exist. */
+  Path firstBundle() {
+    return folder.resolve("worker-" + worker + "/record/tile/entries/000");
   }
 
   /**

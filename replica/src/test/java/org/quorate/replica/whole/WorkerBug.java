@@ -19,6 +19,7 @@ enum WorkerBug {
   BELIEVES_FETCHED_ENTRIES(
       "BundleAssembly", "&& Merkle.leaf(entry).equals(log.tree().leaf(position))", ""),
   NEVER_FETCHES_A_BUNDLE("Bundler", "finder.elsewhere(found, window.patience());", ""),
+  KEEPS_EACH_BUNDLE_ONCE("BundleOwners", "place >= 0 &&", "false &&"),
   NEVER_FETCHES_THE_TAIL("OpenBundle", "fetch(from, anew ? size : sizeAtLastLook)", "0");
 
   private final String type;
