@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.HttpNetwork;
@@ -158,6 +159,9 @@ class BitRotTest {
       for (Path file : files) {
         PendingFile.rename(Path.of(file + ".backup"), file);
       }
+      // Sequencers that hear of the saved head do not go on, and the worker's own guard is not
+      // needed.
+      board.lost = request -> request.path().endsWith(SavedRecord.CHECKPOINT);
       for (int replica = 1; replica <= TestBoard.REPLICAS; replica++) {
         board.start(replica, Clock.systemUTC());
       }
