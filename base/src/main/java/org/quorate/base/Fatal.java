@@ -2,12 +2,17 @@ package org.quorate.base;
 
 import org.slf4j.LoggerFactory;
 
-/** What a node does when it can no longer trust its disk. */
+/** What a node does when it can no longer trust its disk, or has lost one of its threads. */
 public final class Fatal {
   /** EX_IOERR of sysexits.h. */
   public static final int EXIT_STATUS = 74;
 
   private Fatal() {}
+
+  /** From now on, a thread that dies stops the process, which would otherwise look healthy. */
+  public static void stopIfAThreadDies() {
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
+  }
 
   /**
    * Logs the cause and ends the process at once. After a failed sync the kernel may have dropped

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Fatal;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.LocalAddresses;
 import org.quorate.net.NativeCode;
@@ -96,6 +97,7 @@ final class NodeOptions {
     }
     CountDownLatch stop = new CountDownLatch(1);
     CountDownLatch stopped = new CountDownLatch(1);
+    Fatal.stopIfAThreadDies();
     NativeCode.warnIfMissing();
     LocalAddresses sockets = new LocalAddresses(HttpNetwork.node(identity, threads), listen);
     try (Network network = metrics == null ? sockets : new OperatorPort(sockets, metrics);
@@ -110,6 +112,8 @@ final class NodeOptions {
   }
 
   private static void handOver(CountDownLatch stop, CountDownLatch stopped) {
+    // Parts that are still at work may fail as others close.
+    Thread.setDefaultUncaughtExceptionHandler(null);
     stop.countDown();
     try {
       if (!stopped.await(TIME_TO_STOP.toMillis(), TimeUnit.MILLISECONDS)) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Fatal;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.TlsIdentity;
 
@@ -100,6 +101,14 @@ class NodeProcessTest {
     node.destroy();
     assertTrue(node.waitFor(PATIENCE), "it still runs");
     assertEquals(128 + 15, node.exitValue());
+  }
+
+  @Test
+  void aThreadThatDiesStopsTheNode() throws Exception {
+    Process node = faulty("dies");
+    assertTrue(node.waitFor(PATIENCE), "it still runs");
+    assertEquals(Fatal.EXIT_STATUS, node.exitValue());
+    assertHolds("in a part of the node", Files.readString(dir.resolve("output")));
   }
 
   @Test

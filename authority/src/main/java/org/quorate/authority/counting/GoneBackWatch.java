@@ -62,7 +62,9 @@ final class GoneBackWatch implements AutoCloseable {
             "gone-back-watch",
             EVERY,
             this::look,
-            e -> LOG.error("no longer watching for a board that has gone back", e));
+            e -> {
+              throw new IllegalStateException("cannot watch for a board that has gone back", e);
+            });
   }
 
   /** In words, while a quorum falls short. */

@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.concurrent.Semaphore;
+import org.quorate.base.Fatal;
 import org.quorate.base.Json;
 import org.quorate.group.Group;
 import org.quorate.lab.drill.cluster.NodeSpec;
@@ -25,6 +26,7 @@ public final class DrillNode {
   private DrillNode() {}
 
   public static void main(String[] args) {
+    Fatal.stopIfAThreadDies();
     Group.warmUpInBackground();
     try {
       new DrillNode().run(Json.read(args[0].getBytes(UTF_8), NodeSpec.class));
