@@ -271,9 +271,13 @@ final class WorkerStore implements Closeable {
         .post(PeerProtocol.FETCH, this::heldBatches)
         .post(PeerProtocol.REMAINS, this::remainsOfBatches)
         .get(PeerProtocol.ENTRIES, this::heldEntries)
-        .get(
-            PeerProtocol.SETTLED,
-            _ -> Response.text(200, Long.toString(bundler.settledBelow())).now());
+        .get(PeerProtocol.SETTLED, this::settled);
+  }
+
+  private CompletableFuture<Response> settled(Request request) {
+    return replica.peers().sender(request) == replica.peers().self()
+        ? Response.text(200, Long.toString(bundler.settledBelow())).now()
+        : Response.text(403, "only this replica's own workers may ask that").now();
   }
 
   /** Call it once the index has caught up, or it lists much that the log has long decided. */

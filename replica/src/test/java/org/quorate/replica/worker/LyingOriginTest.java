@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -67,6 +70,30 @@ class LyingOriginTest {
     byte[] amendment = board.election.amendment(13, TestBoard.MEMBERS);
     assertEquals(200, board.ask(1, 1, Request.post("/amendments", amendment)).status());
     assertEquals(422, status(PeerProtocol.VERIFY, 3, 1, forged(amendment)));
+  }
+
+  /** As honest replicas do with their last batches, while others refuse those as late. */
+  @Test
+  void aBatchThatIsRefusedForNowCostsNoQuotaHoweverOftenItComes() throws IOException {
+    List<byte[]> entries =
+        new ArrayList<>(Collections.nCopies(Batch.MAX_ENTRIES - 1, board.ballot(15)));
+    entries.addFirst(board.election.scheduledClose());
+    Batch batch = Batch.of(2, 0, entries);
+    try (Network origin = HttpNetwork.node(board.election.replicaKeys(2).tls(), 1)) {
+      for (long sent = 0; sent < 1.5 * Quota.BURST_BYTES; sent += batch.encode().length) {
+        assertEquals(503, board.spread(origin, PeerProtocol.STORE, batch, 4).status());
+      }
+    }
+    assertEquals(200, status(PeerProtocol.STORE, 2, 4, board.ballot(15)));
+  }
+
+  @Test
+  void anotherReplicaMayNotAskWhatASiblingMay() throws IOException {
+    try (Network other = HttpNetwork.node(board.election.replicaKeys(2).tls(), 1)) {
+      Endpoint worker = new AddressBook(board.manifest.definition()).peerPorts(1).getFirst();
+      Request settled = Request.get(PeerProtocol.SETTLED);
+      assertEquals(403, other.send(worker, settled, TestBoard.PATIENCE).join().status());
+    }
   }
 
   @Test
