@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.quorate.base.DiskWatch;
 import org.quorate.client.reading.DownloadWindow;
 import org.quorate.tlog.Tile;
+import org.slf4j.LoggerFactory;
 
 /**
  * Settles the log into bundles. Each full bundle that this worker owns is written once, from
@@ -104,6 +105,10 @@ final class Bundler {
                   failure.set(e);
                 } catch (UncheckedIOException e) {
                   failure.set(e.getCause());
+                } catch (RuntimeException e) {
+                  // It reads what peers have sent, which must not stop this process.
+                  LoggerFactory.getLogger(Bundler.class)
+                      .warn("cannot settle bundle {} yet: {}", bundle, e.toString());
                 }
               });
         }
