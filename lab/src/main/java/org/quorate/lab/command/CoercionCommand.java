@@ -11,6 +11,7 @@ import org.quorate.base.PendingFile;
 import org.quorate.cli.VoteCommand;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
+import org.quorate.client.terminal.Pasted;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.SmallFile;
 import org.quorate.group.Entropy;
@@ -218,7 +219,8 @@ final class CoercionCommand implements Callable<Integer> {
       ElectionFolder election = ElectionFolder.open(where.folder);
       Credential credential =
           Credential.parse(
-              election.manifest(), SmallFile.readText(where.code, VoteCommand.MAX_CODE_BYTES));
+              election.manifest(),
+              Pasted.code(SmallFile.readText(where.code, VoteCommand.MAX_CODE_BYTES)));
       int member = credential.member();
       try (Network network = HttpNetwork.client(1);
           VotingClient client = new VotingClient(election.manifest(), network, 1)) {

@@ -66,9 +66,10 @@ class LiveCommandsTest {
             Progress.NONE);
     rig.awaitReady();
     election = rig.election().electionDir();
-    Files.writeString(
-        dir.resolve("code"), rig.election().credentials().credential(0).code(rig.manifest()));
-    assertHolds("at position 1", recordSession(0, "transcript"));
+    String code = rig.election().credentials().credential(0).code(rig.manifest());
+    Files.writeString(dir.resolve("code"), code);
+    Files.writeString(dir.resolve("link"), "https://vote.example.org/#" + code);
+    assertHolds("at position 1", recordSession(0, "transcript", "code"));
 
     record = dir.resolve("record");
     // Some replicas may be a head behind the one that gave the receipt.
@@ -114,7 +115,7 @@ class LiveCommandsTest {
     Path lie = dir.resolve("lie");
     run(0, "coercion", "forge", dir.resolve("transcript"), lie, "--answers", CLAIMED);
     assertHolds(CLAIMED, run(0, "coercion", "check", lie));
-    assertHolds("voted already", recordSession(1, "again"));
+    assertHolds("voted already", recordSession(1, "again", "link"));
   }
 
   @Test
@@ -210,7 +211,7 @@ class LiveCommandsTest {
         .sign(head, 1);
   }
 
-  private static String recordSession(int status, String transcript) {
+  private static String recordSession(int status, String transcript, String codeFile) {
     return run(
         status,
         "coercion",
@@ -218,7 +219,7 @@ class LiveCommandsTest {
         dir.resolve(transcript),
         "--answers=" + REAL,
         "--election=" + election,
-        "--code-file=" + dir.resolve("code"));
+        "--code-file=" + dir.resolve(codeFile));
   }
 
   private static String secrecy(int status, int position, int colluders) {
