@@ -49,19 +49,27 @@ const NO_COUNT: Count = {
 
 const list = (value: unknown): unknown[] => (Array.isArray(value) ? value : []);
 
-/** The mirror comes first, since a site whose nodes are gone must not wait for their time-outs. */
+/** The mirror's figures are only the host's word, so they yield to those of t authorities. */
 export async function fetchEnding(board: Board): Promise<Ending> {
   const { manifest, network } = board;
   const record = new PublicRecord(manifest, network);
   const mirrored = await mirroredResult(manifest, network, record);
-  if (mirrored) return mirrored;
-  const close = (await board.close()) ?? (await mirroredClose(record));
+  const close = mirrored?.close ?? (await board.close()) ?? (await mirroredClose(record));
   if (close === "open") return { close, count: NO_COUNT };
-  const replies = await Promise.all(
-    manifest.authorities.map(({ counter }) => fetchJson(network, counter, "/result")),
+  const outcomes = await Promise.all(
+    manifest.authorities.map(({ counter }) => outcomeAt(board, counter)),
   );
-  const outcomes = replies.filter((reply) => reply !== undefined);
-  return { close, count: countOf(manifest, outcomes, manifest.threshold) };
+  const count = countOf(manifest, outcomes.flat(), manifest.threshold);
+  return mirrored && !count.result ? mirrored : { close, count };
+}
+
+/** A browser cannot pin a node's key, and another election's counter may have the same address. */
+async function outcomeAt({ manifest, network }: Board, counter: string): Promise<Json[]> {
+  const [status, outcome] = await Promise.all([
+    fetchJson(network, counter, "/status"),
+    fetchJson(network, counter, "/result"),
+  ]);
+  return outcome && status?.election === manifest.idHex ? [outcome] : [];
 }
 
 /** What the mirror alone knows. It costs the nodes nothing, so it is asked when they are silent. */

@@ -1,4 +1,4 @@
-import type { Ending } from "../client/result.ts";
+import type { Count, Ending } from "../client/result.ts";
 import { permitted, storageKey } from "./storage.ts";
 
 /**
@@ -28,16 +28,13 @@ export class KnownEnding {
 
   extend(deadline: number): void {
     if (deadline <= this.latest) return;
-    this.latest = deadline;
-    this.write("deadline", deadline);
+    this.latest = Math.max(deadline, this.read<number>("deadline") ?? 0);
+    this.write("deadline", this.latest);
   }
 
   merge(news: Ending): Ending {
-    const { known } = this;
-    const ending = {
-      close: typeof news.close === "object" || !known ? news.close : known.close,
-      count: news.count.result || !known?.count.result ? news.count : known.count,
-    };
+    // Another tab may have stored more meanwhile.
+    const ending = joined(this.known, joined(this.read("ending"), news));
     if (hasEnded(ending)) {
       this.known = ending;
       this.write("ending", ending);
@@ -54,6 +51,17 @@ export class KnownEnding {
   private write(name: string, value: unknown): void {
     permitted(() => localStorage.setItem(storageKey(this.electionId, name), JSON.stringify(value)));
   }
+}
+
+/** The authorities' result outweighs the mirror's, and that outweighs none. */
+const weight = ({ result, agreeing }: Count) => (result ? (agreeing > 0 ? 2 : 1) : 0);
+
+function joined(known: Ending | undefined, news: Ending): Ending {
+  if (!known) return news;
+  return {
+    close: typeof news.close === "object" ? news.close : known.close,
+    count: weight(news.count) >= weight(known.count) ? news.count : known.count,
+  };
 }
 
 export const hasEnded = ({ close, count }: Ending) =>

@@ -1,0 +1,85 @@
+// Whose word the pages take for the result. The record is the frozen one of the test vectors.
+import assert from "node:assert/strict";
+import { existsSync, readFileSync } from "node:fs";
+import { beforeEach, test } from "node:test";
+import { bytesToHex } from "@noble/curves/utils.js";
+import { Board } from "../src/client/board.ts";
+import { MIRROR, NO_REPLY } from "../src/client/network.ts";
+import { PublicRecord } from "../src/client/record.ts";
+import { type Ending, fetchEnding } from "../src/client/result.ts";
+import { hasEnded, KnownEnding } from "../src/device/known-ending.ts";
+import { utf8 } from "../src/protocol/bytes.ts";
+import { readManifest } from "../src/protocol/manifest.ts";
+import { ROOT } from "./support/programs.ts";
+
+const FOLDER = `${ROOT}/testdata/vectors/version-2`;
+const { id } = JSON.parse(readFileSync(`${FOLDER}/vectors.json`, "utf8"));
+const manifest = readManifest(new Uint8Array(readFileSync(`${FOLDER}/record/manifest`)), id);
+
+/** What the mirror and every counter publish, where they exist. No replica answers. */
+type Published = { mirror?: object; counters?: object; election?: string };
+
+function boardWith({ mirror, counters, election = id }: Published) {
+  const json = (value: object) => ({ status: 200, body: utf8(JSON.stringify(value)) });
+  return new Board(manifest, async ({ address, path }) => {
+    if (address === MIRROR) {
+      if (mirror && path === "/result") return json(mirror);
+      const file = `${FOLDER}/record${path}`;
+      if (mirror && existsSync(file)) return { status: 200, body: readFileSync(file) };
+    } else if (counters && manifest.authorities.some(({ counter }) => counter === address)) {
+      return json(path === "/result" ? counters : { election });
+    }
+    return NO_REPLY;
+  });
+}
+
+const record = new PublicRecord(manifest, boardWith({ mirror: {} }).network);
+const right = await record.inMirror(async (log) => {
+  const size = ((await record.ending(log))?.close.position ?? 0) + 1;
+  const root = bytesToHex(await log.rootAt(size));
+  return { state: "final", ballots: 3, yes: [1], used: [1, 2], close_size: size, close_root: root };
+});
+const turned = { ...right, yes: [3] };
+const yes = (ending: Ending | undefined) => ending?.count.result?.yes;
+
+beforeEach(() => {
+  const kept: Record<string, string> = {};
+  const localStorage = {
+    getItem: (key: string) => kept[key] ?? null,
+    setItem: (key: string, value: string) => Object.assign(kept, { [key]: value }),
+  };
+  Object.defineProperty(globalThis, "localStorage", { value: localStorage, configurable: true });
+});
+
+test("the site's copy stands in only while the authorities give no result", async () => {
+  assert.deepEqual(yes(await fetchEnding(boardWith({ mirror: right }))), [1]);
+  assert.deepEqual(yes(await fetchEnding(boardWith({ mirror: turned, counters: right }))), [1]);
+});
+
+test("a wrong opening is named though the site's copy is older", async () => {
+  const counters = { ...right, excluded: [{ authority: 3 }] };
+  assert.deepEqual((await fetchEnding(boardWith({ mirror: right, counters }))).count.excluded, [3]);
+});
+
+test("counters of another election at the same addresses end nothing", async () => {
+  assert.deepEqual(yes(await fetchEnding(boardWith({ counters: right }))), [1]);
+  const ending = await fetchEnding(boardWith({ counters: right, election: "0".repeat(64) }));
+  assert.equal(hasEnded(ending), false);
+});
+
+test("a device gives up the copy's figures for the authorities', and never the reverse", async () => {
+  const copy = await fetchEnding(boardWith({ mirror: turned }));
+  const known = new KnownEnding(id, 0);
+  known.merge(copy);
+  assert.deepEqual(yes(known.merge(await fetchEnding(boardWith({ counters: right })))), [1]);
+  assert.deepEqual(yes(known.merge(copy)), [1]);
+});
+
+test("a tab that knows less does not erase what another tab stored", async () => {
+  const [first, second] = [new KnownEnding(id, 0), new KnownEnding(id, 0)];
+  first.merge(await fetchEnding(boardWith({ counters: right })));
+  first.extend(8e15);
+  second.merge(await fetchEnding(boardWith({ mirror: {} })));
+  const later = new KnownEnding(id, 0);
+  assert.deepEqual([yes(later.soFar), later.deadline], [[1], 8e15]);
+});
