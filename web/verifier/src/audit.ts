@@ -1,6 +1,7 @@
 // The public record: what an audit checks.
 import { readFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
+import { isDeepStrictEqual } from "node:util";
 import { type Bytes, equal, hex, join, nth, Tag, utf8, VERSION } from "./bytes.ts";
 import { readColumns } from "./columns.ts";
 import { Count, type Result } from "./count.ts";
@@ -23,11 +24,15 @@ const SMALL = 256;
 /** `batch` is a power of two. */
 export type Options = { id?: string; receipts?: string[]; cores?: number; batch?: number };
 
+/** A receipt or a mirror's `result` that did not pass. It says nothing against the record. */
+type Finding = { file: string; verdict: "wrong" | "unknown"; cause: string };
+
 export type Report = Result & {
   ok: boolean;
   election?: string;
-  /** The position of each receipt that was given. */
-  receipts?: number[];
+  /** The position of each receipt that was given, or null if it proves none. */
+  receipts?: (number | null)[];
+  beside?: Finding[];
   error?: { entry: number | null; cause: string };
 };
 
@@ -73,14 +78,40 @@ async function check(
   } finally {
     pool.close();
   }
-  const positions = receipts.map((file) => {
+  const beside: Finding[] = [];
+  const apart = <T>(file: string, work: () => T): T | null => {
     try {
-      return checkReceipt(readFileSync(file), policy, folder, head);
-    } catch (fault) {
-      throw fault instanceof Fault ? new Fault(`${file}: ${fault.message}`) : fault;
+      return work();
+    } catch (error) {
+      const verdict = error instanceof Fault ? "wrong" : "unknown";
+      beside.push({ file, verdict, cause: (error as Error).message });
+      return null;
     }
+  };
+  const positions = receipts.map((file) =>
+    apart(file, () => checkReceipt(readFileSync(file), policy, folder, head)),
+  );
+  apart("result", () => {
+    const file = folder.find("result");
+    if (!file || holds(file, count.published())) return;
+    const now = policy.certifiedHead(folder.read("checkpoint"));
+    if (now.size !== head.size) throw new Error("the record has grown since the audit began");
+    throw new Fault("it differs from this count");
   });
-  return { ...count.result(), election: id, ...(receipts.length > 0 && { receipts: positions }) };
+  return {
+    ...count.result(),
+    election: id,
+    ...(receipts.length > 0 && { receipts: positions }),
+    ...(beside.length > 0 && { beside }),
+  };
+}
+
+function holds(json: Bytes, value: object | null): boolean {
+  try {
+    return isDeepStrictEqual(JSON.parse(Buffer.from(json).toString()), value);
+  } catch {
+    return false;
+  }
 }
 
 type Logged = { entry: Bytes } & Place;

@@ -1,6 +1,6 @@
 // Specification, sections 6 and 7: the order of the log, the close, openings and the tally.
 import { lagrange, signed, sum } from "./algebra.ts";
-import { type Bytes, equal, Fn, nth, Point, Reader, Tag, times } from "./bytes.ts";
+import { type Bytes, equal, Fn, hex, nth, Point, Reader, Tag, times } from "./bytes.ts";
 import { type Equation, evaluate } from "./equations.ts";
 import { demand, Fault } from "./fault.ts";
 import type { MemberFile } from "./files.ts";
@@ -23,7 +23,8 @@ const AFTER_CLOSE = "an entry other than an opening follows the close entry";
 /** Takes the entries after the manifest in order, and keeps the sums that the result needs. */
 export class Count {
   private readonly period: VotingPeriod;
-  private readonly excluded = new Set<number>();
+  /** The position of each authority's first wrong opening. */
+  private readonly excluded = new Map<number, number>();
   /** M_j of each authority with a right opening, in log order. */
   private readonly opened = new Map<number, bigint[]>();
   private sumC: Point[];
@@ -58,7 +59,7 @@ export class Count {
   add(entry: Bytes, place: Place): Equation[] {
     const r = new Reader(entry);
     const tag = r.header();
-    if (tag === Tag.opening) return this.opening(r);
+    if (tag === Tag.opening) return this.opening(r, place);
     demand(!this.closeHead, AFTER_CLOSE);
     if (tag === Tag.amendment) return this.period.amendment(r, place);
     if (tag === Tag.extension) return this.period.extension(r, place);
@@ -81,12 +82,32 @@ export class Count {
       ballots: this.period.voted.size,
       yes,
       questions: yes && p.questions.decide(yes, this.period.voted.size, this.election.quorum),
-      excluded_authorities: [...this.excluded].sort((a, b) => a - b),
+      excluded_authorities: [...this.excluded.keys()].sort((a, b) => a - b),
       proceedings: this.period.proceedings(),
     };
   }
 
-  private opening(r: Reader): Equation[] {
+  /** What a mirror's file `result` must hold. Null while there is no tally. */
+  published(): object | null {
+    const { ballots, yes, excluded_authorities, proceedings } = this.result();
+    if (!yes || !this.closeHead) return null;
+    return {
+      state: "final",
+      ballots,
+      yes,
+      used: [...this.opened.keys()].slice(0, this.election.parameters.t),
+      excluded: excluded_authorities.map((j) => ({
+        authority: j,
+        positions: [this.excluded.get(j)],
+      })),
+      waiting_for: [],
+      close_size: this.closeHead.size,
+      close_root: hex(this.closeHead.root),
+      proceedings,
+    };
+  }
+
+  private opening(r: Reader, { position }: Place): Equation[] {
     const { id, authorities, parameters: p } = this.election;
     demand(this.closeHead, "an opening comes before the close entry");
     const j = r.number(1, "the authority", 1, p.n);
@@ -101,7 +122,7 @@ export class Count {
       size === BigInt(this.closeHead.size) &&
       equal(root, this.closeHead.root) &&
       evaluate(p.com(M, W)).equals(nth(this.sumC, j - 1));
-    if (!right) this.excluded.add(j);
+    if (!right) this.excluded.set(j, this.excluded.get(j) ?? position);
     else if (!this.opened.has(j)) this.opened.set(j, M);
     return [{ cause: "the opening's signature is wrong", terms }];
   }

@@ -119,7 +119,7 @@ export class Folder {
     demand(false, `${tilePath(level, index, width)} is missing`);
   }
 
-  private find(name: string): Bytes | null {
+  find(name: string): Bytes | null {
     try {
       return readFileSync(`${this.path}/${name}`);
     } catch (error) {

@@ -4,7 +4,8 @@ import { audit } from "./audit.ts";
 
 const USAGE = `Usage: npx tsx src/main.ts DIR [--id ID] [--receipt FILE]... [--cores N]
 Checks the public record in DIR and any receipts, and prints one line of JSON.
-Exits 0 if the record is valid, 1 if it is not, and 2 if it could not be checked.`;
+Exits 0 if the record is valid, 1 if it is not, and 2 if something could not be checked.
+Exits 3 if the record is valid, and a receipt or the file "result" beside it is wrong.`;
 
 async function run(): Promise<number> {
   const { values, positionals } = parseArgs({
@@ -33,6 +34,9 @@ async function run(): Promise<number> {
   const cores = values.cores === undefined ? undefined : Number(values.cores);
   const report = await audit(folder, { id, receipts: values.receipt, cores });
   console.log(JSON.stringify(report));
+  const { beside = [] } = report;
+  for (const { file, cause } of beside) console.error(`verifier: ${file}: ${cause}`);
+  if (beside.length > 0) return beside.some(({ verdict }) => verdict === "wrong") ? 3 : 2;
   if (!report.error) return 0;
   const { entry, cause } = report.error;
   console.error(`verifier: ${entry === null ? "" : `entry ${entry}: `}${cause}`);

@@ -14,7 +14,10 @@ function proofIn(file: Bytes): Buffer {
   return Buffer.from(text.slice(Math.max(0, text.lastIndexOf(FIRST_LINE))), "latin1");
 }
 
-/** Returns the position of the entry that a receipt proves, in a record that has been audited. */
+/**
+ * Returns the position of the entry that a receipt proves, in a record that has been audited.
+ * Throws a Fault if the receipt is wrong, and another error if this copy cannot tell.
+ */
 export function checkReceipt(file: Bytes, policy: Policy, folder: Folder, record: Head): number {
   const bytes = proofIn(file);
   const gap = bytes.indexOf("\n\n");
@@ -24,7 +27,7 @@ export function checkReceipt(file: Bytes, policy: Policy, folder: Folder, record
   const position = Number(index);
   const head = policy.certifiedHead(bytes.subarray(gap + 2));
   demand(position < head.size, "the receipt's position is past its head");
-  demand(head.size <= record.size, "the receipt is later than this copy of the record");
+  if (head.size > record.size) throw new Error("the receipt is later than this copy of the record");
   demand(equal(folder.rootAt(head.size, record), head.root), "the receipt is of a forked log");
   const path = lines.split("\n").slice(1).map(fromBase64);
   const root = climb(folder.leaf(position, record), position, head.size, path);

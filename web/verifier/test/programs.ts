@@ -34,6 +34,8 @@ export function verifier(...args: string[]): Promise<Run> {
   return run(process.execPath, ["--import", "tsx", `${HOME}web/verifier/src/main.ts`, ...args]);
 }
 
+export const quorate = (...args: string[]) => run(`${HOME}quorate`, args, SHORT_RUN);
+
 export function scratch(): string {
   const folder = mkdtempSync(`${tmpdir()}/quorate-verifier-`);
   after(() => rmSync(folder, { recursive: true, force: true }));
@@ -66,7 +68,7 @@ export async function agreedReport(folder: string): Promise<Report> {
       entry: error?.entry,
     };
   };
-  const java = await run(`${HOME}quorate`, ["audit", folder, "--json"], SHORT_RUN);
+  const java = await quorate("audit", folder, "--json");
   const ours = await verifier(folder);
   assert.deepEqual(verdict(ours), verdict(java), ours.stdout + java.stdout);
   return JSON.parse(ours.stdout);

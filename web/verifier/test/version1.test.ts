@@ -25,8 +25,10 @@ test("an election begun on version 1 finishes, and both verifiers pass it and it
   }
   for (const bad of [good.replace("index 5", "index 4"), good.replace(/(index 5\n).*\n/, "$1")]) {
     writeFileSync(`${folder}/changed`, bad);
-    const { status, stderr } = await verifier(record, `--receipt=${folder}/changed`);
-    assert.equal(status, 1);
+    const both = [`--receipt=${folder}/changed`, `--receipt=${receipt(1)}`];
+    const { status, stdout, stderr } = await verifier(record, ...both);
+    const { ok, yes, receipts } = JSON.parse(stdout);
+    assert.deepEqual([status, ok, yes, receipts], [3, true, [5, 3, 5], [null, 1]]);
     assert.match(stderr, /changed: the receipt/);
   }
 });
