@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -8,6 +9,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import org.quorate.base.Fatal;
 import org.quorate.base.Futures;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -16,6 +19,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns a command's failure into one message. Only a bug in Quorate shows a stack trace. */
 final class Failures {
+  private static final Pattern FILE_CODE =
+      Pattern.compile("(sun\\.nio|java\\.io)\\..*(File|fs\\.).*");
+
   private Failures() {}
 
   static int report(Exception thrown, CommandLine command, ParseResult parsed) {
@@ -31,7 +37,28 @@ final class Failures {
       cause.printStackTrace(err);
     }
     err.flush();
-    return CommandLine.ExitCode.SOFTWARE;
+    return runsNode(command) && isFromDisk(cause)
+        ? Fatal.EXIT_STATUS
+        : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static boolean runsNode(CommandLine command) {
+    return command.getCommandSpec().mixins().values().stream()
+        .anyMatch(mixin -> mixin.userObject() instanceof NodeOptions);
+  }
+
+  /**
+   * Java hides the error's number, and its words depend on the locale. But a wrong path or mode has
+   * a class of its own, so a plain one from the JDK's own file code is the disk's.
+   */
+  private static boolean isFromDisk(Throwable failure) {
+    Throwable root = failure;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    return (root.getClass() == IOException.class || root.getClass() == FileSystemException.class)
+        && root.getStackTrace().length > 0
+        && FILE_CODE.matcher(root.getStackTrace()[0].getClassName()).matches();
   }
 
   static int reportUsage(ParameterException wrong, String[] args) {

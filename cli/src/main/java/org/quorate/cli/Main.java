@@ -48,7 +48,12 @@ public final class Main {
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
     configureLogging();
-    System.exit(commandLine(args).execute(args));
+    int status = commandLine(args).execute(args);
+    if (System.out.checkError()) {
+      System.err.println("quorate: could not write its output. Is the disk full?");
+      status = Math.max(status, CommandLine.ExitCode.SOFTWARE);
+    }
+    System.exit(status);
   }
 
   /** The parser for these arguments. It loads only the command they name, which starts sooner. */
