@@ -64,6 +64,12 @@ public final class Audit {
       head = log.head();
       return new AuditReport(null, manifest, head, withFiles(manifest, log));
     } catch (BadRecordException e) {
+      if (!e.isConfirmed()) {
+        throw new IOException(
+            "cannot read the record, since some sources are wrong and the rest do not answer: "
+                + e.getMessage(),
+            e);
+      }
       return failure(new Problem(e.entry(), e.problem()), manifest, head);
     } catch (NoSuchFileException e) {
       return failure(new Problem(null, e.getFile() + " is missing"), manifest, head);

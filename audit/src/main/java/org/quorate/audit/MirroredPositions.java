@@ -28,7 +28,7 @@ final class MirroredPositions {
   /** Writes the files once the copy has a result, and so an audited log that takes no ballot. */
   static void writeIfDue(Manifest manifest, CertifiedLog log, Path folder) throws IOException {
     Path files = folder.resolve(NAME);
-    if (!Files.exists(folder.resolve("result")) || Files.exists(files.resolve("0"))) {
+    if (!Files.isRegularFile(folder.resolve(MirroredResult.NAME))) {
       return;
     }
     int[] positions = new int[manifest.parameters().members()];
@@ -41,8 +41,7 @@ final class MirroredPositions {
         }
       }
     }
-    // File 0 comes last, and so shows that all are there.
-    for (int file = (positions.length - 1) / MEMBERS_IN_A_FILE; file >= 0; file--) {
+    for (int file = 0; file <= (positions.length - 1) / MEMBERS_IN_A_FILE; file++) {
       ByteWriter out = new ByteWriter().u8(VERSION);
       int first = file * MEMBERS_IN_A_FILE;
       for (int i = 0; i < Math.min(MEMBERS_IN_A_FILE, positions.length - first); i++) {

@@ -1,8 +1,12 @@
 package org.quorate.audit;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.CertifiedLog;
@@ -12,33 +16,96 @@ import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.tlog.Policy;
+import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A mirror's file {@code result}, which holds what a counter serves at that path. With it the
- * members' pages show the result after the nodes are gone. No audit reads it.
+ * members' pages show the result after the nodes are gone. It is no part of the record, so a wrong
+ * one does not make that invalid. A mirror removes it before the head moves, so whenever it is
+ * there it must be the count under the current head.
  */
-final class MirroredResult {
-  private static final String NAME = "result";
+public final class MirroredResult {
+  static final String NAME = "result";
+
+  private static final int MAX_BYTES = 256 << 10;
 
   private MirroredResult() {}
 
-  /** Audits the copy once it has enough openings, and writes the file if a result stands. */
-  static void writeIfDue(Manifest manifest, CertifiedLog log, Path folder, Progress progress)
+  /** Audits the copy if it has enough openings, and leaves the file only if a result stands. */
+  static void write(Manifest manifest, CertifiedLog log, Path folder, Progress progress)
       throws IOException {
     long firstOpening = log.size() - manifest.definition().threshold();
-    if (Files.exists(folder.resolve(NAME)) || firstOpening <= 0) {
-      return;
-    }
-    try (PublicRecord copy = PublicRecord.folder(folder)) {
-      if (!isOpening(log, firstOpening, folder)) {
-        return;
-      }
-      AuditReport report = new Audit(copy).election(manifest.idHex()).progress(progress).run();
-      if (report.ok() && report.outcome().state() == Outcome.State.FINAL) {
-        PendingFile.replace(folder.resolve(NAME), Json.MAPPER.writeValueAsBytes(report.outcome()));
+    if (firstOpening > 0 && isOpening(log, firstOpening, folder)) {
+      try (PublicRecord copy = PublicRecord.folder(folder)) {
+        AuditReport report = new Audit(copy).election(manifest.idHex()).progress(progress).run();
+        if (report.ok() && report.outcome().state() == Outcome.State.FINAL) {
+          PendingFile.replace(folder.resolve(NAME), bytesOf(report));
+          return;
+        }
       }
     }
+    remove(folder);
+  }
+
+  static void remove(Path folder) throws IOException {
+    if (Files.isRegularFile(folder.resolve(NAME))) {
+      PendingFile.delete(folder.resolve(NAME));
+    }
+  }
+
+  /**
+   * Whether a record that has just been audited has this file, with anything but that count.
+   *
+   * @throws IOException if that cannot be told
+   */
+  public static boolean isWrongIn(PublicRecord record, AuditReport report) throws IOException {
+    if (record.localFolder().filter(dir -> Files.isDirectory(dir.resolve(NAME))).isPresent()) {
+      return false;
+    }
+    byte[] file;
+    try (InputStream in = record.sources().getFirst().open(NAME, 0)) {
+      file = in.readNBytes(MAX_BYTES);
+    } catch (NoSuchFileException | AccessDeniedException none) {
+      return false;
+    }
+    return isWrong(file, report, record);
+  }
+
+  /** The same, for bytes that were read after the audit. */
+  static boolean isWrong(byte[] file, AuditReport report, PublicRecord record) throws IOException {
+    if (!report.ok()) {
+      return true;
+    }
+    if (says(file, report)) {
+      return false;
+    }
+    if (!isCurrent(report, record)) {
+      throw new IOException("the record has grown since the audit began");
+    }
+    return true;
+  }
+
+  private static boolean says(byte[] file, AuditReport report) {
+    try {
+      return Json.read(file, JsonNode.class).equals(Json.read(bytesOf(report), JsonNode.class));
+    } catch (IllegalArgumentException notJson) {
+      return false;
+    }
+  }
+
+  private static byte[] bytesOf(AuditReport report) {
+    return Json.MAPPER.writeValueAsBytes(report.outcome());
+  }
+
+  /** Whether the record still has the head of this report, which passed it. */
+  static boolean isCurrent(AuditReport report, PublicRecord record) throws IOException {
+    Policy policy = Objects.requireNonNull(report.manifest()).policy();
+    SignedHead now =
+        record.ask(source -> policy.verify(source.read("checkpoint", SignedHead.MAX_BYTES)));
+    return now.root().hex().equals(report.root());
   }
 
   private static boolean isOpening(CertifiedLog log, long position, Path folder)

@@ -1,38 +1,35 @@
 package org.quorate.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.quorate.audit.BrowserFetch.isPage;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.audit.BrowserFetch.Fetched;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.WebPage;
 import org.quorate.election.SafeText;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Wording;
 import org.quorate.tlog.Sha256;
 
 /**
@@ -47,26 +44,29 @@ public final class PageWatch implements AutoCloseable {
     DIFFERENT
   }
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_BYTES = 8 << 20;
-
   /** A host that changes a file at every request must not fill the auditor's disk. */
   private static final int MAX_KEPT = 64;
 
   private static final String FIRST_PAGE = "index.html";
   private static final Pattern EDITION = Pattern.compile("data-edition=\"(\\w+)\"");
-  private static final String BROWSER =
-      "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0";
+  private static final Pattern LANGUAGES = Pattern.compile("data-languages=\"([^\"]*)\"");
 
-  private final HttpClient http =
-      HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+  private final BrowserFetch browser = new BrowserFetch();
   private final URI site;
   private final Map<String, byte[]> expected;
   private final String edition;
+  private final Manifest manifest;
+
+  /** What members' links add to a page's address. */
+  private final Set<String> queries = new TreeSet<>(Set.of(""));
+
   private final Path folder;
   private final Consumer<String> log;
   private final Set<Path> kept = new LinkedHashSet<>();
   private List<String> reported = List.of();
+
+  /** The last audit of the site's copy that passed. It holds for as long as the head does. */
+  private @Nullable AuditReport audited;
 
   /**
    * Watches the site at the address that members are sent to.
@@ -79,14 +79,20 @@ public final class PageWatch implements AutoCloseable {
       throw new IllegalArgumentException(
           site + " is not a page's address; give one like https://vote.example.org/");
     }
-    Matcher named =
-        EDITION.matcher(new String(expected.getOrDefault(FIRST_PAGE, new byte[0]), UTF_8));
+    String page = new String(expected.getOrDefault(FIRST_PAGE, new byte[0]), UTF_8);
+    Matcher named = EDITION.matcher(page);
     if (!named.find()) {
       throw new IllegalArgumentException("the site's files have no edition");
     }
     this.site = site.getRawPath().isEmpty() ? site.resolve("/") : site;
     this.expected = new TreeMap<>(expected);
     this.edition = named.group(1);
+    this.manifest = Manifest.decode(Objects.requireNonNull(expected.get("manifest")));
+    Stream.concat(
+            LANGUAGES.matcher(page).results().flatMap(all -> Stream.of(all.group(1).split(" "))),
+            manifest.definition().wordings().stream().map(Wording::language))
+        .filter(language -> !language.isEmpty())
+        .forEach(language -> queries.add("?lang=" + language));
     this.folder = folder;
     this.log = log;
   }
@@ -96,12 +102,20 @@ public final class PageWatch implements AutoCloseable {
     Round round = new Round();
     // A page loads the other files from wherever a redirect has left it.
     Set<URI> places = new LinkedHashSet<>();
-    Optional<URI> first = round.check(FIRST_PAGE, site);
-    if (first.isPresent()) {
-      places.add(first.get().resolve("."));
-      for (String name : expected.keySet()) {
-        if (isPage(name)) {
-          round.check(name, first.get().resolve(name)).ifPresent(at -> places.add(at.resolve(".")));
+    for (String query : queries) {
+      String joined = site.getRawQuery() == null ? query : query.replace('?', '&');
+      Set<URI> firsts = round.check(FIRST_PAGE, URI.create(site + joined));
+      if (firsts.isEmpty()) {
+        break;
+      }
+      for (URI first : firsts) {
+        places.add(first.resolve("."));
+        for (String name : expected.keySet()) {
+          if (isPage(name)) {
+            round
+                .check(name, first.resolve(name + query))
+                .forEach(at -> places.add(at.resolve(".")));
+          }
         }
       }
     }
@@ -111,6 +125,7 @@ public final class PageWatch implements AutoCloseable {
           var _ = round.check(name, place.resolve(name + "?" + edition));
         }
       }
+      round.checkResult(place.resolve("record/"));
     }
     if (round.verdict == Verdict.SAME) {
       round.lines.add("all %d files at %s are as they should be".formatted(expected.size(), site));
@@ -122,10 +137,6 @@ public final class PageWatch implements AutoCloseable {
     return round.verdict;
   }
 
-  private static boolean isPage(String name) {
-    return name.endsWith(".html");
-  }
-
   private final class Round {
     final List<String> lines = new ArrayList<>();
     Verdict verdict = Verdict.SAME;
@@ -135,93 +146,112 @@ public final class PageWatch implements AutoCloseable {
       lines.add(line);
     }
 
-    /** Returns where the file came from after any redirects, if it came. */
-    Optional<URI> check(String name, URI address) throws IOException, InterruptedException {
-      HttpResponse<byte[]> response;
-      byte[] body;
-      try {
-        response = fetch(name, address);
-        body = decoded(response);
-      } catch (IOException e) {
-        found(Verdict.UNREACHABLE, "cannot check " + address + ": " + e.getMessage());
-        return Optional.empty();
+    /** Returns where the file came from after any redirects. It stops at the first finding. */
+    Set<URI> check(String name, URI address) throws IOException, InterruptedException {
+      Set<URI> sources = new LinkedHashSet<>();
+      for (String encodings : BrowserFetch.ENCODINGS) {
+        Fetched got;
+        try {
+          got = browser.get(name, address, encodings);
+        } catch (IOException e) {
+          found(Verdict.UNREACHABLE, "cannot check " + address + ": " + e.getMessage());
+          break;
+        }
+        sources.add(got.from());
+        if (!passes(name, address, got)) {
+          break;
+        }
       }
+      return sources;
+    }
+
+    private boolean passes(String name, URI address, Fetched got) throws IOException {
       // A browser runs an error page too, so only a script or a file of data is harmless then.
-      if (response.statusCode() != 200 && !isPage(name)) {
-        found(Verdict.UNREACHABLE, address + " answers with HTTP " + response.statusCode());
-      } else if (!Arrays.equals(body, expected.get(name))) {
+      if (got.status() / 100 != 2 && !isPage(name)) {
+        found(Verdict.UNREACHABLE, address + " answers with HTTP " + got.status());
+      } else if (!Arrays.equals(got.body(), expected.get(name))) {
         found(
             Verdict.DIFFERENT,
             "%s DIFFERS from this release's %s%s.%s"
                 .formatted(
                     address,
                     name,
-                    response.statusCode() == 200 ? "" : " (HTTP " + response.statusCode() + ")",
-                    keep(name, response, body)));
-      } else if (isPage(name) && response.headers().firstValue("refresh").isPresent()) {
+                    got.status() == 200 ? "" : " (HTTP " + got.status() + ")",
+                    keep(name, got)));
+      } else if (isPage(name) && got.headers().firstValue("refresh").isPresent()) {
         found(
             Verdict.DIFFERENT,
-            address
-                + " DIFFERS: its Refresh header sends members on."
-                + keep(name, response, body));
+            address + " DIFFERS: its Refresh header sends members on." + keep(name, got));
+      } else {
+        return true;
       }
-      return Optional.of(response.uri());
+      return false;
+    }
+
+    /** The pages show this file when the authorities are off, so it must be the record's count. */
+    void checkResult(URI record) throws IOException, InterruptedException {
+      URI address = record.resolve(MirroredResult.NAME);
+      Optional<Fetched> wrong;
+      try (PublicRecord copy = PublicRecord.at(record.toString())) {
+        wrong = wrongResult(address, copy);
+      } catch (IOException e) {
+        found(Verdict.UNREACHABLE, "cannot check " + address + ": " + e.getMessage());
+        return;
+      }
+      if (wrong.isPresent()) {
+        found(
+            Verdict.DIFFERENT,
+            "%s DIFFERS from what `quorate audit` finds in %s.%s"
+                .formatted(address, record, keep(MirroredResult.NAME, wrong.get())));
+      }
     }
   }
 
-  private HttpResponse<byte[]> fetch(String name, URI address)
+  private Optional<Fetched> wrongResult(URI address, PublicRecord copy)
       throws IOException, InterruptedException {
-    boolean page = isPage(name);
-    String use =
-        page
-            ? "document"
-            : name.endsWith(".js") ? "script" : name.endsWith(".css") ? "style" : "empty";
-    HttpRequest request =
-        HttpRequest.newBuilder(address)
-            .header("User-Agent", BROWSER)
-            .header("Accept", page ? "text/html,application/xhtml+xml,*/*;q=0.8" : "*/*")
-            .header("Accept-Language", Locale.getDefault().toLanguageTag() + ",en;q=0.5")
-            .header("Accept-Encoding", "gzip")
-            .header("Sec-Fetch-Dest", name.equals("worker.js") ? "worker" : use)
-            .header("Sec-Fetch-Mode", page ? "navigate" : use.equals("empty") ? "cors" : "no-cors")
-            .header("Sec-Fetch-Site", page ? "none" : "same-origin")
-            .build();
-    var call =
-        http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_BYTES));
-    try {
-      return call.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    } catch (ExecutionException e) {
-      boolean unreached = e.getCause() instanceof ConnectException;
-      throw new IOException(
-          unreached ? "cannot connect to the host" : String.valueOf(e.getCause()), e);
-    } catch (TimeoutException e) {
-      throw new IOException("no whole answer in " + TIMEOUT.toSeconds() + " s", e);
-    } finally {
-      call.cancel(true);
+    for (String encodings : BrowserFetch.ENCODINGS) {
+      if (result(address, encodings).isPresent()) {
+        AuditReport report = auditOf(copy);
+        Optional<Fetched> afterwards = result(address, encodings);
+        if (afterwards.isPresent()
+            && MirroredResult.isWrong(afterwards.get().body(), report, copy)) {
+          return afterwards;
+        }
+      }
     }
+    return Optional.empty();
   }
 
-  private static byte[] decoded(HttpResponse<byte[]> response) throws IOException {
-    if (!response.headers().firstValue("content-encoding").orElse("").equalsIgnoreCase("gzip")) {
-      return response.body();
+  private Optional<Fetched> result(URI address, String encodings)
+      throws IOException, InterruptedException {
+    Fetched got = browser.get(MirroredResult.NAME, address, encodings);
+    if (got.status() >= 500 || got.status() == 429) {
+      throw new IOException("it answers with HTTP " + got.status());
     }
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(response.body()))) {
-      return in.readNBytes(MAX_BYTES);
+    return Optional.of(got).filter(_ -> got.status() == 200 && !WebPage.is(got.body()));
+  }
+
+  private AuditReport auditOf(PublicRecord copy) throws IOException {
+    if (audited != null && MirroredResult.isCurrent(audited, copy)) {
+      return audited;
     }
+    AuditReport report = new Audit(copy).election(manifest.idHex()).run();
+    audited = report.ok() ? report : null;
+    return report;
   }
 
   /** The copy's name ends in .txt, so that opening it runs nothing. Returns words for the log. */
-  private String keep(String name, HttpResponse<byte[]> response, byte[] body) throws IOException {
-    String stem = name + "-" + HexFormat.of().formatHex(Sha256.of(body), 0, 8);
+  private String keep(String name, Fetched got) throws IOException {
+    String stem = name + "-" + HexFormat.of().formatHex(Sha256.of(got.body()), 0, 8);
     Path copy = folder.resolve(stem + ".txt");
     if (!kept.contains(copy)) {
       if (kept.size() == MAX_KEPT) {
         return "";
       }
       StringBuilder head = new StringBuilder();
-      head.append("%s%n%s%n%d%n".formatted(Instant.now(), response.uri(), response.statusCode()));
-      response.headers().map().forEach((key, values) -> head.append(key + ": " + values + "\n"));
-      PendingFile.replace(copy, body);
+      head.append("%s%n%s%n%d%n".formatted(Instant.now(), got.from(), got.status()));
+      got.headers().map().forEach((key, values) -> head.append(key + ": " + values + "\n"));
+      PendingFile.replace(copy, got.body());
       PendingFile.replace(folder.resolve(stem + ".headers"), head.toString().getBytes(UTF_8));
       kept.add(copy);
     }
@@ -230,6 +260,6 @@ public final class PageWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    http.shutdownNow();
+    browser.close();
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.cli;
 import java.util.concurrent.Callable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
+import org.quorate.audit.MirroredResult;
 import org.quorate.election.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Exits 0 only if the record is valid. A valid record may have no result yet.",
+      "Exits 3 if it is valid, and the file `result` beside it is not its count.",
       "",
       "Examples:",
       "  quorate audit record/ --id ID",
@@ -21,6 +23,8 @@ import picocli.CommandLine.Option;
       "  quorate audit election/ --replicas"
     })
 final class AuditCommand implements Callable<Integer> {
+  private static final int WRONG_RESULT = 3;
+
   @Mixin private RecordOptions source;
 
   @Option(names = "--json", description = "Print the report as one line of JSON.")
@@ -40,6 +44,12 @@ final class AuditCommand implements Callable<Integer> {
           }
           if (!json && report.ok() && id.isEmpty()) {
             System.out.println("\nCompare the id with the published one, or give --id ID.");
+          }
+          if (report.ok() && !source.readsReplicas() && MirroredResult.isWrongIn(record, report)) {
+            System.err.println(
+                "quorate: the file `result` DIFFERS from this count, and the members' pages may"
+                    + " show it. `quorate mirror` writes it anew.");
+            return WRONG_RESULT;
           }
           return report.ok() ? 0 : 1;
         });

@@ -56,13 +56,17 @@ final class MirrorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    source.requireLog("mirror");
     if (saved && !source.readsReplicas()) {
       throw new IllegalArgumentException("--saved needs --replicas");
     }
     if (!saved && !without.isEmpty()) {
       throw new IllegalArgumentException("--without needs --saved");
     }
+    return follow ? Mirror.throughOutages(this::run, System.err::println) : run();
+  }
+
+  private int run() throws Exception {
+    source.requireLog("mirror");
     return source.use(
         (record, id) -> {
           try (PublicRecord read = saved ? SavedRecord.of(record) : record) {
@@ -75,7 +79,7 @@ final class MirrorCommand implements Callable<Integer> {
     Mirror mirror = Mirror.open(record, out, id, Progress.to(System.err)).withResult();
     try {
       if (follow) {
-        mirror.follow(System.err::println);
+        mirror.withCounters(source.counters()).follow(System.err::println);
       }
       SignedHead head = mirror.update();
       System.out.println(out + " holds " + head.size() + " entries, root " + head.root());

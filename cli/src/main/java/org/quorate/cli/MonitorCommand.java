@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
     footer = {
       "",
       "With --once it exits 0 if it found no conflict, 3 if it wrote evidence,",
-      "and 1 if no replica showed a certified head or the page could not be fetched.",
+      "and 1 if it could not tell: no replica showed a certified head, some head could",
+      "not be compared, or the page could not be fetched.",
       "",
       "Examples:",
       "  quorate monitor election/ --out evidence/",
@@ -104,10 +105,10 @@ final class MonitorCommand implements Callable<Integer> {
       }
       if (once) {
         Verdict seen = pages == null ? Verdict.SAME : pages.round();
-        boolean hasHead = monitor.round();
+        boolean compared = monitor.round();
         return !monitor.evidence().isEmpty() || seen == Verdict.DIFFERENT
             ? FOUND_EVIDENCE
-            : hasHead && seen == Verdict.SAME ? 0 : 1;
+            : compared && seen == Verdict.SAME ? 0 : 1;
       }
       // On a thread of its own, so that a slow host cannot hold up the watch for forks.
       try (RepeatedTask _ =

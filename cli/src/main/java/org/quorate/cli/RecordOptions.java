@@ -3,10 +3,13 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.quorate.audit.ElectionFiles;
+import org.quorate.audit.Monitor;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
@@ -32,6 +35,8 @@ final class RecordOptions {
       description = "Take only the manifest from DIR_OR_URL, and the rest from its replicas.")
   private boolean replicas;
 
+  private List<RecordSource> counters = List.of();
+
   /** What a command does with the record. */
   interface Use {
     int with(PublicRecord record, Optional<String> id) throws Exception;
@@ -43,6 +48,11 @@ final class RecordOptions {
     }
   }
 
+  /** While the replicas are in use, the authorities' counters. */
+  List<RecordSource> counters() {
+    return counters;
+  }
+
   boolean readsReplicas() {
     return replicas;
   }
@@ -51,7 +61,7 @@ final class RecordOptions {
    * Takes a voting site's address for that of its record. Refuses a site that has none, and a
    * folder that has the manifest and no log.
    */
-  void requireLog(String command) {
+  void requireLog(String command) throws IOException {
     if (replicas) {
       return;
     }
@@ -98,6 +108,7 @@ final class RecordOptions {
   private int useReplicas(Manifest manifest, Use use) throws Exception {
     try (Network network = network(place, manifest, NETWORK_THREADS);
         PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
+      counters = Monitor.counters(manifest.definition(), network);
       return use.with(record, Optional.of(manifest.idHex()));
     }
   }

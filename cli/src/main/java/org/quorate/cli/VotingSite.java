@@ -1,33 +1,33 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import org.quorate.client.reading.PublicRecord;
 
 /** The voting site's address is the one that members know, so it also leads to the record. */
 final class VotingSite {
-  private static final int MAX_PROBE_BYTES = 1 << 20;
-
   private VotingSite() {}
 
   /** Whether this folder or address holds the pages and is no record itself. */
-  static boolean isAt(String place) {
+  static boolean isAt(String place) throws IOException {
     return !has(place, "checkpoint") && has(place, "texts.json");
   }
 
   /** Where the site at this place keeps its copy of the record, if it has one. */
-  static Optional<String> recordAt(String place) {
+  static Optional<String> recordAt(String place) throws IOException {
     return isAt(place) && has(place, "record/checkpoint")
         ? Optional.of(place.replaceFirst("/?$", "/record/"))
         : Optional.empty();
   }
 
-  /** Whatever is wrong with a place is left for the command's own reading to report. */
-  private static boolean has(String place, String file) {
+  /** Throws if the place does not say, so that an outage is not taken for another kind of place. */
+  private static boolean has(String place, String file) throws IOException {
     try (PublicRecord files = PublicRecord.at(place)) {
-      var _ = files.sources().getFirst().read(file, MAX_PROBE_BYTES);
+      files.sources().getFirst().open(file, 0).close();
       return true;
-    } catch (IOException e) {
+    } catch (NoSuchFileException | AccessDeniedException e) {
       return false;
     }
   }

@@ -82,6 +82,11 @@ class PageMonitorTest {
 
   private void serve(HttpExchange exchange) throws IOException {
     String name = exchange.getRequestURI().getPath().substring("/vote/".length());
+    if (!Files.exists(site.resolve(name))) {
+      exchange.sendResponseHeaders(404, -1);
+      exchange.close();
+      return;
+    }
     boolean alter = altered.test(exchange);
     exchange.getResponseHeaders().set("content-encoding", "gzip");
     if (refreshes) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class BadRecordException extends IOException {
   private final @Nullable Long entry;
   private final String problem;
+  private boolean unconfirmed;
 
   /** A fault in one of the record's files. */
   public BadRecordException(String problem) {
@@ -20,6 +21,19 @@ public final class BadRecordException extends IOException {
     super("entry " + entry + ": " + problem);
     this.entry = entry;
     this.problem = problem;
+  }
+
+  /** The same fault, where another source gave no answer and may have the right bytes. */
+  BadRecordException unconfirmed() {
+    BadRecordException same =
+        entry == null ? new BadRecordException(problem) : new BadRecordException(entry, problem);
+    same.unconfirmed = true;
+    return same;
+  }
+
+  /** Whether every source answered wrongly. If not, this says nothing of the record itself. */
+  public boolean isConfirmed() {
+    return !unconfirmed;
   }
 
   public @Nullable Long entry() {

@@ -5,14 +5,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,6 +54,9 @@ public final class HeadTracker {
   /** Reports of forks, and as many of lone heads: liars can sign conflicting heads without end. */
   private static final int MAX_REPORTS = 32;
 
+  /** Heads kept for another try. Past this the smallest goes, which leaves the most to explain. */
+  private static final int MAX_UNSETTLED = 32;
+
   /** What a piece of evidence shows. A second piece that shows the same is not reported. */
   private record Finding(boolean fork, boolean oneSize, Set<Integer> both, Set<Integer> lone) {}
 
@@ -61,6 +67,9 @@ public final class HeadTracker {
   private final AtomicReference<CertifiedLog> latest = new AtomicReference<>();
   private final AtomicReference<ForkEvidence> fork = new AtomicReference<>();
   private final Map<Integer, SignedHead> lastSignedBy = new ConcurrentHashMap<>();
+  private final NavigableSet<SignedHead> unsettled =
+      new ConcurrentSkipListSet<>(
+          Comparator.comparingLong(SignedHead::size).thenComparing(head -> head.root().hex()));
   private final Set<Finding> reported = new HashSet<>();
   private final AtomicLong nextProbeNanos = new AtomicLong(System.nanoTime());
   private final AtomicInteger probes = new AtomicInteger();
@@ -133,11 +142,48 @@ public final class HeadTracker {
     return log == null ? refresh() : log;
   }
 
-  /** Takes the heads of {@code sources}, which need serve nothing but {@code checkpoint}. */
-  public void compareAll(List<RecordSource> sources, Duration wait) throws IOException {
-    CountDownLatch all = new CountDownLatch(sources.size());
+  /**
+   * Takes the heads of {@code sources}, which need serve nothing but {@code checkpoint}, and any
+   * evidence of a fork that {@code counters} hold.
+   */
+  public void compareAll(List<RecordSource> sources, List<RecordSource> counters, Duration wait)
+      throws IOException {
+    CountDownLatch all = new CountDownLatch(sources.size() + counters.size());
     sources.forEach(source -> compareInBackground(source, _ -> all.countDown()));
+    for (RecordSource counter : counters) {
+      Thread.startVirtualThread(
+          () -> {
+            takeEvidence(counter);
+            all.countDown();
+          });
+    }
     await(all, wait);
+  }
+
+  private void takeEvidence(RecordSource counter) {
+    try {
+      byte[] file = counter.read("evidence", ForkEvidence.MAX_BYTES);
+      report(ForkEvidence.verify(file, policy).withContext(context));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("no evidence from {}: {}", counter, e.toString());
+    }
+  }
+
+  /**
+   * The certified heads that sources have shown and that still cannot be compared, for want of
+   * tiles, from the smallest. Each may be a fork, or a log that the board has lost.
+   */
+  public List<SignedHead> unexplained() {
+    List<SignedHead> left = new ArrayList<>();
+    for (SignedHead head : List.copyOf(unsettled)) {
+      try {
+        compare(head, null);
+        unsettled.remove(head);
+      } catch (IOException e) {
+        left.add(head);
+      }
+    }
+    return left;
   }
 
   private static void await(CountDownLatch sources, Duration wait) throws IOException {
@@ -197,7 +243,12 @@ public final class HeadTracker {
       throw new BadRecordException(
           "there is no checkpoint in " + source + "; for an election's own folder, add --replicas");
     }
+    // Kept from the start, so that a comparison that hangs is not taken for one that passed.
+    if (head.certified() && unsettled.add(head) && unsettled.size() > MAX_UNSETTLED) {
+      unsettled.pollFirst();
+    }
     compare(head, source);
+    unsettled.remove(head);
     return head;
   }
 
@@ -291,9 +342,6 @@ public final class HeadTracker {
   }
 
   private void report(ForkEvidence evidence) {
-    if (evidence.isFork()) {
-      fork.compareAndSet(null, evidence);
-    }
     List<Integer> lone = new ArrayList<>();
     for (SignedHead head : List.of(evidence.smaller(), evidence.larger())) {
       if (!head.certified()) {
@@ -316,6 +364,10 @@ public final class HeadTracker {
           LOG.error("cannot keep evidence of conflicting heads; will try when they recur", e);
         }
       }
+    }
+    // Last, so that whoever stops at a fork finds its evidence written.
+    if (evidence.isFork()) {
+      fork.compareAndSet(null, evidence);
     }
   }
 }

@@ -134,7 +134,7 @@ public final class PublicRecord implements AutoCloseable {
    * The first right answer. A further source is asked whenever one fails or is late.
    *
    * @throws IOException once every source has failed; a {@link BadRecordException} if any of them
-   *     gave a wrong answer
+   *     gave a wrong answer, which is confirmed if all did
    */
   public <T> T ask(Question<T> question) throws IOException {
     if (hasOneSource()) {
@@ -349,10 +349,15 @@ public final class PublicRecord implements AutoCloseable {
   }
 
   private static IOException worse(@Nullable IOException first, IOException next) {
-    return first == null
-            || (next instanceof BadRecordException && !(first instanceof BadRecordException))
-        ? next
-        : first;
+    if (first == null) {
+      return next;
+    }
+    if (first instanceof BadRecordException wrong) {
+      return next instanceof BadRecordException also && also.isConfirmed()
+          ? wrong
+          : wrong.unconfirmed();
+    }
+    return next instanceof BadRecordException wrong ? wrong.unconfirmed() : first;
   }
 
   /** Abandons the requests still under way. */

@@ -1,7 +1,9 @@
 package org.quorate.client.reading;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -69,7 +71,8 @@ final class WebSource implements RecordSource {
       // tlog-tiles lets a server compress unasked, and simple servers ignore ranges.
       InputStream body = connection.getInputStream();
       unwanted.set(offset);
-      return "gzip".equals(connection.getContentEncoding()) ? new GZIPInputStream(body) : body;
+      return unlessWebPage(
+          url, "gzip".equals(connection.getContentEncoding()) ? new GZIPInputStream(body) : body);
     }
     connection.disconnect();
     return switch (status) {
@@ -80,6 +83,17 @@ final class WebSource implements RecordSource {
       case HttpURLConnection.HTTP_NOT_FOUND -> throw new NoSuchFileException(url.toString());
       default -> throw new IOException(url + " answered with HTTP status " + status);
     };
+  }
+
+  /** Like status 403, a page in a file's place may or may not mean that the file is missing. */
+  private static InputStream unlessWebPage(URI url, InputStream body) throws IOException {
+    byte[] start = body.readNBytes(WebPage.START_BYTES);
+    if (WebPage.is(start)) {
+      body.close();
+      throw new AccessDeniedException(
+          url.toString(), null, "the host sends a web page in place of this file");
+    }
+    return new SequenceInputStream(new ByteArrayInputStream(start), body);
   }
 
   private static HttpURLConnection connect(URI url, long offset) throws IOException {

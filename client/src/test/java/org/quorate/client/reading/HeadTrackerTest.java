@@ -64,7 +64,7 @@ class HeadTrackerTest {
     for (int run = 0; run < 50; run++) {
       List<RecordSource> both = List.of(honest(40), forked(5, 41, 2, 3, 4));
       HeadTracker tracker = new HeadTracker(PublicRecord.of(both), POLICY, new byte[0], _ -> {});
-      tracker.compareAll(both, Duration.ofMinutes(1));
+      tracker.compareAll(both, List.of(), Duration.ofMinutes(1));
       assertEquals(Set.of(2, 3), tracker.fork().orElseThrow().doubleSigners());
     }
   }

@@ -1,0 +1,240 @@
+package org.quorate.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.audit.PageWatch.Verdict;
+import org.quorate.base.Json;
+import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.site.Site;
+import org.quorate.election.Progress;
+
+/** The pages of an election that has ended, with the mirror's copy beside them. */
+class FinishedSiteTest {
+  private static TestElection test;
+  private static List<byte[]> log;
+  private static Site pages;
+
+  @TempDir Path dir;
+  private Path site;
+  private Path result;
+  private Host host;
+  private PageWatch watch;
+  private final List<String> said = new ArrayList<>();
+
+  @BeforeAll
+  static void hold(@TempDir Path secrets) throws IOException {
+    test = new TestElection(secrets, 5);
+    List<byte[]> whole = test.wholeLog(test.ballots(0, 5));
+    log = whole.subList(0, whole.size() - 3);
+    pages = Site.direct(test.manifest, List.of(), List.of());
+  }
+
+  @BeforeEach
+  void publish() throws Exception {
+    site = dir.resolve("site");
+    result = site.resolve("record/result");
+    pages.writeTo(site);
+    mirrorOf(log).update();
+    host = new Host(site);
+    watch = new PageWatch(host.address(), pages.files(), dir.resolve("kept"), said::add);
+  }
+
+  @AfterEach
+  void stop() {
+    watch.close();
+    host.close();
+  }
+
+  private Mirror mirrorOf(List<byte[]> entries) throws IOException {
+    PublicRecord board = PublicRecord.folder(test.write(dir.resolve("board"), entries));
+    return Mirror.open(board, site.resolve("record"), Optional.empty(), Progress.NONE).withResult();
+  }
+
+  private static List<byte[]> withWrongOpening() {
+    List<byte[]> other = test.openLog(test.ballots(0, 1));
+    other.add(test.close());
+    List<byte[]> longer = new ArrayList<>(log);
+    longer.add(test.sign(test.openings(other).getLast()));
+    return longer;
+  }
+
+  private void changeACount() throws IOException {
+    TestElection.flip(result, Files.readString(result).indexOf("\"yes\":[") + 7);
+  }
+
+  /**
+   * The page proves what it finds under positions/, so a change there makes it say nothing false.
+   */
+  @Test
+  void aChangeToAnyFileIsReported() throws Exception {
+    assertEquals(Verdict.SAME, watch.round(), said::toString);
+    try (Stream<Path> files = Files.walk(site)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] right = Files.readAllBytes(file);
+        TestElection.flip(file, file.endsWith("checkpoint") ? 3 : right.length / 2);
+        if (file.getParent().endsWith(MirroredPositions.NAME)) {
+          mirrorOf(log).update();
+          assertArrayEquals(right, Files.readAllBytes(file));
+          continue;
+        }
+        try (PublicRecord copy = PublicRecord.folder(site.resolve("record"))) {
+          assertTrue(
+              !new Audit(copy).run().ok() || watch.round() == Verdict.DIFFERENT, file::toString);
+        }
+        Files.write(file, right);
+      }
+    }
+  }
+
+  @Test
+  void theMonitorReportsAChangedCountAndAMirrorMendsIt() throws Exception {
+    byte[] right = Files.readAllBytes(result);
+    changeACount();
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+    assertTrue(said.getLast().contains("record/result DIFFERS"), said::toString);
+    mirrorOf(log).update();
+    assertArrayEquals(right, Files.readAllBytes(result));
+    assertEquals(Verdict.SAME, watch.round(), said::toString);
+  }
+
+  @Test
+  void aSourceThatIsBehindDoesNotKeepAMirrorFromMendingIt() throws Exception {
+    byte[] right = Files.readAllBytes(result);
+    changeACount();
+    mirrorOf(log.subList(0, 3)).update();
+    assertArrayEquals(right, Files.readAllBytes(result));
+  }
+
+  @Test
+  void theResultNamesALaterWrongOpening() throws Exception {
+    Mirror following = mirrorOf(log);
+    following.update();
+    test.write(dir.resolve("board"), withWrongOpening());
+    following.update();
+    Outcome outcome = Json.read(Files.readAllBytes(result), Outcome.class);
+    assertEquals(
+        List.of(7), outcome.excluded().stream().map(Outcome.Exclusion::authority).toList());
+    assertEquals(Verdict.SAME, watch.round(), said::toString);
+  }
+
+  @Test
+  void aResultBesideALogThatHasNoneIsReportedAndRemoved() throws Exception {
+    List<byte[]> waiting = log.subList(0, log.size() - 1);
+    test.write(site.resolve("record"), waiting);
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+    mirrorOf(waiting).update();
+    assertFalse(Files.exists(result));
+    assertEquals(Verdict.SAME, watch.round(), said::toString);
+  }
+
+  @Test
+  void aFollowingMirrorTriesTheResultAgainAfterAFailure() throws Exception {
+    Files.delete(result);
+    Mirror following = mirrorOf(log);
+    Path obstacle = Files.createDirectories(result.resolve("obstacle"));
+    assertThrows(IOException.class, following::update);
+    Files.delete(obstacle);
+    Files.delete(result);
+    following.update();
+    assertTrue(Files.exists(result));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "deflate", "br", "zstd"})
+  void theMonitorReadsEachEncodingThatABrowserAsksFor(String encoding) throws Exception {
+    for (String added : List.of("", "/* altered */")) {
+      host.quirk =
+          (asked, file) -> {
+            if (!file.endsWith("old-browser.js")
+                || !asked.getRequestHeaders().getFirst("accept-encoding").contains(encoding)) {
+              return false;
+            }
+            asked.getResponseHeaders().set("content-encoding", encoding);
+            byte[] body = (Files.readString(file) + added).getBytes(UTF_8);
+            return Host.send(asked, 200, encoded(encoding, body));
+          };
+      assertEquals(
+          added.isEmpty() ? Verdict.SAME : Verdict.DIFFERENT, watch.round(), said::toString);
+    }
+  }
+
+  /** Brotli and Zstandard get one block that is stored as it is, so at most 64 KiB. */
+  private static byte[] encoded(String encoding, byte[] body) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    switch (encoding) {
+      case "br" -> {
+        bytes.write(threeBytes((body.length - 1) << 4 | 1 << 20));
+        bytes.write(body);
+        bytes.write(3);
+      }
+      case "zstd" -> {
+        bytes.write(new byte[] {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd, 0, 0x30});
+        bytes.write(threeBytes(body.length << 3 | 1));
+        bytes.write(body);
+      }
+      default -> {
+        try (OutputStream out =
+            encoding.equals("gzip")
+                ? new GZIPOutputStream(bytes)
+                : new DeflaterOutputStream(bytes)) {
+          out.write(body);
+        }
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  private static byte[] threeBytes(int value) {
+    return new byte[] {(byte) value, (byte) (value >> 8), (byte) (value >> 16)};
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "deflate", "br", "zstd", "unheard-of"})
+  void aFileThatCannotBeDecodedIsNeitherPassedNorCondemned(String encoding) throws Exception {
+    host.quirk =
+        (asked, _) -> {
+          asked.getResponseHeaders().set("content-encoding", encoding);
+          return false;
+        };
+    assertEquals(Verdict.UNREACHABLE, watch.round(), said::toString);
+  }
+
+  @Test
+  void theMonitorComparesWhateverStatusABrowserTakes() throws Exception {
+    host.quirk = (asked, file) -> file.endsWith("page.js") && Host.send(asked, 203, new byte[9]);
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+  }
+
+  @Test
+  void theMonitorAsksForThePageAsAMembersLinkDoes() throws Exception {
+    host.quirk =
+        (asked, _) ->
+            asked.getRequestURI().toString().equals("/?lang=en")
+                && Host.send(asked, 200, new byte[9]);
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+  }
+}

@@ -1,0 +1,93 @@
+package org.quorate.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.RecordSource;
+
+/** A valid record that cannot be read gets no report. It is never called invalid. */
+class NoVerdictTest {
+  private static Path valid;
+
+  @BeforeAll
+  static void setUp(@TempDir Path dir) throws IOException {
+    TestElection test = new TestElection(dir.resolve("secrets"), 5);
+    valid = test.write(dir.resolve("record"), test.wholeLog(test.ballots(0, 5)));
+  }
+
+  private static RecordSource failing(String files, IOException failure) {
+    return (path, offset) -> {
+      if (path.startsWith(files)) {
+        throw failure;
+      }
+      return RecordSource.folder(valid).open(path, offset);
+    };
+  }
+
+  private static void assertNoVerdict(PublicRecord record) {
+    try (record) {
+      assertThrows(IOException.class, new Audit(record)::run);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "checkpoint", "policy", "roll", "tile/0", "tile/entries"})
+  void oneReplicaLacksAFileAndTheOthersAreBusy(String files) {
+    assertNoVerdict(
+        PublicRecord.of(
+            List.of(
+                failing(files, new NoSuchFileException(files)),
+                failing(files, new IOException("503")),
+                failing(files, new IOException("503")))));
+  }
+
+  @Test
+  void aFileThatEveryReplicaLacksIsAVerdict() throws IOException {
+    RecordSource one = failing("tile/entries", new NoSuchFileException("it"));
+    RecordSource other = failing("tile/entries", new NoSuchFileException("it"));
+    try (PublicRecord record = PublicRecord.of(List.of(one, other))) {
+      assertFalse(new Audit(record).run().ok());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "checkpoint", "policy", "roll", "tile/0", "tile/entries"})
+  void theHostSendsAWebPageInAFilesPlace(String files) throws IOException {
+    try (Host host = new Host(valid)) {
+      byte[] page = "\n<!DOCTYPE html><title>Back soon</title>".getBytes(UTF_8);
+      host.quirk = (asked, file) -> file.toString().contains(files) && Host.send(asked, 200, page);
+      assertNoVerdict(PublicRecord.at(host.address().toString()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "roll", "tile/entries"})
+  void theConnectionIsCutInTheMiddleOfAFile(String files) throws IOException {
+    try (Host host = new Host(valid)) {
+      host.quirk =
+          (asked, file) -> {
+            if (!file.toString().contains(files) || !Files.exists(file)) {
+              return false;
+            }
+            byte[] whole = Files.readAllBytes(file);
+            asked.sendResponseHeaders(200, whole.length);
+            asked.getResponseBody().write(whole, 0, whole.length / 2);
+            asked.getResponseBody().flush();
+            throw new IOException("cut");
+          };
+      assertNoVerdict(PublicRecord.at(host.address().toString()));
+    }
+  }
+}
