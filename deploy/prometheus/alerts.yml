@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: Ballots wait, and the log does not grow. Run quorate status."
 
+      - alert: QuorateCloseOverdue
+        expr: quorate_close_overdue_seconds > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: The grace period is over, and it has seen no close. Run quorate status."
+
       - alert: QuorateReceiptsSlow
         expr: histogram_quantile(0.99, rate(quorate_receipt_wait_seconds_bucket[2m])) > 1
         for: 3m

@@ -19,6 +19,8 @@ tests:
       - { series: 'quorate_log_size{instance="idle"}', values: 7x30 }
       - { series: 'quorate_receipts_awaited{instance="stuck"}', values: 9x30 }
       - { series: 'quorate_log_size{instance="stuck"}', values: 7x30 }
+      - { series: 'quorate_close_overdue_seconds{instance="well"}', values: 0x22 5 0x7 }
+      - { series: 'quorate_close_overdue_seconds{instance="unclosed"}', values: 0+10x30 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -27,6 +29,7 @@ tests:
           - { labels: '{alertname="QuorateNeedsRepair", instance="rotten"}', value: 1 }
           - { labels: '{alertname="QuorateNotReady", instance="alone"}', value: 1 }
           - { labels: '{alertname="QuorateBoardStalled", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="QuorateCloseOverdue", instance="unclosed"}', value: 1 }
 
   # The clock starts at 0, so at 4m a deadline of 400 is 160 s away.
   - name: lines

@@ -131,10 +131,11 @@ export class Cluster {
     );
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
-      await eventually(
-        `${name} (see ${this.folder})`,
-        async () => (await this.get(name, path)).resume().statusCode === 200,
-      );
+      await eventually(`${name} (see ${this.folder})`, async () => {
+        const reply = await this.get(name, path);
+        // An authority may be started without a board.
+        return (await text(reply)).startsWith("cut_off") || reply.statusCode === 200;
+      });
     }
   }
 

@@ -62,12 +62,21 @@ class GoneBackTest extends CounterHarness {
     assertEquals(List.of(), board.postedOpenings);
   }
 
-  @Test
-  void aShorterLogThatWentAnotherWayLeavesEvidence() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "lost", "damaged"})
+  void aShorterLogThatWentAnotherWayLeavesEvidence(String leaves) throws IOException {
     useBoard(boardWith(1300));
     start(1);
     awaitSize(1, 1301);
     stop(1);
+    if (!leaves.equals("kept")) {
+      byte[] bytes = Files.readAllBytes(file(1, "leaves"));
+      bytes[9000] ^= 1;
+      Files.write(file(1, "leaves"), leaves.equals("lost") ? new byte[0] : bytes);
+      start(1);
+      eventually("health", () -> status(1).ready());
+      stop(1);
+    }
     useBoard(boardWith(300).append(fixture.officersClose()));
     start(1);
     eventually("evidence", () -> get(1, "/evidence").status() == 200);

@@ -17,6 +17,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.tlog.EntryBundle;
@@ -89,6 +90,10 @@ final class MockBoard implements Handler {
             headsServed.incrementAndGet();
             yield Response.ok(head().note());
           }
+          case "/health" ->
+              Health.READY
+                  .response()
+                  .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
           case "/status" -> Response.json(status());
           case "/close" -> latest(Entry.Kind.CLOSE);
           case "/extension" ->

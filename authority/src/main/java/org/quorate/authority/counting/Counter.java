@@ -3,6 +3,7 @@ package org.quorate.authority.counting;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,9 @@ import org.quorate.net.Network;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,7 @@ public final class Counter implements AutoCloseable {
   private static final String NO_HEAD = "no certified head seen yet";
 
   private final Authority self;
+  private final Clock clock;
   private final HeadTracker heads;
   private final Dispatcher dispatcher;
   private final CounterFiles counterFiles;
@@ -89,6 +93,9 @@ public final class Counter implements AutoCloseable {
 
   private volatile AuthorityStatus status;
 
+  /** The end of the grace in the log that it has counted. Null after the close. */
+  private volatile @Nullable Instant closeDue;
+
   /** Null while the count is short of the log that is known to exist. */
   private volatile @Nullable Outcome outcome;
 
@@ -109,6 +116,7 @@ public final class Counter implements AutoCloseable {
       CounterFiles counterFiles,
       Duration patience) {
     this.self = self;
+    this.clock = clock;
     this.heads = heads;
     this.dispatcher = dispatcher;
     this.counterFiles = counterFiles;
@@ -155,11 +163,20 @@ public final class Counter implements AutoCloseable {
         "Certified entries not verified yet",
         () -> heads.latest().map(CertifiedLog::size).orElse(0L) - status.size());
     metrics.gauge(
+        "quorate.close.overdue.seconds",
+        "How long the grace period has been over with no close in the log",
+        this::secondsOverdue);
+    metrics.gauge(
         "quorate.counter.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
     metrics.gauge(
         "quorate.counter.halted",
         "1 after a fork or an invalid log",
         () -> haltedBy != null ? 1 : 0);
+  }
+
+  private long secondsOverdue() {
+    Instant due = closeDue;
+    return due == null ? 0 : Math.max(0, Duration.between(due, clock.instant()).toSeconds());
   }
 
   public void start() {
@@ -335,6 +352,7 @@ public final class Counter implements AutoCloseable {
     CertifiedLog log = heads.latest().orElseThrow();
     long size = checkpoint.ledger().size();
     if (log.root(size).equals(checkpoint.root())) {
+      mendLeaves(log, size);
       ledger = checkpoint.ledger();
       savedSize = size;
       LOG.info("resuming from the checkpoint at {} entries", size);
@@ -342,6 +360,19 @@ public final class Counter implements AutoCloseable {
       LOG.warn("the checkpoint is not of this log; counting from the start");
     }
     unchecked = Optional.empty();
+  }
+
+  /** Counting will not pass these entries again, so any hashes that it lacks come from tiles. */
+  private void mendLeaves(CertifiedLog log, long size) throws IOException {
+    for (long index = 0; index < Tile.count(0, size); index++) {
+      long from = index * Tile.WIDTH;
+      if (from + Tile.WIDTH > size
+          || !memory.holdsTile(
+              index, log.hashTile(1, index / Tile.WIDTH).get((int) (index % Tile.WIDTH)))) {
+        byte[] hashes = Hash.join(log.hashTile(0, index));
+        counterFiles.orHalt(() -> memory.addLeaves(from, hashes));
+      }
+    }
   }
 
   private void append(Count.Segment segment) throws IOException {
@@ -392,6 +423,10 @@ public final class Counter implements AutoCloseable {
 
   private void publishStatus() {
     Count count = ledger.count();
+    closeDue =
+        count.closing().isPresent() || isFinal(outcome)
+            ? null
+            : ledger.rule().deadline().plus(self.definition().grace());
     Health health = health();
     if (health.state() == Health.State.DAMAGED && !health.equals(status.health())) {
       LOG.warn("this counter is not well: {}", health.cause());

@@ -8,6 +8,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +16,11 @@ import java.util.Optional;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.Tile;
 
 /**
  * The highest head that a counter has counted up to, and the leaf hashes under it. A board that has
@@ -26,6 +29,7 @@ import org.quorate.tlog.SignedHead;
  */
 final class LogMemory {
   private static final byte[] MAGIC = "quorate/leaves/1\n".getBytes(US_ASCII);
+  private static final int TILE_BYTES = Tile.WIDTH * Hash.SIZE;
 
   private final Path folder;
   private final Path leaves;
@@ -52,6 +56,17 @@ final class LogMemory {
     write(MAGIC.length + from * Hash.SIZE, hashes);
   }
 
+  /** Whether it holds the hashes of a whole tile that has this root. */
+  boolean holdsTile(long index, Hash root) {
+    try (FileChannel file = FileChannel.open(leaves)) {
+      file.position(MAGIC.length + index * TILE_BYTES);
+      byte[] hashes = Channels.newInputStream(file).readNBytes(TILE_BYTES);
+      return hashes.length == TILE_BYTES && Merkle.root(Hash.split(hashes)).equals(root);
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
   /** Makes a head durable, once every leaf under it has been added. */
   void raise(SignedHead counted) throws IOException {
     if (head.isHigher(counted)) {
@@ -65,7 +80,7 @@ final class LogMemory {
   /**
    * Evidence, if this head is shorter than the saved one and is not a prefix of it.
    *
-   * @throws IOException also if the leaves are damaged, or began under release 0.3.0
+   * @throws IOException also if the leaves are damaged
    */
   Optional<ForkEvidence> conflictWith(SignedHead shorter) throws IOException {
     SignedHead saved = head().orElse(null);

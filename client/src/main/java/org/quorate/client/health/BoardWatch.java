@@ -3,7 +3,6 @@ package org.quorate.client.health;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -36,11 +35,9 @@ public final class BoardWatch implements AutoCloseable {
   private final Network network;
   private final String election;
   private final Definition definition;
-  private final boolean constant;
   private final int self;
   private final Place place;
   private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
-  private final Set<Integer> agreeing = ConcurrentHashMap.newKeySet();
   private Health.State logged = Health.State.READY;
   private volatile boolean closed;
 
@@ -49,11 +46,10 @@ public final class BoardWatch implements AutoCloseable {
     Endpoint of(int replica, long turn);
   }
 
-  private BoardWatch(Manifest manifest, Network network, boolean constant, int self, Place place) {
+  private BoardWatch(Manifest manifest, Network network, int self, Place place) {
     this.network = network;
     this.election = manifest.idHex();
     this.definition = manifest.definition();
-    this.constant = constant;
     this.self = self;
     this.place = place;
     List<Integer> asked =
@@ -75,18 +71,17 @@ public final class BoardWatch implements AutoCloseable {
         manifest.definition().replicas().stream()
             .map(replica -> new Endpoint(replica.sequencer(), Pin.of(replica.pin())))
             .toList();
-    return new BoardWatch(manifest, network, true, self, (r, _) -> sequencers.get(r - 1));
+    return new BoardWatch(manifest, network, self, (r, _) -> sequencers.get(r - 1));
   }
 
-  /** For an authority. It stops once a quorum has named its election. */
+  /** For an authority, which can neither post a ballot nor sign the close without a quorum. */
   public static BoardWatch ofElection(Manifest manifest, Network network) {
     Supplier<AddressBook> books = Directory.books(network, manifest.definition());
-    return new BoardWatch(
-        manifest, network, false, 0, (r, turn) -> books.get().publicPort(r, turn));
+    return new BoardWatch(manifest, network, 0, (r, turn) -> books.get().publicPort(r, turn));
   }
 
   private void ask(int replica, long turn) {
-    if (closed || (!constant && agreeing.size() >= definition.quorum())) {
+    if (closed) {
       return;
     }
     Futures.then(
@@ -96,12 +91,9 @@ public final class BoardWatch implements AutoCloseable {
           if (named != null) {
             answers.put(replica, new Answer(System.nanoTime(), named));
           }
-          if (election.equals(named)) {
-            agreeing.add(replica);
-          }
           logChange();
           network.after(
-              named == null && constant ? WHILE_MISSING : EVERY,
+              named == null ? WHILE_MISSING : EVERY,
               () -> ask(replica, named == null ? turn + 1 : turn));
         });
   }
@@ -130,10 +122,10 @@ public final class BoardWatch implements AutoCloseable {
           "%d replicas serve another election than %s. Check its --election folder."
               .formatted(astray, election));
     }
-    return constant && reached < definition.quorum()
+    return reached < definition.quorum()
         ? Health.cutOff(
-            "it reaches %d replicas, its own included, and a quorum is %d"
-                .formatted(reached, definition.quorum()))
+            "it reaches %d replicas%s, and a quorum is %d"
+                .formatted(reached, self == 0 ? "" : ", its own included", definition.quorum()))
         : Health.READY;
   }
 

@@ -28,6 +28,9 @@ import org.quorate.protocol.definition.Definition;
 public final class ClosingStatus {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  /** What counters may take, after the grace period, to agree on the close and have it logged. */
+  private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(15);
+
   /** A time after the log's deadline, and the authorities that hold the close back for it. */
   public record LaterDeadline(Instant deadline, List<Integer> authorities) {
     String text(Definition definition) {
@@ -100,6 +103,10 @@ public final class ClosingStatus {
                     + " authorities sign that time, or its signers run `quorate election extend"
                     + " --withdraw`.")
                 .formatted(named(holding), definition.threshold()));
+      } else if (graceBegan.isAfter(deadline.plus(TIME_TO_CLOSE))) {
+        problems.add(
+            "The close is overdue by %d s on this machine's clock. Check the nodes' clocks, and the counters' logs."
+                .formatted(Duration.between(deadline, graceBegan).toSeconds()));
       }
     }
     SortedMap<Integer, String> unconfirmed = said(ClosingState::unconfirmed);

@@ -59,9 +59,10 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
       }
     }
     int threshold = definition.threshold();
-    if (phase == Phase.NOT_OPEN || phase == Phase.OPEN) {
+    boolean casting = phase == Phase.NOT_OPEN || phase == Phase.OPEN;
+    if (casting) {
       int needed = Math.max(threshold, authorities.size() - threshold + 1);
-      long serving = authorities.stream().filter(a -> anyUp(a, "server")).count();
+      long serving = authorities.stream().filter(a -> anyUp(a, "server") || isCatchingUp(a, "server")).count();
       if (serving < needed) {
         problems.add(
             tooFew(
@@ -70,20 +71,20 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
                 "server",
                 "Casting needs %d authorities with a server up, and has %d."
                     .formatted(needed, serving)));
+        return problems;
       }
-    } else {
-      long counting =
-          authorities.stream()
-              .filter(a -> opened.contains(a.number()) || anyUp(a, "counter"))
-              .count();
-      if (counting < threshold) {
-        problems.add(
-            tooFew(
-                authorities,
-                "authority",
-                "counter",
-                "The count needs %d authorities and has %d.".formatted(threshold, counting)));
-      }
+    }
+    long counting =
+        authorities.stream()
+            .filter(a -> opened.contains(a.number()) || anyUp(a, "counter") || (casting && isCatchingUp(a, "counter")))
+            .count();
+    if (counting < threshold) {
+      problems.add(
+          tooFew(
+              authorities,
+              "authority",
+              "counter",
+              "The count needs %d authorities and has %d.".formatted(threshold, counting)));
     }
     return problems;
   }
@@ -117,6 +118,12 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   /** Members and other nodes pass over a server or a worker that is down, and use the others. */
   private static boolean anyUp(Node node, String role) {
     return any(node, role, Set.of(State.UP));
+  }
+
+  /** A counter that is behind keeps no server in its process from members, and has time yet. */
+  private static boolean isCatchingUp(Node authority, String role) {
+    return authority.parts().stream()
+        .anyMatch(p -> p.role().contains(role) && p.state() == State.STARTING && p.behind() != null);
   }
 
   private static boolean any(Node node, String role, Set<State> states) {

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,8 @@ import org.quorate.client.health.ReplicaStatus;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
+import org.quorate.organiser.operators.ClusterStatus.Node;
+import org.quorate.organiser.operators.ClusterStatus.Part;
 import org.quorate.protocol.definition.Manifest;
 
 class StatusProbeTest {
@@ -103,6 +106,46 @@ class StatusProbeTest {
             "The board needs 3 replicas and has 1 ready. Another 1 are running, and their rows say what they lack.",
             "Casting needs 2 authorities with a server up, and has 1."),
         ask().problems());
+  }
+
+  @Test
+  void aCloseThatIsOverdueIsAProblemThoughEveryNodeIsUp() {
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 11));
+    Instant due = manifest.definition().closes().plus(manifest.definition().grace());
+    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(2)).problems());
+    List<String> problems = new StatusProbe(manifest, network).ask(due.plusSeconds(20)).problems();
+    assertTrue(problems.toString().contains("The close is overdue"), problems::toString);
+
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, true));
+    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(20)).problems());
+  }
+
+  @Test
+  void tooFewCountersAreAProblemWhileVotingIsOpen() {
+    List<Node> replicas = List.of(node(1, "worker"), node(2, "worker"), node(3, "worker"));
+    List<Node> authorities =
+        List.of(node(1, "server+counter"), node(2, "server"), node(3, "server"));
+    assertEquals(
+        List.of("The count needs 2 authorities and has 1."),
+        new Shortfalls(manifest.definition(), authorities, replicas)
+            .in(ClusterStatus.Phase.OPEN, List.of()));
+  }
+
+  @Test
+  void countersThatAreCatchingUpStopNoBallot() {
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    health = Health.starting("it is catching up");
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 2));
+    assertEquals(List.of(), ask().problems());
+    health = Health.cutOff("it reaches 0 replicas");
+    IntStream.rangeClosed(1, 2).forEach(j -> authority(j, 2));
+    assertEquals(1, ask().problems().size());
+  }
+
+  private static Node node(int number, String role) {
+    return new Node(
+        number, "", List.of(new Part(role, "", ClusterStatus.State.UP, null, null, null)));
   }
 
   @Test
