@@ -5,6 +5,7 @@ import { beforeEach, test } from "node:test";
 import { bytesToHex } from "@noble/curves/utils.js";
 import { Board } from "../src/client/board.ts";
 import { MIRROR, NO_REPLY } from "../src/client/network.ts";
+import { checkReceipt } from "../src/client/receipt-check.ts";
 import { PublicRecord } from "../src/client/record.ts";
 import { type Ending, fetchEnding } from "../src/client/result.ts";
 import { hasEnded, KnownEnding } from "../src/device/known-ending.ts";
@@ -13,7 +14,7 @@ import { readManifest } from "../src/protocol/manifest.ts";
 import { ROOT } from "./support/programs.ts";
 
 const FOLDER = `${ROOT}/testdata/vectors/version-2`;
-const { id } = JSON.parse(readFileSync(`${FOLDER}/vectors.json`, "utf8"));
+const { id, formats } = JSON.parse(readFileSync(`${FOLDER}/vectors.json`, "utf8"));
 const manifest = readManifest(new Uint8Array(readFileSync(`${FOLDER}/record/manifest`)), id);
 
 /** What the mirror and every counter publish, where they exist. No replica answers. */
@@ -82,4 +83,15 @@ test("a tab that knows less does not erase what another tab stored", async () =>
   second.merge(await fetchEnding(boardWith({ mirror: {} })));
   const later = new KnownEnding(id, 0);
   assert.deepEqual([yes(later.soFar), later.deadline], [[1], 8e15]);
+});
+
+test("the site's copy does not vouch for a receipt when the board shows another history", async () => {
+  const receipt = Buffer.from(formats.receipt, "hex").toString();
+  const board = boardWith({ mirror: {} });
+  assert.equal((await checkReceipt(board, receipt)).kind, "held");
+  board.head = async () => ({ size: 2, root: new Uint8Array(32) });
+  assert.equal((await checkReceipt(board, receipt)).kind, "conflict");
+  board.head = async () => ({ size: 900, root: new Uint8Array(32) });
+  board.compare = async () => "conflict";
+  assert.equal((await checkReceipt(board, receipt)).kind, "conflict");
 });

@@ -1,6 +1,6 @@
 import { hexToBytes } from "@noble/curves/utils.js";
 import { check, equal, Invalid, Tag } from "../protocol/bytes.ts";
-import { leafHash } from "../tlog/merkle.ts";
+import { leafHash, type TreeHead } from "../tlog/merkle.ts";
 import { checkLeaf, OtherElection, type Receipt, readReceipt } from "../tlog/receipt.ts";
 import type { TiledLog } from "../tlog/tiles.ts";
 import type { Board } from "./board.ts";
@@ -27,17 +27,25 @@ export async function checkReceipt(board: Board, text: string): Promise<Finding>
     if (error instanceof Invalid) return { kind: "unsigned" };
     throw error;
   }
-  const ending = await fetchEnding(board);
+  const [ending, latest] = await Promise.all([fetchEnding(board), board.head()]);
   const record = new PublicRecord(board.manifest, board.network);
   const { result } = ending.count;
   let shorter = 0;
   const found = await record.anywhere(async (log) => {
+    if (latest && (await diverges(board, log, latest))) return "conflict";
     const finding = await compare(log, receipt, ending);
     if (finding === "missing" && !result && ++shorter <= board.manifest.faults) return undefined;
     return finding;
   });
   const kind = found ?? "unconfirmed";
   return kind === "held" ? { kind, position: receipt.position, ending } : { kind };
+}
+
+/** The mirror may hold a history that the board has since left. */
+async function diverges(board: Board, log: TiledLog, latest: TreeHead): Promise<boolean> {
+  return latest.size <= log.head.size
+    ? !equal(await log.rootAt(latest.size), latest.root)
+    : (await board.compare(log.head, latest)) === "conflict";
 }
 
 async function compare(log: TiledLog, receipt: Receipt, { count }: Ending) {
