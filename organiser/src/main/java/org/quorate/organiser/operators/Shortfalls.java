@@ -62,7 +62,8 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
     boolean casting = phase == Phase.NOT_OPEN || phase == Phase.OPEN;
     if (casting) {
       int needed = Math.max(threshold, authorities.size() - threshold + 1);
-      long serving = authorities.stream().filter(a -> anyUp(a, "server") || isCatchingUp(a, "server")).count();
+      long serving =
+          authorities.stream().filter(a -> anyUp(a, "server") || isCatchingUp(a, "server")).count();
       if (serving < needed) {
         problems.add(
             tooFew(
@@ -76,7 +77,11 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
     }
     long counting =
         authorities.stream()
-            .filter(a -> opened.contains(a.number()) || anyUp(a, "counter") || (casting && isCatchingUp(a, "counter")))
+            .filter(
+                a ->
+                    opened.contains(a.number())
+                        || anyUp(a, "counter")
+                        || (casting && isCatchingUp(a, "counter")))
             .count();
     if (counting < threshold) {
       problems.add(
@@ -123,7 +128,8 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   /** A counter that is behind keeps no server in its process from members, and has time yet. */
   private static boolean isCatchingUp(Node authority, String role) {
     return authority.parts().stream()
-        .anyMatch(p -> p.role().contains(role) && p.state() == State.STARTING && p.behind() != null);
+        .anyMatch(
+            p -> p.role().contains(role) && p.state() == State.STARTING && p.behind() != null);
   }
 
   private static boolean any(Node node, String role, Set<State> states) {
