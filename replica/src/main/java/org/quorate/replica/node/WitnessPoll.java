@@ -1,10 +1,10 @@
 package org.quorate.replica.node;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
@@ -23,7 +23,8 @@ import org.quorate.replica.sequencer.Witnesses;
 /**
  * Asks every counter and worker for its saved head, for a sequencer that has just started. It waits
  * until each has answered, has refused the connection or has had its time. Those that gave no
- * answer are asked again until the sequencer is under way.
+ * answer are asked again, and those that a notice adds are asked too, until the sequencer is under
+ * way.
  */
 final class WitnessPoll implements AutoCloseable {
   static final String PATH = "/" + SavedRecord.CHECKPOINT;
@@ -36,7 +37,8 @@ final class WitnessPoll implements AutoCloseable {
   private final Map<Endpoint, Handler> local;
   private final Witnesses witnesses;
   private final BooleanSupplier underWay;
-  private final Set<Endpoint> awaited = ConcurrentHashMap.newKeySet();
+  private final Set<Endpoint> asked = new HashSet<>();
+  private final Set<Endpoint> awaited = new HashSet<>();
   private volatile boolean closed;
 
   /** {@code local} has this process's own peer ports, which it need not dial. */
@@ -54,6 +56,19 @@ final class WitnessPoll implements AutoCloseable {
   }
 
   void start() {
+    watchBook();
+    network.after(PATIENCE, witnesses::stopWaiting);
+  }
+
+  /** An old folder lacks the later notices, and any node may bring them. */
+  private void watchBook() {
+    if (!closed && !underWay.getAsBoolean()) {
+      askTheUnasked();
+      network.after(RETRY, this::watchBook);
+    }
+  }
+
+  private void askTheUnasked() {
     Definition definition = manifest.definition();
     Map<Endpoint, String> all = new LinkedHashMap<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
@@ -65,9 +80,18 @@ final class WitnessPoll implements AutoCloseable {
         all.put(worker, "replica-" + r);
       }
     }
-    awaited.addAll(all.keySet());
+    synchronized (this) {
+      all.keySet().removeAll(asked);
+      asked.addAll(all.keySet());
+      awaited.addAll(all.keySet());
+    }
     all.forEach(this::ask);
-    network.after(PATIENCE, witnesses::stopWaiting);
+  }
+
+  private synchronized void stopAwaiting(Endpoint process) {
+    if (awaited.remove(process) && awaited.isEmpty()) {
+      witnesses.stopWaiting();
+    }
   }
 
   private void ask(Endpoint process, String node) {
@@ -79,9 +103,14 @@ final class WitnessPoll implements AutoCloseable {
     Futures.then(
         here == null ? network.send(process, request, PATIENCE) : here.handle(request),
         (reply, failure) -> {
-          boolean answered = reply != null && take(node, reply);
-          if ((answered || isRefusal(failure)) && awaited.remove(process) && awaited.isEmpty()) {
-            witnesses.stopWaiting();
+          boolean answered =
+              reply != null
+                  && take(node, reply)
+                  && !Directory.lacksNotices(network, process, reply);
+          if (answered || isRefusal(failure)) {
+            // Its answer may have added workers, which must be awaited first.
+            askTheUnasked();
+            stopAwaiting(process);
           }
           if (!answered && !closed) {
             network.after(RETRY, () -> ask(process, node));

@@ -88,7 +88,7 @@ class ScenarioTest {
     world.replica(4).side = 1;
     for (int ballot = 0; ballot < 700; ballot++) {
       submit(world.replica(1), 1);
-      long size = nextMember + 1;
+      long size = nextMember + 1L;
       assertTrue(world.runUntil(() -> world.replica(1).view().size() == size, 10_000) >= 0);
     }
     world.replica(4).side = 0;

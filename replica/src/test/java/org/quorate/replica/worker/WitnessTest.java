@@ -12,13 +12,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.SavedRecord;
+import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.protocol.entries.Notice;
 
 /** A whole board comes back with less than it once certified, and only a counter remembers. */
 class WitnessTest {
@@ -64,7 +68,8 @@ class WitnessTest {
     }
   }
 
-  private static void assertAllWaitToBeRestored(TestBoard board) throws IOException {
+  private static void assertAllWaitToBeRestored(TestBoard board, String witness)
+      throws IOException {
     for (int r = 1; r <= 4; r++) {
       int replica = r;
       TestBoard.eventually(
@@ -72,7 +77,7 @@ class WitnessTest {
           () -> {
             Response health = board.send(replica, 1, Request.get("/health")).join();
             assertEquals(503, health.status(), "replica " + replica + " went on");
-            return health.text().contains("authority-1") && health.text().contains("restor");
+            return health.text().contains(witness) && health.text().contains("restor");
           });
     }
     assertEquals(503, board.send(1, 1, Request.post("/ballots", board.ballot(9))).join().status());
@@ -97,7 +102,7 @@ class WitnessTest {
           }
         }
         startAll(board, Clock.systemUTC());
-        assertAllWaitToBeRestored(board);
+        assertAllWaitToBeRestored(board, "authority-1");
       }
     }
   }
@@ -109,7 +114,7 @@ class WitnessTest {
       try (Network _ = counter(board, head(board))) {
         wipeAll(board);
         startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
-        assertAllWaitToBeRestored(board);
+        assertAllWaitToBeRestored(board, "authority-1");
       }
     }
   }
@@ -130,6 +135,39 @@ class WitnessTest {
               () ->
                   board.send(replica, 1, Request.get("/health")).join().text().contains("restor"));
         }
+      }
+    }
+  }
+
+  /** Only a counter, which has saved nothing, knows of the notice. */
+  @Test
+  void aWorkerThatWasAddedSinceTheFoldersWereMadeIsAskedToo() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll();
+        PortBlock ports = PortBlock.reserve()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      byte[] head = head(board);
+      wipeAll(board);
+      var replica = board.election.replicaKeys(4);
+      var added = new Notice.AddWorker(ports.nextAddress(), ports.nextAddress());
+      AddressBook book =
+          new AddressBook(board.manifest.definition())
+              .with(
+                  Notice.sign(
+                      board.manifest,
+                      new Notice.Party(false, 4),
+                      List.of(added),
+                      replica.signing()));
+      var authority = board.election.authorityKeys(1).tls();
+      try (Network worker = HttpNetwork.node(replica.tls(), 1);
+          Network counter = Directory.of(HttpNetwork.node(authority, 1), board.manifest, book)) {
+        worker.listen(
+            ListenOptions.open(added.peerAddress(), replica.tls(), 4096),
+            new Routes().get("/" + SavedRecord.CHECKPOINT, _ -> Response.ok(head).now()));
+        counter.listen(
+            ListenOptions.open(board.manifest.definition().authority(1).counter(), authority, 4096),
+            new Routes());
+        startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
+        assertAllWaitToBeRestored(board, "replica-4");
       }
     }
   }
