@@ -47,13 +47,16 @@ final class EntrySources implements Closeable {
   }
 
   synchronized void append(Feed.Batch batch) {
-    byte[] digest = batch.digest().bytes();
     for (Feed.Entry entry : batch.entries()) {
-      latest.put(digest).putChar((char) batch.origin()).putChar((char) batch.lane());
-      latest.putChar((char) entry.index());
-      if (!latest.hasRemaining()) {
-        flush();
-      }
+      append(new Source(batch.digest(), batch.origin(), batch.lane(), entry.index()));
+    }
+  }
+
+  synchronized void append(Source source) {
+    latest.put(source.digest().bytes()).putChar((char) source.origin());
+    latest.putChar((char) source.lane()).putChar((char) source.place());
+    if (!latest.hasRemaining()) {
+      flush();
     }
   }
 

@@ -69,6 +69,12 @@ final class LogIndex implements Closeable {
     }
   }
 
+  /** For an index that serves only the tree and the entries, and judges nothing. */
+  void appendLeaf(Hash leaf, EntrySources.Source source) {
+    sources.append(source);
+    tree.append(leaf);
+  }
+
   /** The rule hears last, so whatever it says has been decided can be found here. */
   private void note(Item item, int position) {
     LogEvent event = item.event();

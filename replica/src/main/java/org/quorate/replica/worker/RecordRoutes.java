@@ -85,13 +85,11 @@ final class RecordRoutes {
 
   /** What lies under a saved head never changes, so it is served before the worker is ready. */
   Handler savedTileOr(Handler otherwise) {
-    return request -> {
-      Tile tile = Tile.parse(request.path());
-      SignedHead saved = store.savedHead();
-      return saved != null && store.knowsAllItOnceDid() && tile.end() <= saved.size()
-          ? serve(tile)
-          : otherwise.handle(request);
-    };
+    return request ->
+        store
+            .savedTile(Tile.parse(request.path()))
+            .map(tile -> tile.thenApply(Response::ok))
+            .orElseGet(() -> otherwise.handle(request));
   }
 
   CompletableFuture<Response> tile(Request request) {

@@ -69,6 +69,8 @@ final class WorkerStore implements Closeable {
   private volatile @Nullable SignedHead onceKnown;
 
   private final HeadFile heads;
+  private final OrderFile order;
+  private final SavedLog saved;
   private final CompletableFuture<Void> indexed = new CompletableFuture<>();
 
   /** {@code worker} counts from 0. */
@@ -92,11 +94,19 @@ final class WorkerStore implements Closeable {
       // The record's copy of the head is only a spare, and the upkeep writes it again.
     }
     onceKnown = savedHead();
+    order = new OrderFile(folder, log, heads.highest().map(SignedHead::size).orElse(0L));
+    saved =
+        new SavedLog(
+            replica.manifest(),
+            folder,
+            order,
+            index -> new EntryFinder(replica, worker, index, batches, files, disk));
   }
 
   /** Syncs a head and only then serves it, so that this disk outlives every receipt's head. */
   void certify(SignedHead head) throws IOException {
     if (knowsAllItOnceDid() && log.extendsHead(head.head())) {
+      order.extendTo(head.size());
       heads.raise(head);
     }
     log.certify(head);
@@ -123,6 +133,9 @@ final class WorkerStore implements Closeable {
     repeat("retire", UPKEEP, current, this::upkeep);
     chores.add(new RepeatedTask("check-files", STEP, this::checkFiles, onFatal));
     chores.add(RepeatedTask.scrub("scrub-bundles", bundler::scrub, onFatal));
+    chores.add(new RepeatedTask("saved-log", UPKEEP, this::loadSavedLog, onFatal));
+    chores.add(
+        RepeatedTask.scrub("scrub-order", part -> isReadable() && order.scrub(part), onFatal));
     chores.add(RepeatedTask.scrub("scrub-batches", batches::scrub, onFatal));
   }
 
@@ -139,6 +152,13 @@ final class WorkerStore implements Closeable {
   /** Whether earlier runs' batches can be found, and the index covers what those runs saved. */
   private boolean isReadable() {
     return indexed.isDone() && knowsAllItOnceDid();
+  }
+
+  private void loadSavedLog() throws IOException {
+    SignedHead head = knowsAllItOnceDid() ? null : onceKnown;
+    if (head != null) {
+      saved.loadIfStuck(log.tree().size(), head);
+    }
   }
 
   private void checkFiles() {
@@ -252,7 +272,24 @@ final class WorkerStore implements Closeable {
     return forReaders.run(() -> find(from, to).encode());
   }
 
+  /** A tile under the saved head, if this worker can show that log yet. */
+  Optional<CompletableFuture<byte[]>> savedTile(Tile tile) {
+    SignedHead head = savedHead();
+    SavedLog.View view = knowsAllItOnceDid() ? new SavedLog.View(log.tree(), finder) : saved.view();
+    if (head == null || view == null || tile.end() > head.size()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        tile.isEntries()
+            ? forReaders.run(() -> find(view.finder(), tile.start(), tile.end()).encode())
+            : CompletableFuture.completedFuture(view.tree().tile(tile)));
+  }
+
   private BundleAssembly find(long from, long to) {
+    return find(finder, from, to);
+  }
+
+  private BundleAssembly find(EntryFinder finder, long from, long to) {
     BundleAssembly found = finder.nearby(from, to);
     if (!found.isComplete() && !indexed.isDone()) {
       // Just after a start they are likelier in an earlier run's batches than anywhere else.
@@ -342,11 +379,12 @@ final class WorkerStore implements Closeable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     chores.forEach(RepeatedTask::stop);
     writer.close();
     batches.close();
     chores.forEach(RepeatedTask::close);
     List.of(forVoters, forReaders, forPeers).forEach(ReadPool::close);
+    saved.close();
   }
 }
