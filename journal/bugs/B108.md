@@ -10,4 +10,5 @@ State: fixed
 - **Fix:** A process that hears of its own move, at any time and from anyone, listens at the new address too. It asks the board at
   every start until a replica has answered.
 - **Test:** `OwnNoticesTest.itListensAtItsNewAddressOnceItHearsOfItsOwnMove`, which timed out before.
+  The reproduction with a moved authority now exits with 0. That with a restore was not rerun here.
 - **Cost:** None.

@@ -12,6 +12,6 @@ State: fixed
   that its own authority has signed.
 - **Test:** `LaterDeadlinesTest.laterSignaturesTakeNothingBack`, which failed before.
   `DeadlineTest.workersThatHoldAWholeExtensionAckNoCloseWhateverItsSignersAdd` failed before only for want of the route.
-  `ExtendingTest.liarsWhoSignedCannotTakeItBackNorCanTheOneHonestSigner` covers the command. The first reproduction has not been
-  rerun.
+  `ExtendingTest.liarsWhoSignedCannotTakeItBackNorCanTheOneHonestSigner` covers the command. The first reproduction now exits with
+  0 for both `back` and `jam`.
 - **Cost:** Not measured.

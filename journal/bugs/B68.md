@@ -11,5 +11,5 @@ State: fixed
   or has had 30 s.
 - **Test:** `LaterDeadlinesTest.aSignatureThatItNoLongerStandsByStillReachesTheBoard` and
   `afterARestartItHearsTheOtherCountersBeforeItSignsTheClose`, which both failed before. `ExtendingTest` runs seeded mixes. The
-  first reproduction has not been rerun.
+  first reproduction now exits with 0, both with a later time and with `--withdraw`.
 - **Cost:** After an outage, a close at the deadline comes 30 s later if any counter is down. No ballot is taken meanwhile.

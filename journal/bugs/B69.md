@@ -11,7 +11,7 @@ State: partly fixed
   longer, and whose commands reached no counter.
 - **Test:** `LaterDeadlinesTest.afterARestartItHearsTheOtherCountersBeforeItSignsTheClose`, which failed before, and
   `ExtendingTest.withALowThresholdItSaysThatTheOthersCanClose`. The rest is the expected failure
-  `ExtendingTest.withALowThresholdTheExtensionWinsThoughItsSignersStayDown`. The first reproduction has not been rerun.
+  `ExtendingTest.withALowThresholdTheExtensionWinsThoughItsSignersStayDown`. The first reproduction now exits with 0.
 - **Cost:** As for B68.
 - **Tried and failed:** On paper only: a close could need n - t + 1 signers. But to those who are up, signers that stay away look
   like crashed authorities, and t honest ones must be enough for a result. It would also change the log's format.

@@ -9,5 +9,5 @@ State: fixed
 - **Fix:** Only whole files are marked. Until then a file holds the close back as the signature that it is named for would, and
   health is `damaged`. A hold counts by itself.
 - **Test:** `LaterDeadlinesTest.aSignatureThatIsBeingCopiedHoldsTheCloseAndIsReadOnceItIsWhole` and
-  `aHoldKeepsTheCloseBackWithoutItsSignature`, in which it signed the close before. The first reproduction has not been rerun.
+  `aHoldKeepsTheCloseBackWithoutItsSignature`, in which it signed the close before. The first reproduction now exits with 0.
 - **Cost:** None.

@@ -13,5 +13,5 @@ State: fixed
   waits for a stalled board.
 - **Test:** `DeadlineTest.anOrderThatTooFewTookIsNotSaidToBeRefusedAndLapses` and
   `ClosingOrderTest.votingIsSaidToGoOnOnlyIfAQuorumShowsTheLogOpen`, which both got "refused, and voting goes on" before. The
-  first reproduction has not been rerun.
+  first reproduction, counters 6, now exits with 0.
 - **Cost:** With a wrong clock the command takes its whole `--wait` to say so.

@@ -9,6 +9,6 @@ State: fixed
 - **Fix:** `/result` is the checkpoint's outcome if that is final, and otherwise 503 until the count has reached every head that
   the counter knows of. A checkpoint or an opening that shows the close makes it refuse signatures, which is what `extend` asks.
   Its server still gives tickets until it hears of the close from the board, and they lead to no receipt.
-- **Test:** `CounterRestartTest.withTheBoardOffItServesItsFinalResultOrNone`, which got "open" before. The first reproduction has
-  not been rerun.
+- **Test:** `CounterRestartTest.withTheBoardOffItServesItsFinalResultOrNone`, which got "open" before. The first reproduction now
+  exits with 0.
 - **Cost:** `/result` is 503 while a counter catches up.

@@ -8,5 +8,5 @@ State: fixed
 - **Fix:** It writes the file `halted`, starts halted while that exists, and removes it only when the counter says that it is
   ready. A server that never heard of the halt cannot know of it.
 - **Test:** `CounterRestartTest.aServerStaysHaltedWithoutItsCounterUntilThatIsReadyAgain`, which failed before. The first
-  reproduction has not been rerun.
+  reproduction can no longer make its fork, since replicas now ask their witnesses, and exits with 2.
 - **Cost:** None.

@@ -13,4 +13,5 @@ State: fixed
   changes that exclude each other, one is dropped.
 - **Test:** `OwnNoticesTest`: `othersHoldTheSameOfTwoBranchesWhicheverTheyHearFirst` and both `itJoins` tests failed before. So
   did the page's `notice-order.test.ts`.
+  Both first reproductions now exit with 0, with no second command.
 - **Cost:** None.

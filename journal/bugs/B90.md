@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The hold and the signatures were written outside `CounterFiles.orHalt`, and the failure was retried at the start of
   every round.
 - **Fix:** Both go through `orHalt`, which stops the node with status 74.
-- **Test:** `LaterDeadlinesTest.aFailedWriteOfAHoldOrASignatureStopsTheNode`, which timed out before. The first reproduction has
-  not been rerun.
+- **Test:** `LaterDeadlinesTest.aFailedWriteOfAHoldOrASignatureStopsTheNode`, which timed out before. The first reproduction now
+  exits with 0.
 - **Cost:** None.

@@ -180,6 +180,27 @@ class CounterTest extends CounterHarness {
     eventually("the opening", () -> status(1).opened());
   }
 
+  @Test
+  void havingOpenedOneHeadItHaltsForAnotherEvenWithoutItsSums() throws IOException {
+    board.append(ballots.subList(0, 5)).append(fixture.officersClose());
+    start(1);
+    eventually("the opening", () -> status(1).opened());
+    stop(1);
+    byte[] first = board.postedOpenings.getFirst();
+
+    Files.delete(file(1, "sums"));
+    useBoard(boardWith(4).append(fixture.officersClose()));
+    start(1);
+    awaitHalt(1);
+    stop(1);
+
+    Files.delete(file(1, "opening"));
+    board.append(first);
+    start(1);
+    awaitHalt(1);
+    assertEquals(List.of(), board.postedOpenings);
+  }
+
   /** With any memory of the first log's head, it would halt for a fork before this last guard. */
   @ParameterizedTest
   @ValueSource(strings = {"its folder", "the log"})

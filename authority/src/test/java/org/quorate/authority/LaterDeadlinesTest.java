@@ -10,10 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.Json;
 import org.quorate.client.health.ClosingState;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.HoldFile;
@@ -88,6 +91,7 @@ class LaterDeadlinesTest extends OneAuthority {
     connect(0);
     // Once it has signed a time, it keeps the liar's part even before the others have come.
     List<Integer> before = itHasSigned ? List.of(1, 5) : List.of(2, 3, 4, 5);
+    assertEquals(200, post(hold(0, LATER)));
     before.forEach(j -> assertEquals(200, post(j, LATER)));
     for (int i = 1; i <= 20; i++) {
       assertEquals(200, post(5, LATER.plusSeconds(i)));
@@ -152,8 +156,8 @@ class LaterDeadlinesTest extends OneAuthority {
   void aDamagedHoldKeepsTheCloseBackUntilTheOperatorGivesANewWord() throws IOException {
     new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
         .write(hold(1, CloseHold.NONE));
-    assertEquals(200, post(1, LATER));
     assertEquals(200, post(hold(2, LATER)));
+    assertEquals(200, post(1, LATER));
     node.close();
     Files.write(stored("hold-1"), new byte[3]);
     start();
@@ -224,5 +228,90 @@ class LaterDeadlinesTest extends OneAuthority {
     IntStream.rangeClosed(5, 7).forEach(j -> assertEquals(200, post(j, LATER)));
     passTheDeadline();
     assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  /** One replica runs throughout and serves its last head, but the board has no quorum. */
+  @Test
+  void aBoardWithNoQuorumIsAGapThoughItServesAHead() throws IOException {
+    node.close();
+    Files.move(folder.resolve("data"), folder.resolve("first"));
+    patience = Duration.ofDays(1);
+    start();
+    eventually("it has caught up", () -> status().ready());
+    connect(1);
+    eventually("it has twice looked for a quorum", () -> board.clocksAsked.get() >= 2);
+    passTheDeadline();
+    assertHoldsTheClose();
+    startOtherCounters();
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  /** It withdrew, and then lost its machine, with the hold. */
+  @Test
+  void itsOwnSignatureFromOthersHoldsNothingBack() throws IOException {
+    List<byte[]> withdrawn =
+        IntStream.of(1, 2).mapToObj(j -> fixture.election.extension(j, LATER).encode()).toList();
+    network.handlers.put(counterAddress(2), serving(Response.json(withdrawn)));
+    restart();
+    eventually("it has the list", () -> Files.exists(stored("2-" + LATER.toEpochMilli())));
+    var _ = post(1, LATER);
+    restart();
+    passTheDeadline();
+    awaitMoreRounds();
+    assertEquals(
+        null,
+        Json.read(ask(Request.get(ClosingState.PATH)).body(), ClosingState.class).holdsUntil());
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  @Test
+  void anotherElectionsFilesInItsElectionFolderHoldNothingBack() throws IOException {
+    Fixture rehearsal = new Fixture(folder.resolve("rehearsal"), 5);
+    for (int j = 1; j <= 4; j++) {
+      written().write(rehearsal.election.extension(j, LATER));
+    }
+    new HoldFile(rehearsal.manifest, fixture.election.electionDir(), 1)
+        .write(
+            CloseHold.sign(
+                rehearsal.manifest, 1, rehearsal.authority(1).secrets(), Fixture.OPENS, LATER));
+    restart();
+    passTheDeadline();
+    awaitMoreRounds();
+    assertEquals(Health.READY, status().health());
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  @Test
+  void aStoredHoldThatRotsWhileItRunsIsWrittenAgain() throws IOException {
+    assertEquals(200, post(hold(1, LATER)));
+    Files.write(stored("hold-1"), new byte[3]);
+    eventually("a repair", () -> stored("hold-1").toFile().length() > 3);
+  }
+
+  @Test
+  void aSecondOutageGivesSilentCountersTheirTimeAgain() throws IOException {
+    awaitMoreRounds();
+    patience = Duration.ofSeconds(5);
+    restart();
+    passTheDeadline();
+    eventually("the wait", () -> board.clocksAsked.get() > 4);
+    awaitMoreRounds();
+    AtomicInteger refused = new AtomicInteger();
+    AtomicLong lastRefusal = new AtomicLong();
+    for (var replica : fixture.definition.replicas()) {
+      network.handlers.put(
+          replica.workers().getFirst().address(),
+          request -> {
+            if (request.path().equals("/checkpoint") && refused.incrementAndGet() == 40) {
+              lastRefusal.set(System.nanoTime());
+            }
+            return Response.busy(Duration.ZERO).now();
+          });
+    }
+    eventually("failed rounds", () -> refused.get() > 60);
+    board.closeSignatures.clear();
+    connect(4);
+    assertEquals(Fixture.CLOSES, signedDeadline());
+    assertTrue(System.nanoTime() - lastRefusal.get() >= patience.toNanos(), "it signed too soon");
   }
 }

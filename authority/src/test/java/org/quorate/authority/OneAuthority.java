@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +32,7 @@ abstract class OneAuthority {
   Fixture fixture;
   MockBoard board;
   AuthorityNode node;
+  private final Set<AuthorityNode> gaveOutcome = new HashSet<>();
   Duration patience = Duration.ZERO;
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
@@ -96,10 +99,14 @@ abstract class OneAuthority {
     return network.handlers.get(fixture.definition.authority(1).counter()).handle(request).join();
   }
 
-  /** Waits until it has one. */
+  /** Only before its first outcome may a counter say that it is catching up. */
   Outcome result() {
-    eventually("an outcome", () -> ask(Request.get("/result")).status() == 200);
-    return Json.read(ask(Request.get("/result")).body(), Outcome.class);
+    if (gaveOutcome.add(node)) {
+      eventually("an outcome", () -> !ask(Request.get("/result")).text().contains("catching up"));
+    }
+    Response reply = ask(Request.get("/result"));
+    assertEquals(200, reply.status(), reply::text);
+    return Json.read(reply.body(), Outcome.class);
   }
 
   void assertSignsNoClose() {

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.entries.ExtensionSignature;
 
 /** The {@code extensions} folder of an election or data folder: a file for each signature. */
@@ -59,10 +60,12 @@ public record ExtensionFiles(Manifest manifest, Path parent) {
 
   /** Throws unless the file can be read, and holds a signature for this election. */
   public ExtensionSignature read(Path file) throws IOException {
+    byte[] bytes = SmallFile.read(file, MAX_BYTES);
     try {
-      return ExtensionSignature.decode(manifest, SmallFile.read(file, MAX_BYTES));
+      return ExtensionSignature.decode(manifest, bytes);
     } catch (IllegalArgumentException e) {
-      throw new IOException(file + " is damaged: " + e.getMessage(), e);
+      byte[] form = new ExtensionSignature(1, Instant.EPOCH, new byte[Sizes.SIGNATURE]).encode();
+      throw NotSignedHere.orDamaged(file, bytes, form, e);
     }
   }
 }

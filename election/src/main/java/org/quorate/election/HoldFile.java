@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.entries.CloseHold;
 
 /** An authority's latest {@link CloseHold}, beside the {@link ExtensionFiles} of a folder. */
@@ -32,12 +33,15 @@ public record HoldFile(Manifest manifest, Path parent, int authority) {
     if (Files.notExists(path(), LinkOption.NOFOLLOW_LINKS)) {
       return Optional.empty();
     }
+    byte[] bytes = SmallFile.read(path(), MAX_BYTES);
     try {
-      CloseHold hold = CloseHold.decode(manifest, SmallFile.read(path(), MAX_BYTES));
+      CloseHold hold = CloseHold.decode(manifest, bytes);
       Require.that(hold.authority() == authority, "it is another authority's");
       return Optional.of(hold);
     } catch (IllegalArgumentException e) {
-      throw new IOException(path() + " is damaged: " + e.getMessage(), e);
+      byte[] form =
+          new CloseHold(1, CloseHold.NONE, CloseHold.NONE, new byte[Sizes.SIGNATURE]).encode();
+      throw NotSignedHere.orDamaged(path(), bytes, form, e);
     }
   }
 }

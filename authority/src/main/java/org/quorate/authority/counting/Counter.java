@@ -133,7 +133,11 @@ public final class Counter implements AutoCloseable {
             .sorted(Comparator.comparingLong(SignedHead::size))
             .toList();
     goneBack =
-        new GoneBackWatch(new BoardQuery(self.manifest(), network), memory, this::highestHead);
+        new GoneBackWatch(
+            new BoardQuery(self.manifest(), network),
+            memory,
+            this::highestHead,
+            witnesses::noteGap);
     evidence = counterFiles.loadEvidence().orElse(null);
     haltedBy = evidence == null ? null : FORKED;
     Optional<CountedPrefix> saved = unchecked.map(CounterFiles.Checkpoint::ledger);

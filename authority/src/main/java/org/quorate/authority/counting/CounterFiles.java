@@ -20,7 +20,10 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Json;
+import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
+import org.quorate.election.HoldFile;
+import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
@@ -209,6 +212,23 @@ public final class CounterFiles {
   boolean hasOpeningFile() {
     return Stream.of(openingFile(), openingCopy())
         .anyMatch(file -> !Files.notExists(file, NOFOLLOW_LINKS) && !Files.isDirectory(file));
+  }
+
+  void saveHold(HoldFile file, CloseHold hold) {
+    orHalt(
+        () -> {
+          PendingFile.createFolder(requireNonNull(file.path().getParent()));
+          folder.write(nameOf(file), hold.encode());
+        });
+  }
+
+  /** Has the file written again if it changes. */
+  void guardHold(HoldFile file, CloseHold hold) {
+    folder.guard(nameOf(file), hold.encode());
+  }
+
+  private String nameOf(HoldFile file) {
+    return folder.path().relativize(file.path()).toString();
   }
 
   void saveConfirmation(byte[] closeRoot) {

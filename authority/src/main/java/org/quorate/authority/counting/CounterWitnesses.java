@@ -2,10 +2,13 @@ package org.quorate.authority.counting;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,11 +48,13 @@ final class CounterWitnesses {
   private final Supplier<AddressBook> books;
   private final List<Endpoint> counters;
 
+  private final AtomicLong gaps = new AtomicLong();
+
   /** Those with a question open. */
   private final Set<Endpoint> asked = ConcurrentHashMap.newKeySet();
 
   /** Those that have answered or been waited out since the last gap. Null if there was none. */
-  private @Nullable Set<Endpoint> settled;
+  private volatile @Nullable Set<Endpoint> settled;
 
   CounterWitnesses(
       Authority self,
@@ -70,8 +75,12 @@ final class CounterWitnesses {
             .toList();
   }
 
-  /** This counter has not seen the board for a time, so what anyone said before is out of date. */
+  /**
+   * This counter has not seen a working board for a time, so what anyone said before is out of
+   * date. Any thread may call it.
+   */
   void noteGap() {
+    gaps.incrementAndGet();
     settled = ConcurrentHashMap.newKeySet();
   }
 
@@ -85,31 +94,37 @@ final class CounterWitnesses {
     return Futures.gather(all().stream().map(node -> ask(node, LAST_CALL)).toList(), LAST_CALL);
   }
 
+  /** Each gap begins it again, since operators may sign a later time in any outage. */
   Wait waitForCounters() {
-    return new Wait(() -> counters);
+    return new Wait(() -> counters, gaps::get);
   }
 
+  /** Nothing begins it again, so a board that comes and goes cannot put the result off. */
   Wait waitForAll() {
-    return new Wait(this::all);
+    return new Wait(this::all, () -> 0);
   }
 
-  /** One deadline, which runs from the first look and is never set again. */
+  /** A deadline that runs from when a witness is first found silent. */
   final class Wait {
     private final Supplier<List<Endpoint>> witnesses;
-    private @Nullable Long began;
+    private final LongSupplier attempt;
+    private long beganIn = -1;
+    private long began;
 
-    private Wait(Supplier<List<Endpoint>> witnesses) {
+    private Wait(Supplier<List<Endpoint>> witnesses, LongSupplier attempt) {
+      this.attempt = attempt;
       this.witnesses = witnesses;
     }
 
     /** Whether each has been heard, or the time is up. Otherwise it asks again. It never blocks. */
     boolean isOver() {
       List<Endpoint> silent = unheard(witnesses.get());
-      if (began == null) {
-        began = System.nanoTime();
-      }
-      if (silent.isEmpty() || settled == null) {
+      if (silent.isEmpty()) {
         return true;
+      }
+      if (beganIn != attempt.getAsLong()) {
+        beganIn = attempt.getAsLong();
+        began = System.nanoTime();
       }
       if (System.nanoTime() - began < patience.toNanos()) {
         silent.forEach(CounterWitnesses.this::askUnlessAsked);
@@ -117,7 +132,7 @@ final class CounterWitnesses {
       }
       LOG.warn(
           "going on without an answer from {}", silent.stream().map(Endpoint::address).toList());
-      settled.addAll(silent);
+      Objects.requireNonNull(settled).addAll(silent);
       return true;
     }
   }

@@ -2,6 +2,7 @@ package org.quorate.authority.counting;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.base.RepeatedTask;
 import org.quorate.base.Require;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.health.BoardClocks;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Request;
@@ -25,8 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices a board whose log is shorter than the counter's highest head. A quorum signed that head,
- * so within the fault bounds no quorum of ready replicas stays below it. It asks only while that
- * head stands still, so it costs nothing under load. Thread-safe.
+ * so within the fault bounds no quorum of ready replicas stays below it. It also notices a board
+ * with no ready quorum, whose last replicas still serve their head. It asks only while that head
+ * stands still, so it costs nothing under load. Thread-safe.
  */
 final class GoneBackWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GoneBackWatch.class);
@@ -40,6 +44,7 @@ final class GoneBackWatch implements AutoCloseable {
   private final Definition definition;
   private final LogMemory memory;
   private final Supplier<Optional<SignedHead>> highest;
+  private final Runnable onNoQuorum;
   private @Nullable RepeatedTask task;
   private volatile @Nullable String shortfall;
   private volatile @Nullable ForkEvidence fork;
@@ -48,11 +53,16 @@ final class GoneBackWatch implements AutoCloseable {
   private long sizeAtLastLook;
   private @Nullable TreeHead compared;
 
-  GoneBackWatch(BoardQuery board, LogMemory memory, Supplier<Optional<SignedHead>> highest) {
+  GoneBackWatch(
+      BoardQuery board,
+      LogMemory memory,
+      Supplier<Optional<SignedHead>> highest,
+      Runnable onNoQuorum) {
     this.board = board;
     this.definition = board.manifest().definition();
     this.memory = memory;
     this.highest = highest;
+    this.onNoQuorum = onNoQuorum;
   }
 
   synchronized void start() {
@@ -81,14 +91,16 @@ final class GoneBackWatch implements AutoCloseable {
     return highest.get().map(SignedHead::size).orElse(0L);
   }
 
-  private void look() throws IOException {
+  private void look() throws IOException, InterruptedException {
     long own = ownSize();
     boolean still = own == sizeAtLastLook;
     sizeAtLastLook = own;
-    List<Long> fewer =
-        still && own > 1
-            ? askAll("/status", GoneBackWatch::readySize).stream().filter(n -> n < own).toList()
-            : List.of();
+    boolean asks = still && own > 0;
+    List<Long> ready = asks ? askAll("/status", GoneBackWatch::readySize) : List.of();
+    if (asks && ready.size() < definition.quorum() && !hasQuorumForTheClose()) {
+      onNoQuorum.run();
+    }
+    List<Long> fewer = ready.stream().filter(size -> own > 1 && size < own).toList();
     if (fewer.size() < definition.quorum()) {
       shortfall = null;
       return;
@@ -103,6 +115,20 @@ final class GoneBackWatch implements AutoCloseable {
     if (fork == null) {
       lookForFork(own);
     }
+  }
+
+  /** By the test that the close must pass, so that a board which can close is never put off. */
+  private boolean hasQuorumForTheClose() throws InterruptedException {
+    BoardClocks clocks =
+        new BoardClocks(
+            definition, Directory.books(board.network(), definition), board.network()::send);
+    clocks.poll(Instant.EPOCH);
+    long began = System.nanoTime();
+    while (!clocks.hasPassed(Instant.EPOCH)
+        && System.nanoTime() - began < BoardClocks.MEMORY.toNanos()) {
+      Thread.sleep(100);
+    }
+    return clocks.hasPassed(Instant.EPOCH);
   }
 
   private void lookForFork(long own) throws IOException {

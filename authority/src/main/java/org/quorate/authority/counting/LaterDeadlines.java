@@ -84,11 +84,30 @@ final class LaterDeadlines {
    * Stores signatures on one deadline, and answers with the authorities known to have signed it.
    */
   private Response keep(List<ExtensionSignature> signatures) {
+    if (!usable(signatures).equals(signatures)) {
+      return Response.text(409, "this counter takes its own authority's signature after its hold");
+    }
     store.keep(signatures);
     return Response.json(
         held().on(signatures.getFirst().deadline()).stream()
             .map(ExtensionSignature::authority)
             .toList());
+  }
+
+  /**
+   * With no hold every signature of its own stands. So it then takes none of those from outside,
+   * which it may once have withdrawn, unless as a part of a whole extension.
+   */
+  private List<ExtensionSignature> usable(List<ExtensionSignature> signatures) {
+    ExtensionSignatures given = new ExtensionSignatures(self.manifest());
+    given.addAll(signatures);
+    return signatures.stream()
+        .filter(
+            one ->
+                one.authority() != self.number()
+                    || hold.latest().isPresent()
+                    || given.on(one.deadline()).size() >= self.definition().threshold())
+        .toList();
   }
 
   private CompletableFuture<Response> answer(Supplier<Response> post) {
@@ -113,7 +132,7 @@ final class LaterDeadlines {
   /** Stores another counter's list. Throws IllegalArgumentException if it is not one. */
   void takeList(byte[] body) {
     if (!closed) {
-      store.keep(SignatureList.decode(self.manifest(), body));
+      store.keep(usable(SignatureList.decode(self.manifest(), body)));
     }
   }
 

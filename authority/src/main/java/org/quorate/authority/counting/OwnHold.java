@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Require;
 import org.quorate.election.HoldFile;
+import org.quorate.election.NotSignedHere;
 import org.quorate.protocol.entries.CloseHold;
 
 /** This authority's latest word on which of its signed deadlines still stands. Thread-safe. */
@@ -29,7 +30,9 @@ final class OwnHold {
     this.stored = new HoldFile(self.manifest(), files.folder(), self.number());
     this.inElectionFolder = new HoldFile(self.manifest(), self.election().dir(), self.number());
     try {
-      latest = stored.read().orElse(null);
+      Optional<CloseHold> found = stored.read();
+      found.ifPresent(hold -> files.guardHold(stored, hold));
+      latest = found.orElse(null);
     } catch (IOException e) {
       storedDamage = e.toString();
       doubted = written();
@@ -50,7 +53,7 @@ final class OwnHold {
       writtenDamage = null;
       return written;
     } catch (IOException e) {
-      writtenDamage = e.toString();
+      writtenDamage = e instanceof NotSignedHere ? null : e.toString();
       return null;
     }
   }
@@ -68,7 +71,7 @@ final class OwnHold {
   private void take(CloseHold hold) {
     CloseHold known = latest != null ? latest : doubted;
     if (known == null || hold.givenAt().isAfter(known.givenAt())) {
-      files.orHalt(() -> stored.write(hold));
+      files.saveHold(stored, hold);
       latest = hold;
       storedDamage = null;
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.ExtensionFiles.Listed;
+import org.quorate.election.NotSignedHere;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.ExtensionSignatures;
 
@@ -61,7 +62,7 @@ final class SignatureStore {
     unreadWritten = unread;
   }
 
-  private static Unread read(ExtensionFiles from, Set<Path> whole, List<ExtensionSignature> found) {
+  private Unread read(ExtensionFiles from, Set<Path> whole, List<ExtensionSignature> found) {
     List<Listed> unread = new ArrayList<>();
     try {
       for (Listed one : from.list()) {
@@ -71,7 +72,9 @@ final class SignatureStore {
             whole.add(one.file());
           }
         } catch (IOException e) {
-          unread.add(one);
+          if (!(e instanceof NotSignedHere && from.equals(inElectionFolder))) {
+            unread.add(one);
+          }
         }
       }
       return new Unread(unread, null);

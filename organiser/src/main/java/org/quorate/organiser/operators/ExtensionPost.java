@@ -2,7 +2,6 @@ package org.quorate.organiser.operators;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,13 +64,11 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
             .toList();
     Futures.awaitAll(
         Stream.concat(counters.values().stream(), workers.stream()).toList(), patience);
-    List<Integer> missed = new ArrayList<>(counters.keySet());
-    counters.forEach(
-        (authority, reply) -> {
-          if (status(reply).equals(Optional.of(200))) {
-            missed.remove(authority);
-          }
-        });
+    List<Integer> missed =
+        counters.entrySet().stream()
+            .filter(each -> !status(each.getValue()).equals(Optional.of(200)))
+            .map(Map.Entry::getKey)
+            .toList();
     return new Reach(
         signers,
         missed,
