@@ -35,6 +35,7 @@ import org.quorate.replica.sequencer.SequencerStanding;
 import org.quorate.replica.sequencer.StretchMessage;
 import org.quorate.replica.sequencer.StretchSeal;
 import org.quorate.replica.worker.Batch;
+import org.quorate.replica.worker.PeerProtocol;
 import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
@@ -141,6 +142,11 @@ final class BoardDecoders extends Samples {
         batch,
         each -> Batch.of(each.header().origin(), each.header().lane(), each.entries()).encode(),
         Batch::decode);
+    canonical(
+        "digests",
+        List.of(batch.digest(), batch.digest()),
+        PeerProtocol::encodeDigests,
+        PeerProtocol::decodeDigests);
     canonical("header", batch.header(), BatchHeader::encode, BatchHeader::decode);
     add("certificate", certificate.encode(), Certificate::decode);
     add("payload", Payload.encode(List.of(certificate)), Payload::decode);
