@@ -58,8 +58,10 @@ final class BatchFetcher {
     Map<Endpoint, Request> questions = new LinkedHashMap<>();
     shares.forEach((holder, digests) -> questions.put(holder, fetching(digests)));
     Map<Digest, Batch> found = new HashMap<>();
-    askAll(questions, SILENCE)
-        .forEach((holder, answer) -> found.putAll(batchesIn(answer, holder, shares.get(holder))));
+    Map<Endpoint, byte[]> answers = askAll(questions, SILENCE);
+    shares.forEach(
+        (holder, digests) ->
+            found.putAll(batchesIn(answers.getOrDefault(holder, new byte[0]), holder, digests)));
     return found;
   }
 

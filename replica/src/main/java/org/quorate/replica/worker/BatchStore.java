@@ -126,7 +126,7 @@ public final class BatchStore implements Closeable {
   /** Past damage, what looks like a record may lie in a batch, whose bytes a liar chose. */
   private static final class Finder implements ObjLongConsumer<byte[]> {
     final Map<Digest, Long> found = new HashMap<>();
-    private long soundThrough = RecordLog.FRAME_BYTES + TITLE.length();
+    private long soundThrough = (long) RecordLog.FRAME_BYTES + TITLE.length();
 
     @Override
     public void accept(byte[] record, long at) {
