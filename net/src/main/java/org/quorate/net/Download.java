@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +18,9 @@ final class Download {
 
   /** The least that a file counts for, which bounds how many are being sent. */
   private static final int LEAST_FILE_BYTES = 16 << 10;
+
+  private static final Response UNREADABLE =
+      Response.busy(Duration.ofSeconds(1), "a damaged file awaits repair; try again shortly");
 
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})?");
 
@@ -32,6 +36,9 @@ final class Download {
   private final long held;
   private final Runnable done;
   private long at;
+
+  /** It leaves with the first piece, so that an answer with none can still be a refusal. */
+  private @Nullable Response unsent;
 
   private Download(
       Exchange exchange, Source source, long from, long end, long held, Runnable done) {
@@ -91,7 +98,7 @@ final class Download {
   }
 
   private void start(Response head) {
-    exchange.beginAnswer(head, end - at);
+    unsent = head;
     connection.streaming(1);
     connection.account.hold(held);
     next();
@@ -108,8 +115,16 @@ final class Download {
   private void write(@Nullable ByteBuf piece) {
     if (piece == null || exchange.isClosed()) {
       finish();
-      exchange.reset();
+      if (unsent == null || exchange.isClosed()) {
+        exchange.reset();
+      } else {
+        exchange.writeWhole(UNREADABLE);
+      }
       return;
+    }
+    if (unsent != null) {
+      exchange.beginAnswer(unsent, end - at);
+      unsent = null;
     }
     at += piece.readableBytes();
     exchange.writeBody(piece, at == end).addListener(sent -> written(sent.isSuccess()));

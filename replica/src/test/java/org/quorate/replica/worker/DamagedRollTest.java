@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,8 +52,7 @@ class DamagedRollTest {
         assertArrayEquals(whole, board.send(1, 1, all).join().body());
 
         BitRotTest.flip(file, 0.9);
-        Response reply =
-            board.send(1, 1, all).exceptionally(_ -> Response.busy(Duration.ZERO)).join();
+        Response reply = board.send(1, 1, all).join();
         assertTrue(
             reply.status() == 503 || Arrays.equals(whole, reply.body()), name + " came damaged");
         // Peers repair their own copies from the parts that are sound.
