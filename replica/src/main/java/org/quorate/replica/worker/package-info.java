@@ -8,7 +8,8 @@
  *   <li>{@code Intake} takes the post, and {@code VerifyQueue} verifies it by the next {@code
  *       Beat}.
  *   <li>{@code BatchSender} sends that beat's batch to one worker of every replica.
- *   <li>{@code BatchReceiver} there syncs it and signs an ack. At f of them it is verified too.
+ *   <li>{@code BatchReceiver} there syncs it, with a {@code SiblingCopy}, and signs an ack. At f of
+ *       them it is verified too.
  *   <li>A quorum of acks is a certificate, which the sequencer passes to all the others.
  *   <li>A leader proposes it. Each sequencer syncs and sends two votes, syncs the commit, and signs
  *       the new head.
