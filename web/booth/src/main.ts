@@ -2,6 +2,7 @@
 import { isTooOld, ownAddress } from "./device/browser.ts";
 import { mayBeCached, reloadIfReplaced } from "./device/fresh-page.ts";
 import { wordFiles } from "./device/language-choice.ts";
+import { TabMemory } from "./device/tab-memory.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { Frame, type PageName } from "./ui/frame.ts";
@@ -23,6 +24,7 @@ async function ownFile(address: string): Promise<Response> {
 async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
   if (mayBeCached()) void reloadIfReplaced(location.hash);
+  const tab = new TabMemory(election);
   const prefix = relay || "https://";
   const bytes = ownFile(ownAddress("manifest")).then(
     async (file) => new Uint8Array(await file.arrayBuffer()),
@@ -39,7 +41,7 @@ async function start(): Promise<void> {
     screen.showFailure("error.load");
   };
   new Frame(site, {
-    vote: (screen, frame) => new VotePage(site, screen, frame).start(),
+    vote: (screen, frame) => new VotePage(site, screen, frame, tab).start(),
     receipt: (screen) => receiptPage(site, screen),
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
   }).mount(page as PageName);

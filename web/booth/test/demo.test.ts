@@ -14,7 +14,8 @@ test("the link that demo --serve prints casts a ballot, with no certificate to t
   t.after(() => browser.close());
 
   const page = await newDevice(browser);
-  await page.goto(link);
+  const [hello] = await Promise.all([page.waitForResponse("**/look-up"), page.goto(link)]);
+  assert.equal(hello.status(), 200);
   await answer(page, (q) => q % 2 === 0);
   t.diagnostic(`cast in ${await cast(page)} ms`);
   const position = await page.getByRole("definition").textContent();

@@ -7,6 +7,7 @@ import { Board } from "../src/client/board.ts";
 import { type Network, NO_REPLY } from "../src/client/network.ts";
 import { checkReceipt } from "../src/client/receipt-check.ts";
 import { at } from "../src/protocol/bytes.ts";
+import { watchBallots } from "./support/ballots.ts";
 import {
   answer,
   cast,
@@ -25,7 +26,7 @@ import { eventually, freeAddresses, quorate } from "./support/programs.ts";
 const cluster = new Cluster();
 let browser: Browser;
 let lastMember = 0;
-let voter = { code: "", receipt: "" };
+let voter = { code: "", ballot: "", receipt: "" };
 
 const nextCode = () => at(cluster.codes, lastMember++);
 const findings = (page: Page) => page.locator(".findings").innerText();
@@ -42,10 +43,15 @@ before(async () => {
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
   const [page, code] = [await newDevice(browser), nextCode()];
+  const ballots = watchBallots(page);
   await page.goto(`${cluster.site}#${code}`);
   await answer(page, () => true);
   await cast(page);
-  voter = { code, receipt: await page.locator("details textarea").inputValue() };
+  voter = {
+    code,
+    ballot: at([...ballots], 0),
+    receipt: await page.locator("details textarea").inputValue(),
+  };
 });
 
 tidyAfterTests(cluster, () => browser);
@@ -152,6 +158,18 @@ knownBug(
   },
 );
 
+test("a copy of the record that is older than her ballot does not call it missing", async () => {
+  await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("site", "record"));
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await answer(page, () => true);
+  await cast(page);
+  const receipt = await page.locator("details textarea").inputValue();
+  await page.getByRole("link", { name: "Check a receipt" }).click();
+  await check(page, receipt);
+  assert.match(await findings(page), /Your ballot is in the public record/);
+});
+
 test("a saved ballot reaches a board that has moved", async () => {
   const [page, code] = [await newDevice(browser), nextCode()];
   await page.goto(`${cluster.site}#${code}`);
@@ -204,4 +222,28 @@ test("with the nodes off, her code gets her receipt from the site's copy", async
   const pinned = ["--election", cluster.site, "--id", cluster.id, "--record"];
   const checked = await quorate("receipt", "check", cluster.path("again.txt"), ...pinned);
   assert.match(checked, /position 1 of.*In the count: yes/s);
+});
+
+test("a saved ballot that the site's copy holds is no longer said to lack a receipt", async () => {
+  const page = await newDevice(browser);
+  await page.goto(cluster.site);
+  await heading(page, "Enter your voting code");
+  // As if its receipt had been lost on the way.
+  await page.evaluate(`new Promise((done) => {
+    indexedDB.open("quorate", 1).onsuccess = ({ target }) => {
+      const all = target.result.transaction("ballots", "readwrite");
+      const ballot = Uint8Array.from(${JSON.stringify([...Buffer.from(voter.ballot, "hex")])});
+      all.objectStore("ballots").put(ballot, "quorate/1/${cluster.id}/ballot/0");
+      all.oncomplete = done;
+    };
+  })`);
+  await page.clock.install();
+  await page.reload();
+  await page.getByText("saved on this device has no receipt").waitFor();
+  await page.getByLabel("Voting code").fill(voter.code);
+  await press(page, "Continue");
+  await heading(page, "Waiting for your receipt");
+  await page.clock.fastForward("00:30");
+  await page.getByText("it is part of the count").waitFor();
+  assert.equal(await page.getByText("has no receipt").count(), 0);
 });

@@ -99,6 +99,22 @@ test("Back asks for a code when the page is loaded anew, and so does a reload af
   }
 });
 
+test("Back asks for a code though she was last at the status page, and had reloaded it", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await heading(page, "Your ballot");
+  await page.getByRole("link", { name: "Status" }).click();
+  await page.reload();
+  await heading(page, "Status and result");
+  await page.goto("about:blank");
+  await page.goBack();
+  await heading(page, "Status and result");
+  await page.reload();
+  await page.getByRole("link", { name: "Vote", exact: true }).click();
+  await page.getByRole("heading", { name: /Your ballot|Enter your/ }).waitFor();
+  assert.equal(await title(page), "Enter your voting code");
+});
+
 test("a made-up code with her roll index does not open her hidden ballot", async () => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);

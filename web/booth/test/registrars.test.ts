@@ -41,6 +41,8 @@ test("with two registrars she gives both codes, in either order and by any route
   await page.goto(`${cluster.site}#${code(1, 1)}`);
   await page.getByText("one of your two codes").waitFor();
   await page.goto(`${cluster.site}#${code(1, 2)}`);
+  await heading(page, "Your ballot");
+  await page.reload();
   await answer(page, () => false);
   await cast(page);
   await press(page, "Finish");

@@ -10,7 +10,7 @@ import { type Ending, fetchEnding } from "./result.ts";
 /**
  * A receipt is "unsigned" if a quorum did not sign its head, and "changed" if the log proves that
  * the rest of it is no ballot's. It is "missing" if the log ends before its head, in the copy with the
- * result or at more sources than could lie. "unconfirmed" means only that no source could be read.
+ * result or at a quorum of replicas. "unconfirmed" means only that no source could be read.
  */
 export type Finding =
   | { readonly kind: "other-election" | "unsigned" | "changed" | "conflict" }
@@ -31,11 +31,12 @@ export async function checkReceipt(board: Board, text: string): Promise<Finding>
   const record = new PublicRecord(board.manifest, board.network);
   const { result } = ending.count;
   let shorter = 0;
-  const found = await record.anywhere(async (log) => {
+  const found = await record.anywhere(async (log, { isMirror }) => {
     if (latest && (await diverges(board, log, latest))) return "conflict";
     const finding = await compare(log, receipt, ending);
-    if (finding === "missing" && !result && ++shorter <= board.manifest.faults) return undefined;
-    return finding;
+    if (finding !== "missing" || result) return finding;
+    // The mirror may be old, and so may any replica that did not sign her head.
+    return isMirror || ++shorter < board.manifest.quorum ? undefined : finding;
   });
   const kind = found ?? "unconfirmed";
   return kind === "held" ? { kind, position: receipt.position, ending } : { kind };

@@ -19,7 +19,10 @@ const BUNDLE_TIMEOUT = 30_000;
 const POSITIONS = 4096;
 
 /** Reads one source, whose head is `note`. */
-type Read<T> = (log: TiledLog, note: string, files: Files) => Promise<T>;
+type Read<T> = (
+  log: TiledLog,
+  source: { note: string; files: Files; isMirror: boolean },
+) => Promise<T>;
 
 export class PublicRecord {
   constructor(
@@ -39,7 +42,7 @@ export class PublicRecord {
 
   /** Her ballot and a receipt for it, by the mirror's list of positions. */
   ballotInMirror(member: number): Promise<{ entry: Bytes; proof: string } | undefined> {
-    return this.inMirror(async (log, note, files) => {
+    return this.inMirror(async (log, { note, files }) => {
       const list = new Reader(
         (await files(`/positions/${Math.floor(member / POSITIONS)}`)) ?? u8(0),
       );
@@ -77,10 +80,10 @@ export class PublicRecord {
       try {
         const bytes = await files("/checkpoint");
         check(bytes !== undefined, "no head");
-        const note = signedText(bytes);
-        const log = new TiledLog(certifiedHead(this.manifest, note), files, address !== MIRROR);
+        const [note, isMirror] = [signedText(bytes), address === MIRROR];
+        const log = new TiledLog(certifiedHead(this.manifest, note), files, !isMirror);
         nextStart = performance.now() + REQUEST;
-        return await read(log, note, files);
+        return await read(log, { note, files, isMirror });
       } catch (error) {
         if (!(error instanceof Invalid)) throw error;
         if (siblings.length > 0) sources.push(siblings);

@@ -49,13 +49,19 @@ export class Outbox {
     this.fates.set(member, "waiting");
     this.report();
     const verdict = await (await this.client).post(member, ballot);
+    this.settle(member, verdict);
+    return verdict;
+  }
+
+  /** Takes the verdict on a ballot that it is posting, wherever that came from. */
+  settle(member: number, verdict: Verdict): void {
+    if (!this.posts.has(member)) return;
     // Nobody signs "invalid", so a proxy could say it. That ballot stays, and is tried again.
     if ("logged" in verdict) void this.ballots.keepReceipt(member, verdict.logged);
     else if (verdict.kind !== "invalid") void this.ballots.markRefused(member);
     if (member === this.attended) this.fates.delete(member);
     else this.fates.set(member, verdict.kind === "receipt" ? "logged" : "refused");
     this.report();
-    return verdict;
   }
 
   private report(): void {

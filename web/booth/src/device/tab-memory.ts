@@ -2,7 +2,7 @@ import type { Kept } from "../client/member/standing.ts";
 import { permitted, storageKey } from "./storage.ts";
 
 /** After this many milliseconds untouched, a ballot may be in somebody else's hands. */
-export const IDLE_LIMIT = 15 * 60_000;
+const IDLE_LIMIT = 15 * 60_000;
 
 /**
  * Who is voting in this tab. A browser writes this to its disk and never erases it there, so it has
@@ -24,7 +24,7 @@ export interface Visit {
   readonly standing?: Kept;
 }
 
-/** What one tab keeps over a reload. */
+/** What one tab keeps over a reload. Every page makes one as it starts, whichever view it shows. */
 export class TabMemory {
   private readonly key: string;
   private current: Visit;
@@ -33,11 +33,21 @@ export class TabMemory {
     this.key = storageKey(electionId, "visit");
     const kept = permitted(() => JSON.parse(sessionStorage.getItem(this.key) ?? ""));
     this.current = kept ?? history.state?.visit ?? {};
-    const idle = Date.now() - (this.current.touched ?? 0) > IDLE_LIMIT;
     // Whoever opens the address anew in this tab, or presses Back, need not be the last member.
     if (!wasReloaded()) this.stepAway();
-    else this.update(idle ? { code: undefined } : {});
+    this.dropCodeIfIdle();
     window.addEventListener("popstate", () => this.update({}));
+    // The browser may keep this whole page, and show it to whoever presses Back.
+    window.addEventListener("pagehide", ({ persisted }) => persisted && this.stepAway());
+    window.addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+  }
+
+  get isIdle(): boolean {
+    return Date.now() - (this.current.touched ?? 0) > IDLE_LIMIT;
+  }
+
+  dropCodeIfIdle(): void {
+    if (this.isIdle && this.current.code !== undefined) this.update({ code: undefined });
   }
 
   get visit(): Visit {

@@ -3,7 +3,7 @@ import type { Delay } from "../client/visit.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
-import { IDLE_LIMIT, TabMemory, type Visit } from "../device/tab-memory.ts";
+import type { TabMemory, Visit } from "../device/tab-memory.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
@@ -37,7 +37,6 @@ const hasUncast = ({ answered, made }: Visit) => answered === true && made === u
 const plain = (code: string) => code.replace(/[\s\p{Pd}]/gu, "");
 
 export class VotePage {
-  private readonly tab: TabMemory;
   private casting: Casting | undefined;
   private form: BallotForm | undefined;
   private posting: PostingView | undefined;
@@ -63,12 +62,12 @@ export class VotePage {
     private readonly site: Site,
     private readonly screen: Screen,
     private readonly frame: Frame,
-  ) {
-    this.tab = new TabMemory(site.manifest.idHex);
-  }
+    private readonly tab: TabMemory,
+  ) {}
 
   start(): void {
     this.listen();
+    this.tab.dropCodeIfIdle();
     const { code, member, away } = this.tab.visit;
     for (const half of code?.split(" ") ?? []) this.linked.add(half);
     if (hasLink()) this.followLink();
@@ -104,13 +103,7 @@ export class VotePage {
         event.returnValue = true;
       }
     });
-    // The browser may keep this whole page, and show it to whoever presses Back.
-    window.addEventListener("pagehide", ({ persisted }) => {
-      if (!persisted) return;
-      this.blank();
-      this.tab.stepAway();
-    });
-    window.addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+    window.addEventListener("pagehide", ({ persisted }) => persisted && this.blank());
     this.screen.element.addEventListener("change", () => {
       if (this.stage !== "answering") return;
       this.cleared = false;
@@ -309,8 +302,7 @@ export class VotePage {
   }
 
   private lockIfIdle(): boolean {
-    const idle = Date.now() - (this.tab.visit.touched ?? 0) > IDLE_LIMIT;
-    if (!idle || this.stage !== "answering" || this.form?.sealing) return false;
+    if (!this.tab.isIdle || this.stage !== "answering" || this.form?.sealing) return false;
     this.hideMember();
     this.askCode([notice("warn", t("leave.idle"))]);
     return true;

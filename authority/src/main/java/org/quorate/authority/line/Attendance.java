@@ -33,7 +33,7 @@ public final class Attendance {
    * Call it at every tick.
    *
    * @param now the time of day, as the deadline is
-   * @param shedSoFar connections that have ended with no handshake
+   * @param shedSoFar connections that have ended with no handshake, and hellos that were refused
    */
   public void tick(long deadline, long now, long uptimeNow, long shedSoFar) {
     long passed = uptimeNow - uptime;

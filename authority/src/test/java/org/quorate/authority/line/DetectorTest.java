@@ -3,6 +3,7 @@ package org.quorate.authority.line;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.quorate.protocol.line.CastingLimits.SILENT;
 
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.authority.line.Detector.PeerLink;
 
 /** Server 4/2 is the third of authority 4. The detector is authority 1's. */
@@ -21,7 +24,7 @@ final class DetectorTest {
   @Test
   void anAuthorityIsNamedOnceItIsFarBehindTheOthers() {
     list(1);
-    probe(600, false, link -> link.authority != 7);
+    probe(SILENT, false, link -> link.authority != 7);
     assertEquals(List.of(), detector.reported());
     probe(200, false, link -> link.authority != 7);
     assertEquals(List.of(7), detector.reported());
@@ -29,12 +32,30 @@ final class DetectorTest {
   }
 
   @Test
-  void aServerWithALineWaitsLonger() {
+  void aServerWithALineWaitsAsLong() {
     list(1);
-    probe(2_500, true, link -> link.authority != 7);
+    probe(SILENT, true, link -> link.authority != 7);
     assertEquals(List.of(), detector.reported());
     probe(200, true, link -> link.authority != 7);
     assertEquals(List.of(7), detector.reported());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, " + SILENT})
+  void aServerThatFailsEveryFrameIsNamedAtOnceOnlyIfItIsDown(boolean down, int owes) {
+    list(1);
+    for (; detector.reported().isEmpty(); now += 50) {
+      for (PeerLink<String> link : detector.toProbe(now)) {
+        detector.sent(link, now);
+        if (link.authority == 7) {
+          detector.failed(link, now, down);
+        } else {
+          detector.answered(link, now, List.of());
+        }
+      }
+      detector.judge(false, now);
+    }
+    assertEquals(owes, (double) now, 200.0);
   }
 
   @Test
@@ -56,7 +77,7 @@ final class DetectorTest {
     list(8);
     detector.standAt(1, 4);
     assertEquals(Set.of("7/2", "7/3"), chosen(7));
-    probe(2_000, false, link -> !link.server.matches("7/[0-6]"));
+    probe(SILENT + 1_400, false, link -> !link.server.matches("7/[0-6]"));
     assertEquals(Set.of("7/7"), chosen(7));
     assertEquals(List.of(), detector.reported());
   }

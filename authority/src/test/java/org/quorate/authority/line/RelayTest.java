@@ -1,6 +1,7 @@
 package org.quorate.authority.line;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.quorate.protocol.line.CastingLimits.SILENT;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,14 +45,14 @@ final class RelayTest implements Relay.Effects<Integer, String> {
   @Test
   void aSilentAuthorityIsLeftOutIfFourNotesNameIt() {
     order();
-    pass(500, j -> j != 7, j -> j <= 4 ? List.of(7) : List.of());
+    pass(SILENT / 3 + 300, j -> j != 7, j -> j <= 4 ? List.of(7) : List.of());
     assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of(7))), delivered);
   }
 
   @Test
   void withThreeItIsOnlyMissing() {
     order();
-    pass(2_000, j -> j != 7, j -> j <= 3 ? List.of(7) : List.of());
+    pass(SILENT + 1_400, j -> j != 7, j -> j <= 3 ? List.of(7) : List.of());
     assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
   }
 
@@ -103,7 +104,7 @@ final class RelayTest implements Relay.Effects<Integer, String> {
   void anAuthorityWhoseManyServersAnswerOnlyProbesIsAsFarBehindAsItsOldestOrder() {
     detector.setServers(7, IntStream.range(100, 220).boxed().toList());
     order();
-    for (; now < 3_000; now += 50) {
+    for (; now < SILENT + 2_400; now += 50) {
       answer(j -> j != 7, _ -> List.of());
       for (var probe : List.copyOf(sent)) {
         if (probe.jobs().isEmpty()) {

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,26 +174,31 @@ class LineTest extends ClusterFixture {
     join(8, null).awaitBeat(Beat.Cause.LATE);
   }
 
-  /** Its clock may be wrong, or it may not have heard of an extension yet. */
+  /** Its clock may be fast, or it may not have heard of an extension yet. */
   @Test
-  void aServerGivesItsPeersMasksWhateverItsOwnHours() {
-    WrapKey key = attempt(3).key.wrapKey();
-    byte[] frame = new RelayFrame(1, List.of(new MaskJob(3, 1, key.group(), key))).encode();
-    Endpoint second = new AddressBook(parties.manifest.definition()).server(2, 0);
-    IntSupplier status =
-        () ->
-            cluster
-                .from(1)
-                .send(second, Request.post("/relay", frame), Duration.ofMinutes(1))
-                .join()
-                .status();
-    for (Instant time : List.of(Parties.OPENS.minusSeconds(3_600), SHUT.plusSeconds(3_600))) {
-      cluster.clock.now = time;
-      assertEquals(200, status.getAsInt(), time.toString());
-    }
+  void aServerGivesItsPeersMasksUntilTheCloseIsCertified() {
+    cluster.clock.now = SHUT.plusSeconds(3_600);
+    assertEquals(200, orderFromTheSecond(1));
     cluster.board.close();
     cluster.doChores();
-    eventually("its refusal once the close is certified", () -> status.getAsInt() == 410);
+    eventually("its refusal", () -> orderFromTheSecond(1) == 410);
+  }
+
+  @Test
+  void aServerGivesMasksBeforeItsOwnOpeningOnlyOnceFourOthersHaveOpened() {
+    cluster.clock.now = Parties.OPENS.minusSeconds(3_600);
+    assertEquals(
+        List.of(410, 410, 410, 410, 200, 200),
+        Stream.of(1, 1, 3, 4, 5, 1).map(this::orderFromTheSecond).toList());
+  }
+
+  private int orderFromTheSecond(int sender) {
+    WrapKey key = attempt(3).key.wrapKey();
+    byte[] frame =
+        new RelayFrame(sender, List.of(new MaskJob(3, sender, key.group(), key))).encode();
+    Endpoint second = new AddressBook(parties.manifest.definition()).server(2, 0);
+    Request request = Request.post("/relay", frame).allowingAnswerOf(Request.LONGEST_ANSWER);
+    return cluster.from(sender).send(second, request, Duration.ofMinutes(1)).join().status();
   }
 
   @Test

@@ -33,7 +33,7 @@ import org.quorate.protocol.roll.StandbyProofs;
 
 /** What authority 1 delivers while the others fail or lie. */
 class RelayTest extends ClusterFixture {
-  private static final Duration LONG = Duration.ofMillis(4L * CastingLimits.SILENT);
+  private static final Duration LONG = Duration.ofMillis(CastingLimits.SILENT + 1_800);
 
   @BeforeEach
   void runClock() {

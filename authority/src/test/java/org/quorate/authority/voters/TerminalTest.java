@@ -242,6 +242,34 @@ class TerminalTest extends ClientFixture {
   void aSavedBallotReachesABoardThatHasMoved() throws Exception {
     Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
     Files.write(own.resolve("ballot"), prepare(7));
+    moveTheBoard();
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+  }
+
+  @Test
+  void aBoardThatHasMovedIsNotCalledSilentToOneWhoHoldsAReceipt() throws Exception {
+    var _ = session(client, "").run(code, Parties.answers(), folder);
+    moveTheBoard();
+    Cluster.Conduct moved = cluster.conduct;
+    cluster.conduct =
+        (call, honest) ->
+            call.toAuthority() || call.to().address().endsWith(":9")
+                ? moved.answer(call, honest)
+                : Cluster.silent();
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+    assertFalse(screen.toString().contains("does not answer"), screen.toString());
+  }
+
+  @Test
+  void withTheNodesOffSheIsShownAReceiptThatSheHadOnlyFetched() throws Exception {
+    cast(7);
+    var _ = session(client, "").run(code, null, folder);
+    cluster.conduct = (_, _) -> Cluster.dead();
+    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    assertEquals(1, assertInstanceOf(Verdict.AlreadyVoted.class, verdict).position());
+  }
+
+  private void moveTheBoard() {
     AddressBook book = new AddressBook(parties.manifest.definition());
     for (int r : Parties.ALL) {
       List<Notice.Change> move = List.of(new Notice.Move("r" + r + ":1", "r" + r + ":9"));
@@ -258,7 +286,6 @@ class TerminalTest extends ClientFixture {
           }
           return call.to().address().endsWith(":9") ? honest.get() : Cluster.dead();
         };
-    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
   }
 
   @Test

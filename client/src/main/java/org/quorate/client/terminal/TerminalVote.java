@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
@@ -47,6 +48,10 @@ public final class TerminalVote {
   public record Ending(Verdict verdict, @Nullable Path receipt) {}
 
   private static final String BALLOT = "ballot";
+
+  /** The log's entry that her receipt is for, if this computer did not make it. */
+  private static final String OTHER_BALLOT = "other-ballot";
+
   private static final String RECEIPT = "receipt.tlog-proof";
 
   /** How long she waits to learn that she need not answer. Posting finds that out in any case. */
@@ -88,17 +93,20 @@ public final class TerminalVote {
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       Verdict verdict = decide(credential, answers, folder);
-      byte[] proof =
+      Proven logged =
           switch (verdict) {
-            case Verdict.Receipt receipt -> receipt.proof();
-            case Verdict.AlreadyVoted earlier -> earlier.proof();
+            case Verdict.Receipt receipt -> new Proven(receipt.ballot(), receipt.proof());
+            case Verdict.AlreadyVoted earlier -> new Proven(earlier.ballot(), earlier.proof());
             case Verdict.Revoked _, Verdict.Closed _, Verdict.Invalid _ -> null;
           };
-      if (proof == null) {
+      if (logged == null) {
         // Her ballot stays even if it was refused: refusals are unsigned, and a second could leak.
         return new Ending(verdict, null);
       }
-      folder.write(RECEIPT, proof);
+      if (verdict instanceof Verdict.AlreadyVoted) {
+        folder.write(OTHER_BALLOT, logged.entry());
+      }
+      folder.write(RECEIPT, logged.proof());
       warnOfFork(folder);
       return new Ending(verdict, folder.resolve(RECEIPT));
     }
@@ -119,13 +127,23 @@ public final class TerminalVote {
   private Verdict decide(Credential credential, boolean @Nullable [] answers, DataFolder folder)
       throws IOException, InterruptedException {
     int member = credential.member();
+    Verdict held = savedReceipt(folder);
     if (Files.exists(folder.resolve(BALLOT))) {
       byte[] saved = Files.readAllBytes(folder.resolve(BALLOT));
       if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
         return withoutBallot(member, folder.resolve(BALLOT));
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
-      return postAgain(member, saved, folder);
+      return held == null
+          ? await(client.post(member, saved, client.anyReplica()))
+          : confirm(() -> client.post(member, saved, client.anyReplica()), held);
+    }
+    if (held != null) {
+      Optional<Verdict> known =
+          confirm(() -> client.lookUp(member, client.anyReplica()), Optional.of(held));
+      if (known.isPresent()) {
+        return known.get();
+      }
     }
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
     SavedTicket ticket = new SavedTicket(folder, manifest, member);
@@ -164,38 +182,46 @@ public final class TerminalVote {
 
   /** The ballot may have been posted before its file was damaged. */
   private Verdict withoutBallot(int member, Path damaged) throws InterruptedException {
-    dialogue.say("The saved ballot is damaged. Asking the board whether this code has voted.");
+    dialogue.say(
+        "The saved ballot is damaged, or not this code's. Asking the board whether this code has voted.");
     return Futures.await(client.lookUp(member, client.anyReplica()))
         .orElseThrow(
             () ->
                 new IllegalStateException(
                     damaged
-                        + " is damaged, and the board has no ballot for this code. Delete that file,"
-                        + " and run this command again"));
+                        + " is damaged, or was made with another code, and the board has no ballot for this code. Delete that file"
+                        + " to answer afresh"));
   }
 
-  /** A board that was restored may lack her ballot, so a receipt is no reason not to post it. */
-  private Verdict postAgain(int member, byte[] ballot, DataFolder folder)
-      throws InterruptedException {
-    CompletableFuture<Verdict> post = client.post(member, ballot, client.anyReplica());
-    Verdict held = savedReceipt(ballot, folder);
-    if (held == null) {
-      return await(post);
-    }
-    Verdict verdict =
-        Futures.await(post.completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
-    if (verdict.equals(held)) {
+  /**
+   * The board's answer, or what she holds if none comes soon. A receipt is no reason not to ask,
+   * since a board that was restored may lack her ballot.
+   */
+  private <T> T confirm(Supplier<CompletableFuture<T>> ask, T held) throws InterruptedException {
+    var _ = Futures.await(client.findBoard());
+    T answer =
+        Futures.await(
+            ask.get().completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
+    if (answer.equals(held)) {
       dialogue.say("The board does not answer, so this is the receipt that was saved before.");
     }
-    return verdict;
+    return answer;
   }
 
-  /** Null unless the file is a valid receipt for these very bytes. */
-  private @Nullable Verdict savedReceipt(byte[] ballot, DataFolder folder) {
+  /** Null unless the file is a valid receipt for a ballot that lies beside it. */
+  private @Nullable Verdict savedReceipt(DataFolder folder) {
+    Verdict own = savedReceipt(folder, BALLOT);
+    return own != null ? own : savedReceipt(folder, OTHER_BALLOT);
+  }
+
+  private @Nullable Verdict savedReceipt(DataFolder folder, String name) {
     try {
+      byte[] ballot = Files.readAllBytes(folder.resolve(name));
       byte[] proof = Files.readAllBytes(folder.resolve(RECEIPT));
       long position = new Proven(ballot, proof).verify(manifest.policy()).index();
-      return new Verdict.Receipt(position, ballot, proof);
+      return name.equals(BALLOT)
+          ? new Verdict.Receipt(position, ballot, proof)
+          : new Verdict.AlreadyVoted(position, ballot, proof);
     } catch (IOException | IllegalArgumentException none) {
       return null;
     }

@@ -59,7 +59,8 @@ final class ErrandTest {
     assertTrue(tries <= MOST_TRIES, "tries: " + tries);
     // The open that follows a hello is on the same connection, and is no return.
     long returns = world.asks.size() - 2 * tries;
-    assertTrue(returns <= 600_000 / CastingLimits.SHORTEST_ABSENCE, "returns: " + returns);
+    // Every server calls her back as soon as it may, which only a liar does for long.
+    assertTrue(tries + returns <= 200, "connections: " + (tries + returns));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,13 +34,18 @@ import org.quorate.protocol.encoding.Entry;
 public final class DemoSite implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   private static final String RELAY = "relay/";
-  private static final Pattern RELAYED = Pattern.compile("/" + RELAY + "([^/]+)(/[\\w/.,]*)");
+  private static final Pattern RELAYED = Pattern.compile("/" + RELAY + "([^/]+)(/[\\w/.,-]*)");
 
   /** Another host name means that some other site's page was pointed at this port. */
   private static final Pattern OWN_HOST = Pattern.compile("(127\\.0\\.0\\.1|localhost)(:\\d+)?");
 
   /** Longer than a replica holds a post. */
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(12);
+
+  /** A browser has six connections to this site, which paused nodes must not hold for long. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Set<String> PROBES = Set.of("/status", "/health");
 
   private static final Map<String, String> TYPES =
       Map.of(
@@ -136,11 +142,10 @@ public final class DemoSite implements AutoCloseable {
     }
     Request request =
         exchange.getRequestMethod().equals("POST") ? Request.post(path, body) : Request.get(path);
+    Duration timeout = PROBES.contains(path) ? PROBE_TIMEOUT : RELAY_TIMEOUT;
     try {
       Response reply =
-          network
-              .send(node, request.allowingAnswerOf(Request.LONGEST_ANSWER), RELAY_TIMEOUT)
-              .join();
+          network.send(node, request.allowingAnswerOf(Request.LONGEST_ANSWER), timeout).join();
       // Always as bytes, so that a node cannot put a page on this origin.
       return Response.bytes(reply.status(), reply.body())
           .withHeader("retry-after-ms", Long.toString(reply.retryAfter().toMillis()));

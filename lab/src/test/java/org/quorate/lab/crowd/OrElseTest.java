@@ -95,11 +95,12 @@ final class OrElseTest {
 
   @Test
   void peersThatAnswerJustInTimeCostNoThroughput() {
-    Setting late = Runs.storm(1.5, 7);
+    Setting late = Runs.storm(1.5, 24);
     late.at(
         0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
-    double healthy = Crowd.run(Runs.storm(1.5, 7)).shareOfCapacity(2, 7);
-    assertAtLeast(0.95 * healthy, Crowd.run(late).shareOfCapacity(2, 7));
+    // Their first answers come after 7 s.
+    double healthy = Crowd.run(Runs.storm(1.5, 24)).shareOfCapacity(9, 24);
+    assertAtLeast(0.95 * healthy, Crowd.run(late).shareOfCapacity(9, 24));
   }
 
   @Test
@@ -162,7 +163,7 @@ final class OrElseTest {
   void threeSealersThatHoldHerAfterAnOutageDoNotCostHerTheVote() {
     Setting setting = Scenarios.setting("held-opens-at-deadline", Runs.small());
     setting.phases.clear();
-    CrowdFigures run = Crowd.run(setting.arrive(20, 25));
+    CrowdFigures run = Crowd.run(setting.arrive(20, 100));
     assertEquals(run.members(), run.receipts());
   }
 

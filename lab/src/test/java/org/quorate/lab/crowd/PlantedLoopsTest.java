@@ -26,7 +26,7 @@ final class PlantedLoopsTest {
   @Test
   void fallBacksThatUndoTheRelay() {
     assertFinds(
-        Variant.HEDGES_POSTS, () -> Runs.outage(300, 15), run -> run.mostConnections() <= 8);
+        Variant.HEDGES_POSTS, () -> Runs.outage(300, 15), run -> run.mostConnections() <= 7);
   }
 
   @Test
@@ -43,7 +43,9 @@ final class PlantedLoopsTest {
     assertFinds(
         Variant.SHARES_LOOPS,
         () -> Runs.storm(3, 25).at(0, Scenarios::makeUnequal).with(Variant.ACCEPTS_ALL),
-        run -> run.count(Count.STANDBY_SLOTS) + run.count(Count.FETCHES) == 0);
+        run ->
+            run.count(Count.STANDBY_SLOTS) + run.count(Count.FETCHES) == 0
+                && run.shareOfCapacity(5, 25) >= 0.45);
   }
 
   @Test

@@ -1,0 +1,20 @@
+package org.quorate.lab.crowd;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+import org.quorate.lab.crowd.Counts.Count;
+
+/** An authority that is slow or paused for a few seconds has not failed. */
+final class ShortPauseTest {
+  @Test
+  void aPauseOfThreeSecondsPutsNoSlotOnStandby() {
+    Setting setting = Runs.small().arrive(10, 100);
+    setting.reading = 0;
+    setting.at(3, crowd -> crowd.harm(7, machine -> machine.pauses++));
+    setting.at(6, crowd -> crowd.harm(7, machine -> machine.pauses--));
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(run.members(), run.receipts());
+    assertEquals(0, run.count(Count.STANDBY_SLOTS), "standby slots");
+  }
+}
