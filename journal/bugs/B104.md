@@ -8,4 +8,5 @@ State: fixed
 - **Fix:** That of [B74](B74.md): the file is written anew whenever the log grows, and the page prefers the authorities' word.
 - **Test:** `FinishedSiteTest.theResultNamesALaterWrongOpening` found nobody excluded before, and so did "a wrong opening is named though the
   site's copy is older" in `result.test.ts`.
+  The first reproduction now exits with 0.
 - **Cost:** One audit for each later opening. Not measured.

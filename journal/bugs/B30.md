@@ -10,4 +10,5 @@ State: fixed
   does, which proves nothing. The second verifier lists receipts apart, and exits with 3 for a wrong one and 2 for one that it cannot check.
 - **Test:** `NoVerdictTest`, of which ten cases got a report before. `RecordOnASiteTest` finds the record on such a host. `version1.test.ts` expected status 1 for a changed
   receipt, and now expects 3, the tally and the other receipt's position.
+  The reproduction on a host that falls back now exits with 0.
 - **Cost:** Not measured.

@@ -13,5 +13,6 @@ State: fixed
 - **Test:** `FinishedSiteTest`, which changes each file of a site in turn, and `result.test.ts`. Both failed before, with the changed count
   shown or passed. `beside.test.ts` covers both verifiers' exit status, and was not run on the old code. No check reports a change under
   `positions/`. The page proves what it finds there, so such a change can only withhold a receipt, until `mirror` runs again.
+  The first reproduction now exits with 0.
 - **Cost:** Each run of `mirror` on a finished election, and each later opening, is one audit. `monitor --page` audits the site's record once for
   each head, over the web. Where the authorities' machines are gone and drop packets, the result comes up to 5 s later. Not measured.

@@ -10,4 +10,5 @@ State: fixed
   new libraries. What it cannot decode is "cannot check". It compares the body of every 2xx, and asks for each page with each language's `?lang=`.
 - **Test:** Four tests of `FinishedSiteTest`, such as `theMonitorReadsEachEncodingThatABrowserAsksFor`. Before, the verdict was "the same", or
   "unreachable" for status 203.
+  The first reproduction now exits with 0.
 - **Cost:** Six requests for each address in place of one, and one more address for each page and language.

@@ -1,6 +1,7 @@
 package org.quorate.organiser.operators;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -8,16 +9,19 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
+import org.quorate.client.reading.Outcome;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.organiser.DisplayText;
@@ -44,6 +48,7 @@ public final class ClosingStatus {
 
   private final Definition definition;
   private final Map<Integer, CompletableFuture<@Nullable ClosingState>> replies = new TreeMap<>();
+  private final List<CompletableFuture<Optional<Outcome>>> outcomes = new ArrayList<>();
 
   /** Asks every counter, and does not wait. */
   ClosingStatus(Definition definition, Network network) {
@@ -55,7 +60,26 @@ public final class ClosingStatus {
               .send(Endpoints.counter(definition, j), Request.get(ClosingState.PATH), TIMEOUT)
               .thenApply(reply -> Json.read(reply.body(), ClosingState.class))
               .handle((state, _) -> state));
+      outcomes.add(
+          network
+              .send(Endpoints.counter(definition, j), Request.get("/result"), TIMEOUT)
+              .thenApply(reply -> Json.read(reply.body(), Outcome.class))
+              .handle((outcome, _) -> Optional.ofNullable(outcome)));
     }
+  }
+
+  /** The authorities whose openings are wrong, by the word of most counters that answered. */
+  Set<Integer> excluded() {
+    List<Outcome> said =
+        outcomes.stream().flatMap(one -> Futures.join(one, StatusProbe.LONGEST).stream()).toList();
+    return IntStream.rangeClosed(1, definition.authorities().size())
+        .filter(j -> 2 * said.stream().filter(one -> excludes(one, j)).count() > said.size())
+        .boxed()
+        .collect(toSet());
+  }
+
+  private static boolean excludes(Outcome outcome, int authority) {
+    return outcome.excluded().stream().anyMatch(wrong -> wrong.authority() == authority);
   }
 
   /** By authority, for those that answered and have something to say. */

@@ -29,7 +29,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private static final Set<State> UNREADY =
       Set.of(State.STARTING, State.JOINING, State.CUT_OFF, State.BAD_CERTIFICATE, State.DAMAGED);
 
-  List<String> in(Phase phase, List<Integer> opened) {
+  List<String> in(Phase phase, List<Integer> opened, Set<Integer> excluded) {
     List<String> problems = new ArrayList<>();
     List<Node> nodes = Stream.concat(authorities.stream(), replicas.stream()).toList();
     for (var grave : GRAVE) {
@@ -77,6 +77,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
     }
     long counting =
         authorities.stream()
+            .filter(a -> !excluded.contains(a.number()))
             .filter(
                 a ->
                     opened.contains(a.number())

@@ -98,7 +98,7 @@ public final class StatusProbe {
             .boxed()
             .toList();
     Shortfalls shortfalls = new Shortfalls(definition, authorities, replicas);
-    List<String> problems = shortfalls.in(phase, opened);
+    List<String> problems = shortfalls.in(phase, opened, closing.excluded());
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened));
     List<String> claims = shortfalls.claims();

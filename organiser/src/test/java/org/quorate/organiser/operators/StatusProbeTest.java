@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.ReplicaStatus;
+import org.quorate.client.reading.Outcome;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
@@ -129,7 +131,7 @@ class StatusProbeTest {
     assertEquals(
         List.of("The count needs 2 authorities and has 1."),
         new Shortfalls(manifest.definition(), authorities, replicas)
-            .in(ClusterStatus.Phase.OPEN, List.of()));
+            .in(ClusterStatus.Phase.OPEN, List.of(), Set.of()));
   }
 
   @Test
@@ -276,6 +278,29 @@ class StatusProbeTest {
     assertEquals(List.of(), status.problems());
     String table = StatusTable.of(manifest.definition(), status);
     assertTrue(table.contains("By their own word, authority 3, replica 4: halted"), table);
+  }
+
+  @Test
+  void aWrongOpeningDoesNotHelpTheCount() {
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, true, 1, 3));
+    authority(1, 14);
+    Outcome waiting =
+        new Outcome(
+            Outcome.State.WAITING,
+            10,
+            null,
+            List.of(),
+            List.of(new Outcome.Exclusion(3, List.of(13L))),
+            List.of(2),
+            12L,
+            "",
+            null);
+    network.script =
+        request ->
+            Optional.of(Response.json(waiting)).filter(_ -> request.path().equals("/result"));
+    assertEquals(List.of("The count needs 2 authorities and has 1."), ask().problems());
+    authority(2, 14);
+    assertEquals(List.of(), ask().problems());
   }
 
   @Test

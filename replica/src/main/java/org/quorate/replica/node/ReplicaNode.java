@@ -164,13 +164,15 @@ public final class ReplicaNode implements AutoCloseable {
       worker.start();
       Routes peerRoutes = peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes());
       own(worker).routePeers(peerRoutes);
+      BranchWatch branch = own(new BranchWatch(manifest, network, self));
       Routes publicRoutes =
           worker.publicRoutes(
               both(
-                  storage,
+                  both(storage, branch::health),
                   both(
                       HealthChecks.of(published, config.certificate(), board, replica.metrics()),
                       contact::health)));
+      branch.start(publicRoutes);
       peerRoutes.get(WitnessPoll.PATH, publicRoutes);
       ownWorkers.put(network.book().peerPorts(self).get(index), publicRoutes);
       // Sealers keep their links, and a crowd of members cannot push them out.

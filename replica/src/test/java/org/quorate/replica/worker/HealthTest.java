@@ -45,6 +45,22 @@ class HealthTest {
   }
 
   @Test
+  void aWorkerWhoseBallotsCannotBeOrderedIsNotReadyThoughTheSequencersAreWell() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.lost = request -> request.path().startsWith("/peer/1/spread/");
+      var _ = board.send(1, 1, Request.post("/ballots", board.ballot(0)));
+      TestBoard.eventually(
+          "it notices",
+          () -> {
+            Health health = Health.of(board.send(1, 1, Request.get("/health")).join());
+            return health.state() == Health.State.CUT_OFF && health.cause().contains("unordered");
+          });
+      board.lost = _ -> false;
+      assertEquals(200, board.ask(1, 1, Request.get("/health")).status());
+    }
+  }
+
+  @Test
   void aReplicaWithoutAQuorumIsNotReadyUntilItHasOneAgain() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.stop(3);

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.SavedRecord;
@@ -104,6 +106,36 @@ class WitnessTest {
         startAll(board, Clock.systemUTC());
         assertAllWaitToBeRestored(board, "authority-1");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aReplicaOnTheOtherSideOfAForkSaysSo(int ballotsOfTheOthers) throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      stopAll(board);
+      for (int r = 2; r <= 4; r++) {
+        for (int part = 0; part <= 1; part++) {
+          copyWithoutStamp(board.data(r, part), folder.resolve("snapshot-" + r + part));
+        }
+      }
+      board.startAll().cast(board.ballots(1, 3), 1, 1);
+      stopAll(board);
+      for (int r = 2; r <= 4; r++) {
+        board.wipe(r);
+        for (int part = 0; part <= 1; part++) {
+          copyWithoutStamp(folder.resolve("snapshot-" + r + part), board.data(r, part));
+        }
+      }
+      for (int r = 2; r <= 4; r++) {
+        board.start(r, Clock.systemUTC());
+      }
+      board.cast(board.ballots(10, 10 + ballotsOfTheOthers), 1, 2);
+      board.start(1, Clock.systemUTC());
+      TestBoard.eventually(
+          "it names the fork",
+          () -> board.send(1, 1, Request.get("/health")).join().text().contains("forked"));
     }
   }
 

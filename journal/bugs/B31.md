@@ -1,0 +1,15 @@
+# B31: Status exits with 0, and health is 200, while the election is stuck
+
+State: fixed
+
+- **Found by:** models, as the first check of the promises and the tester of the count
+- **How it showed:** `status` listed every node as up and exited with 0 while counters reached no replica and the close was 40 s overdue, while workers could not
+  reach each other and no ballot got a receipt, and while four of seven counters were dead.
+- **Cause:** An authority stopped watching the board once it had seen it, which is [B111](B111.md). A worker's health left out its own stalled ballots. `status` counted
+  counters only after the deadline, took a wrong opening for a right one, and called the close overdue only if someone held it back.
+- **Fix:** A worker whose ballots have gone unordered for 5 s is `cut_off`, until the grace period ends. `status` needs t counters in every phase, leaves out those that most
+  counters exclude, and reports any close that is 15 s late. It no longer exits with 1 while voting is open because counters are catching up, which had made
+  `ClosingTest` fail once. A new metric and alert tell of an overdue close. Workers that are cut off from each other show only once a ballot has tried.
+- **Test:** `HealthTest.aWorkerWhoseBallotsCannotBeOrderedIsNotReadyThoughTheSequencersAreWell`, `CutOffTest`, and three tests of `StatusProbeTest`, which found no
+  problem before. `countersThatAreCatchingUpStopNoBallot` was written after its fix. The independent check has a new scenario, `outages-SEED`.
+- **Cost:** `status` asks each counter one more question. Not measured.
