@@ -11,4 +11,5 @@ State: fixed
   the counter has read. A signature whose bytes rot in the election folder before the counter has ever read it is therefore
   missed.
 - **Test:** `LaterDeadlinesTest.anotherElectionsFilesInItsElectionFolderHoldNothingBack`, in which health was `damaged` before.
+  The tester's script now exits with 0.
 - **Cost:** None.

@@ -7,6 +7,8 @@ State: fixed
   within a second, without waiting for the signers.
 - **Cause:** A counter noted a gap only when no replica served a head, and one that is cut off still serves its last.
 - **Fix:** While its head stands still, a counter already asked every replica's status every 2 s, to notice a board that has gone
-  back. Too few ready answers, and then too few to a poll of their clocks, are now a gap. That also makes it wait for its witnesses before it opens.
+  back. Too few ready answers, and then too few to a poll of their clocks, are now a gap. That also makes it wait for its
+  witnesses before it opens. Each gap begins the wait before the close again.
 - **Test:** `LaterDeadlinesTest.aBoardWithNoQuorumIsAGapThoughItServesAHead`, in which it signed the close before.
+  The tester's script now exits with 0.
 - **Cost:** After any time with no quorum, a node that stays down delays the close or the opening by 30 s.

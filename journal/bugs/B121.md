@@ -9,4 +9,5 @@ State: fixed
 - **Fix:** With no hold, a counter takes its own signature from nobody, unless as a part of a whole extension. `extend` sends the
   hold first.
 - **Test:** `LaterDeadlinesTest.itsOwnSignatureFromOthersHoldsNothingBack`, in which it held the close before.
+  The tester's script now exits with 0.
 - **Cost:** None.
