@@ -7,4 +7,5 @@ State: fixed
 - **Cause:** An authority's `BoardWatch` stopped once a quorum had named its election, and never reported `cut_off`.
 - **Fix:** An authority watches the board for as long as it runs, by the rule that replicas use. The second mode of the watch is gone.
 - **Test:** `CutOffTest.itIsNotReadyWhileItReachesNoQuorumOfReplicas`, which failed with "never happened: a complaint".
+  The first reproduction now exits with 0, after one line of its load driver was changed to use the address book.
 - **Cost:** Each authority's process asks each replica once a second. One that is started before the board is not healthy until a quorum answers.

@@ -11,4 +11,5 @@ State: fixed
 - **Test:** `NoVerdictTest`, of which ten cases got a report before. `RecordOnASiteTest` finds the record on such a host. `version1.test.ts` expected status 1 for a changed
   receipt, and now expects 3, the tally and the other receipt's position.
   The reproduction on a host that falls back now exits with 0.
+  So does the review's test of one bad source.
 - **Cost:** Not measured.

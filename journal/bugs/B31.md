@@ -12,4 +12,6 @@ State: fixed
   `ClosingTest` fail once. A new metric and alert tell of an overdue close. Workers that are cut off from each other show only once a ballot has tried.
 - **Test:** `HealthTest.aWorkerWhoseBallotsCannotBeOrderedIsNotReadyThoughTheSequencersAreWell`, `CutOffTest`, and three tests of `StatusProbeTest`, which found no
   problem before. `countersThatAreCatchingUpStopNoBallot` was written after its fix. The independent check has a new scenario, `outages-SEED`.
+  `outages-1` passed on the new code, and was not run on the old. Its first draft used up the roll, so members now come only while they are watched.
+  The count's tester's reproduction now exits with 0. The first check's scenario `blind-status` was not rerun.
 - **Cost:** `status` asks each counter one more question. Not measured.
