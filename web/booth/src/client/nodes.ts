@@ -32,9 +32,14 @@ const STATES = new Map<unknown, Health>([
   ["cut_off", "cut-off"],
 ]);
 
+/** As in Java's ReplicaStatus. Such a worker is not healthy yet, but takes ballots. */
+const AWAITS_UNORDERED =
+  "it serves, and awaits the unordered ballots of a quorum, from all their workers";
+
 function healthOf(manifest: Manifest, status: Json | undefined): Health {
   if (status === undefined) return "down";
   if (status.election !== manifest.idHex) return "faulty";
+  if (status.cause === AWAITS_UNORDERED) return "partly";
   const health = STATES.get(status.state) ?? "faulty";
   return health === "up" && status.opened === true ? "opened" : health;
 }

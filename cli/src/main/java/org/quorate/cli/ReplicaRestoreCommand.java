@@ -2,6 +2,8 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,15 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
               + " replica. Default: 0.")
   private int era;
 
+  @Option(
+      names = "--disbelieve",
+      split = ",",
+      paramLabel = "REPLICA",
+      description =
+          "Go on although these replicas, such as replica-2, say that they have committed more than"
+              + " the copy holds. If that is true, those ballots are lost.")
+  private List<String> disbelieved = new ArrayList<>();
+
   @Mixin private AbsentNodes absent;
   @ArgGroup private ReplicaCommand.@Nullable OnePart only;
 
@@ -85,7 +96,7 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
               new ReplicaRestore.Order(election, replica, copy, era),
               part,
               data,
-              absent.survey(manifest, network),
+              absent.survey(manifest, network).disbelieving(disbelieved),
               Progress.to(System.err));
       System.out.println(
           "Restored " + head.size() + " entries, root " + head.root() + ", era " + era);

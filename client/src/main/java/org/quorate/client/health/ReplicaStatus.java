@@ -32,6 +32,13 @@ public record ReplicaStatus(
     long timeMs,
     Instant deadline,
     int members) {
+  /**
+   * The health of a worker that takes and serves ballots, but cannot stand in for a lost peer yet.
+   */
+  public static final Health AWAITS_UNORDERED =
+      Health.starting(
+          "it serves, and awaits the unordered ballots of a quorum, from all their workers");
+
   public ReplicaStatus {
     openings = List.copyOf(openings);
     Objects.requireNonNull(state);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
 import org.quorate.organiser.operators.ClusterStatus.State;
@@ -42,7 +43,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
         problems.add(grave.getValue().formatted(count));
       }
     }
-    long replicasUp = replicas.stream().filter(r -> anyUp(r, "worker")).count();
+    long replicasUp = replicas.stream().filter(Shortfalls::takesBallots).count();
     if (replicasUp < definition.quorum()) {
       problems.add(
           tooFew(
@@ -124,6 +125,12 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   /** Members and other nodes pass over a server or a worker that is down, and use the others. */
   private static boolean anyUp(Node node, String role) {
     return any(node, role, Set.of(State.UP));
+  }
+
+  private static boolean takesBallots(Node replica) {
+    return anyUp(replica, "worker")
+        || replica.parts().stream()
+            .anyMatch(part -> ReplicaStatus.AWAITS_UNORDERED.cause().equals(part.cause()));
   }
 
   /** A counter that is behind keeps no server in its process from members, and has time yet. */

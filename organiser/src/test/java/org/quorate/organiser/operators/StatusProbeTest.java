@@ -98,6 +98,18 @@ class StatusProbeTest {
   }
 
   @Test
+  void aReplicaThatServesWhileItAwaitsOthersBatchesIsPartOfTheQuorum() {
+    authority(1, 11);
+    authority(2, 11);
+    replica(1, 10, false);
+    health = ReplicaStatus.AWAITS_UNORDERED;
+    replica(2, 10, false);
+    replica(3, 10, false);
+    assertEquals(List.of(), ask().problems());
+    assertEquals(ClusterStatus.State.STARTING, ask().replicas().get(1).parts().getFirst().state());
+  }
+
+  @Test
   void itSaysWhatTheElectionLacks() {
     replica(1, 10, false);
     replica(2, Response.text(200, "{not json"));

@@ -58,9 +58,7 @@ final class OldBoard {
       throws IOException {
     SequencerStanding own = standings.get(name(self));
     // A worker may be restored after its sequencer has been started on its own new folder.
-    if (own == null
-        || survey.excuses(name(self))
-        || (!withSequencer && own.restoredRound() == round)) {
+    if (own == null || (!withSequencer && own.restoredRound() == round)) {
       return;
     }
     Request order = Request.post(paths.of(SequencerPaths.RETIRE), new byte[0]);
@@ -98,12 +96,12 @@ final class OldBoard {
     requireNoQuorum(standings.values());
     for (var one : standings.entrySet()) {
       TreeHead committed = one.getValue().committed();
-      if (!survey.excuses(one.getKey()) && !copy.holds(committed)) {
+      if (survey.believes(one.getKey()) && !copy.holds(committed)) {
         throw lacks(one.getKey(), committed.size());
       }
     }
     for (var one : workersClaim.entrySet()) {
-      if (!survey.excuses(one.getKey()) && one.getValue() > copy.size()) {
+      if (survey.believes(one.getKey()) && one.getValue() > copy.size()) {
         throw lacks(one.getKey(), one.getValue());
       }
     }
@@ -152,7 +150,7 @@ final class OldBoard {
 
   private IllegalArgumentException lacks(String node, long size) {
     return new IllegalArgumentException(
-        "%s says that it has committed a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from `quorate mirror --replicas --saved`. If that gets no more from it, they are lost or it lies: stop it if it is yours, and add it to --without."
+        "%s says that it has committed a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from `quorate mirror --replicas --saved`. If that gets no more from it, they are lost or it lies: name it in --disbelieve."
             .formatted(node, size, copy.size()));
   }
 

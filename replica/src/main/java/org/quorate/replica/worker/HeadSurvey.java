@@ -52,6 +52,7 @@ public final class HeadSurvey {
   private final Network network;
   private final Set<String> without;
   private final Duration patience;
+  private final Set<String> disbelieved = new HashSet<>();
 
   /**
    * Checks the names, and asks nobody yet.
@@ -66,8 +67,19 @@ public final class HeadSurvey {
     this.network = network;
     this.without = Set.copyOf(without);
     this.patience = patience;
+    requireNodes(without);
+  }
+
+  /** Names the replicas whose word on what they have committed is not to be heeded. */
+  public HeadSurvey disbelieving(Collection<String> names) {
+    requireNodes(names);
+    disbelieved.addAll(names);
+    return this;
+  }
+
+  private void requireNodes(Collection<String> names) {
     Definition definition = manifest.definition();
-    for (String name : without) {
+    for (String name : names) {
       if (!processes().containsValue(name)) {
         throw new IllegalArgumentException(
             "\"%s\" is no node. Name authority-1 to authority-%d, or replica-1 to replica-%d."
@@ -96,9 +108,9 @@ public final class HeadSurvey {
     return network;
   }
 
-  /** Whether the operator has named this node as one that need not answer. */
-  public boolean excuses(String node) {
-    return without.contains(node);
+  /** Whether what this node says with no proof counts. Leave to be silent does not change that. */
+  public boolean believes(String node) {
+    return !disbelieved.contains(node);
   }
 
   /** Shows the check every saved head. Throws IllegalStateException if a node is missing. */

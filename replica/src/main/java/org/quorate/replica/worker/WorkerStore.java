@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.Overloaded;
 import org.quorate.base.RepeatedTask;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Health;
@@ -231,7 +232,7 @@ final class WorkerStore implements Closeable {
       return Health.damaged("stored ballots are damaged or missing, and no peer has sent them yet");
     }
     if (!undecided.areCopied()) {
-      return Health.starting("it awaits the unordered ballots of a quorum, from all their workers");
+      return ReplicaStatus.AWAITS_UNORDERED;
     }
     return open.wholeFrom().stream().anyMatch(bundler::hasCaughtUp)
         ? Health.READY

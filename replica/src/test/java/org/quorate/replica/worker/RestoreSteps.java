@@ -56,6 +56,25 @@ record RestoreSteps(TestBoard board, int workers, Path folder) {
   /** Restores one process. No authority runs, so all are named, with the replicas given. */
   TreeHead restore(int replica, ReplicaPart part, Path data, Path mirror, int era, int... without)
       throws IOException {
+    return restore(replica, part, data, mirror, era, List.of(), without);
+  }
+
+  /** Restores a spare folder of replica 1, with nobody's answer needed and this one's ignored. */
+  TreeHead restoreDisbelieving(int liar, Path mirror) throws IOException {
+    Path spare = folder.resolve("spare");
+    return restore(
+        1, ReplicaPart.SEQUENCER, spare, mirror, 0, List.of("replica-" + liar), 1, 2, 3, 4);
+  }
+
+  private TreeHead restore(
+      int replica,
+      ReplicaPart part,
+      Path data,
+      Path mirror,
+      int era,
+      List<String> disbelieved,
+      int... without)
+      throws IOException {
     List<String> absent =
         Stream.concat(
                 IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
@@ -67,7 +86,8 @@ record RestoreSteps(TestBoard board, int workers, Path folder) {
           new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, era),
           part,
           data,
-          new HeadSurvey(board.manifest, own, absent, Duration.ofSeconds(3)),
+          new HeadSurvey(board.manifest, own, absent, Duration.ofSeconds(3))
+              .disbelieving(disbelieved),
           Progress.NONE);
     }
   }

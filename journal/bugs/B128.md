@@ -1,0 +1,10 @@
+# B128: `status` says that the board has no quorum while members vote
+
+State: fixed
+
+- **Found by:** a model, as the tester of the board's fixes.
+- **How it showed:** With a worker down in f + 1 replicas, the others stayed `starting` after a restart. `status` exited with 1, and all members got receipts. The fix of B4 had brought this in.
+- **Cause:** Such a worker serves, but `status` and the status page counted only healthy ones.
+- **Fix:** Both count a worker that awaits only the others' unordered ballots. Its `/health` stays 503, since it cannot yet stand in for a peer that is wiped.
+- **Test:** `StatusProbeTest.aReplicaThatServesWhileItAwaitsOthersBatchesIsPartOfTheQuorum` failed before. The page's side has no test of its own.
+- **Cost:** None.
