@@ -1,6 +1,7 @@
 package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.SavedRecord;
@@ -88,25 +90,43 @@ class WitnessTest {
   @Test
   void aBoardOnSnapshotsDoesNotGoOn() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      board.cast(board.ballots(0, 3), 1, 1);
-      stopAll(board);
-      for (int r = 1; r <= 4; r++) {
-        for (int part = 0; part <= 1; part++) {
-          copyWithoutStamp(board.data(r, part), folder.resolve("snapshot-" + r + part));
-        }
-      }
-      board.startAll().cast(board.ballots(3, 4), 1, 1);
+      castPastSnapshots(board);
       try (Network _ = counter(board, head(board))) {
-        wipeAll(board);
-        for (int r = 1; r <= 4; r++) {
-          for (int part = 0; part <= 1; part++) {
-            copyWithoutStamp(folder.resolve("snapshot-" + r + part), board.data(r, part));
-          }
-        }
-        startAll(board, Clock.systemUTC());
+        goBackToSnapshots(board);
         assertAllWaitToBeRestored(board, "authority-1");
       }
     }
+  }
+
+  @Test
+  @KnownBug(id = "B7", failsWith = "a position was given again")
+  void aBoardOnSnapshotsGivesNoPositionAgainThoughNoWitnessAnswers() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      List<Long> given = castPastSnapshots(board);
+      goBackToSnapshots(board);
+      assertNotEquals(given, board.cast(board.ballots(9, 10), 1, 1), "a position was given again");
+    }
+  }
+
+  private List<Long> castPastSnapshots(TestBoard board) throws IOException {
+    board.cast(board.ballots(0, 3), 1, 1);
+    stopAll(board);
+    for (int r = 1; r <= 4; r++) {
+      for (int part = 0; part <= 1; part++) {
+        copyWithoutStamp(board.data(r, part), folder.resolve("snapshot-" + r + part));
+      }
+    }
+    return board.startAll().cast(board.ballots(3, 4), 1, 1);
+  }
+
+  private void goBackToSnapshots(TestBoard board) throws IOException {
+    wipeAll(board);
+    for (int r = 1; r <= 4; r++) {
+      for (int part = 0; part <= 1; part++) {
+        copyWithoutStamp(folder.resolve("snapshot-" + r + part), board.data(r, part));
+      }
+    }
+    startAll(board, Clock.systemUTC());
   }
 
   @ParameterizedTest

@@ -1,0 +1,138 @@
+# Bugs
+
+A page for each bug of release 0.4.0, and for each that a fix brought in. Models found them all, and a number is only a name.
+The README's [known issues](../../README.md#known-issues) say what to do about those that are not wholly fixed. [Costs](costs.md) times the fixes together.
+
+A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in Java or `knownBug` in the page's tests. It passes only by failing for that bug's reason.
+
+| | bug | state |
+|---|---|---|
+| [B1](B1.md) | A restore drops ballots that survivors had committed past their saved heads | fixed |
+| [B2](B2.md) | A restore accepts a board that is still giving receipts | fixed |
+| [B3](B3.md) | Workers that a notice added are not asked | fixed |
+| [B4](B4.md) | An ack outlives its disk | fixed |
+| [B5](B5.md) | A second restore from one copy uses the same rounds again | partly fixed |
+| [B6](B6.md) | A decided ballot gets a "verified" ack unverified | fixed |
+| [B7](B7.md) | A quorum on disk snapshots forks the log | partly fixed |
+| [B8](B8.md) | With the sequencers' disks lost, intact workers cannot be restored from | fixed |
+| [B9](B9.md) | A mirror, a site or a receipt is reported before it is on the disk | fixed |
+| [B10](B10.md) | `--request FILE` overwrites any file | fixed |
+| [B11](B11.md) | `keys passphrase` zeroes a hard-linked backup | fixed |
+| [B12](B12.md) | Two copies of the registrar's file give two members one code | fixed |
+| [B13](B13.md) | After a failed write of `--out`, members are left with no code | fixed |
+| [B14](B14.md) | A counter takes a second of silence for "no other log" | partly fixed |
+| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | fixed |
+| [B16](B16.md) | An extension puts healthy authorities on standby | fixed |
+| [B17](B17.md) | Back shows the next person her answers and a live Cast | fixed |
+| [B18](B18.md) | A corrected `--email` is ignored | fixed |
+| [B19](B19.md) | Real nodes give TLS session tickets | fixed |
+| [B20](B20.md) | A damaged file is read as absent, so its guard opens | fixed |
+| [B21](B21.md) | A browser with no storage makes a new ballot at each reload | fixed |
+| [B22](B22.md) | The page says "Your ballot is cast" of a ballot with other answers | fixed |
+| [B23](B23.md) | One sealer's word makes the page or the terminal say that voting has closed, or has not opened | fixed |
+| [B24](B24.md) | Members who came in time, but were never greeted, are refused in the grace period | fixed |
+| [B25](B25.md) | False beats, late alarms or a sleeping device keep her from trying | fixed |
+| [B26](B26.md) | After an outage, members have no answer two minutes after the close | fixed |
+| [B27](B27.md) | Four sign a later deadline, and the board closes at the old one | partly fixed |
+| [B28](B28.md) | One liar takes back an agreed extension, or jams it | fixed |
+| [B29](B29.md) | Monitors and mirrors say nothing of a fork to a shorter log | fixed |
+| [B30](B30.md) | A valid record is called invalid without proof | fixed |
+| [B31](B31.md) | Status exits with 0, and health is 200, while the election is stuck | fixed |
+| [B32](B32.md) | One liar's JSON breaks `status`, or makes it advise a restore | fixed |
+| [B33](B33.md) | Lists and letters are misread in silence | fixed |
+| [B34](B34.md) | Rot in the worker's tree gives bad receipts | fixed |
+| [B35](B35.md) | Exit statuses hide a full disk | fixed |
+| [B36](B36.md) | One liar's beats or trickle stop the count, commands and SIGTERM | fixed |
+| [B37](B37.md) | One liar's large or unfinished answers exhaust honest heaps | fixed |
+| [B38](B38.md) | One authority that lists many servers stops all casting | fixed |
+| [B39](B39.md) | Slow holders make the last bundle unreadable | fixed |
+| [B40](B40.md) | One liar starves voters by repeating one batch | fixed |
+| [B41](B41.md) | One liar's batches or blocks crash honest replicas at every start | fixed |
+| [B42](B42.md) | A stranger or a peer ends a node, or takes its quorum | fixed |
+| [B43](B43.md) | A power cut as voting opens wedges the board | fixed |
+| [B44](B44.md) | One bad sector stops a replica at every start | fixed |
+| [B45](B45.md) | A quorum cannot go on if only f of it hold the settled history | fixed |
+| [B46](B46.md) | One unreadable file in `extensions/` stops a counter that says it is ready | fixed |
+| [B47](B47.md) | Threads can die while `/health` says ok | fixed |
+| [B48](B48.md) | Small faults of the pages | partly fixed |
+| [B49](B49.md) | The terminal ignores its saved receipt when the nodes are off | fixed |
+| [B50](B50.md) | Ctrl-C gives no report, a killed run leaves codes, and a corrected address is forgotten | partly fixed |
+| [B51](B51.md) | Ignored notices, `join` on a thin uplink, a long notice, and departures from HTTP | fixed |
+| [B52](B52.md) | Replicas burn each other's quota, a hung shard costs 10 s a round, and a forked replica says "catching up" | fixed |
+| [B53](B53.md) | Documents that are false | partly fixed |
+| [B54](B54.md) | Tests that cannot fail, that were weakened, or that can hang or flake | partly fixed |
+| [B55](B55.md) | Switching off added workers loses ballots that have receipts | fixed |
+| [B56](B56.md) | A worker is healthy while a file of ballots is empty or gone | fixed |
+| [B57](B57.md) | Empty folders begin a second log before the opening time | fixed |
+| [B58](B58.md) | A backup that was taken at the upgrade is not seen as a copy | fixed |
+| [B59](B59.md) | A board of one replica forks when it is put back from a copy | fixed |
+| [B60](B60.md) | `authority erase` destroys the keys of an election that signed through a link | fixed |
+| [B61](B61.md) | New data folders are not synced into their parents | fixed |
+| [B62](B62.md) | `authority confirm` says "Confirmed", and a restart forgets it | fixed |
+| [B63](B63.md) | `--list` and `--only` guess their columns | fixed |
+| [B64](B64.md) | `--list` and `--only` drop every warning | fixed |
+| [B65](B65.md) | `roll add` of a revoked id skips the check for the same person | fixed |
+| [B66](B66.md) | Members above the header, and rows of formulas, vanish in silence | fixed |
+| [B67](B67.md) | Letters mix two addresses, or lose the street | fixed |
+| [B68](B68.md) | One honest signer's next command undoes an agreed extension | fixed |
+| [B69](B69.md) | With a threshold of half or less, the others close over a signed extension | partly fixed |
+| [B70](B70.md) | A signature that is read while it is being copied is never read again | fixed |
+| [B71](B71.md) | `close` says "refused", and the order closes the election later | fixed |
+| [B72](B72.md) | Restarted with the board off, an authority that published the result says "open" | fixed |
+| [B73](B73.md) | Restarted without its counter, a halted authority's server gives masks again | fixed |
+| [B74](B74.md) | One changed bit in a mirror's result turns the status page | fixed |
+| [B75](B75.md) | The monitor passes a page that is changed for every browser | fixed |
+| [B76](B76.md) | A browser calls a ballot counted that the log lacks, and does not post it again | fixed |
+| [B77](B77.md) | A member who came in time and is interrupted loses her ticket | fixed |
+| [B78](B78.md) | A cached page of the last election refuses her new code | fixed |
+| [B79](B79.md) | A replica serves a damaged roll, and misses one that is replaced | fixed |
+| [B80](B80.md) | One replica that is restored while the board runs is healthy and takes no part | fixed |
+| [B81](B81.md) | A replica whose disk hangs says ok, and answers no post | fixed |
+| [B82](B82.md) | With one worker of each replica down, ballots cannot be read | fixed |
+| [B83](B83.md) | A replica takes a rehearsal's history from its peers | fixed |
+| [B84](B84.md) | Two notices that were signed from different folders never come together | fixed |
+| [B85](B85.md) | A replica that cannot dial its own address keeps the election from closing | fixed |
+| [B86](B86.md) | Four seconds of fast clocks stop voting until a restart | fixed |
+| [B87](B87.md) | A replica that was off during a restore says "catching up" and never does | fixed |
+| [B88](B88.md) | A worker on a thin link to its sequencer never comes back | fixed |
+| [B89](B89.md) | Once the replicas have moved, a saved ballot is never posted, and the pages skip a dead worker's sibling | fixed |
+| [B90](B90.md) | On a full disk, `extend` leaves a counter that neither stops nor counts | fixed |
+| [B91](B91.md) | A following mirror exits if it is started during an outage | fixed |
+| [B92](B92.md) | One bad recipient stops or starves a mailing | fixed |
+| [B93](B93.md) | A registrar's resumed `join` makes no `roll.secret` | fixed |
+| [B94](B94.md) | On a thin link the receipt page's downloads all time out, and the terminal turns away good codes | fixed |
+| [B95](B95.md) | `WalkThroughTest` signals a process id that is free | fixed |
+| [B96](B96.md) | A made-up code with her roll index opens her hidden ballot | fixed |
+| [B97](B97.md) | A typed code stays in the browser's files | fixed |
+| [B98](B98.md) | A symbolic link defeats the guard of the public folder | fixed |
+| [B99](B99.md) | The codes and the tally give away an authority's share of the few ballots that it gave fresh masks to | open |
+| [B100](B100.md) | A member's own program gets clear slots for honest tables | fixed |
+| [B101](B101.md) | `notice move` puts a healthy authority on standby | fixed |
+| [B102](B102.md) | `authority erase` cannot be repeated, and `coercion record --election` fails for one program | fixed |
+| [B103](B103.md) | Saving the list during a mailing sends one member another's code | fixed |
+| [B104](B104.md) | The site's result never names a later wrong opening | fixed |
+| [B105](B105.md) | The pages take another election's result for their own | fixed |
+| [B106](B106.md) | The help desk reports a rehearsal's board as the real one | fixed |
+| [B107](B107.md) | `quorate vote` cannot vote over a round trip above 1.5 s | fixed |
+| [B108](B108.md) | A moved process goes back to its old address on a new data folder | fixed |
+| [B109](B109.md) | A backup of freshly restored folders forks the log | fixed |
+| [B110](B110.md) | A restore fails for an added worker, and after a kill between its renames | fixed |
+| [B111](B111.md) | An authority that reaches no replica says that it is ready | fixed |
+| [B112](B112.md) | A replica that is behind within one stretch never catches up | fixed |
+| [B113](B113.md) | The roll's heading wins over a surer one in a later list | fixed |
+| [B114](B114.md) | Correcting part of a postal address erases the rest | fixed |
+| [B115](B115.md) | A backup from half way through a change prints its code again | partly fixed |
+| [B116](B116.md) | Clean member lists are refused | fixed |
+| [B117](B117.md) | An `extensions/` folder left from another election keeps this one from closing | fixed |
+| [B118](B118.md) | An outage that leaves any replica up is no gap, so the close beats a signed extension | fixed |
+| [B119](B119.md) | Clocks of f + 1 replicas that step back reopen the voting | fixed |
+| [B120](B120.md) | A starting replica never asks a worker whose notice it learns later | fixed |
+| [B121](B121.md) | A withdrawn time comes back to a rebuilt authority, and holds the close | fixed |
+| [B122](B122.md) | Back gives the next person her ballot, if she was last at another of the pages | fixed |
+| [B123](B123.md) | A stale mirror makes the receipt page say that the record lacks a logged ballot | fixed |
+| [B124](B124.md) | With a saved receipt, `quorate vote` never finds a board that has moved | fixed |
+| [B125](B125.md) | With the nodes off, a fetched receipt is ignored, and the page contradicts itself | fixed |
+| [B126](B126.md) | One honest authority's fast clock opens the election early | fixed |
+| [B127](B127.md) | `--without` silences a replica that answers, and a restore drops its ballots | fixed |
+| [B128](B128.md) | `status` says that the board has no quorum while members vote | fixed |
+| [S5](S5.md) | A mirror vouches for a copy that it did not check, and two more suspicions | fixed |

@@ -1,0 +1,21 @@
+# What the fixes cost together
+
+Release 0.4.0 (c8146d11) and cbcf9914 ran in turn, three times each, on an otherwise idle machine of 32 shared cores:
+
+```sh
+scripts/measure-drill workloads/one-machine-peak.json \
+  '.voters = "home" | .reading_s = 5 | .replicas = 7 | .seed = 2702 | steady(800; 45)'
+```
+
+Every run cast 37,676 ballots, kept every promise and used no standby slot. It has no faults, and one worker in each replica.
+Later fixes are not in it, such as a sync before each saved head (B8).
+
+| in the order of the runs | 0.4.0 | cbcf9914 |
+|---|---|---|
+| Median wait, ms | 56, 58, 52 | 56, 55, 58 |
+| p99, ms | 145, 218, 81 | 117, 105, 256 |
+| Authorities' CPU for each ballot, µs | 11,897, 12,300, 11,214 | 12,255, 12,309, 12,350 |
+| Replicas' CPU for each ballot, µs | 7,950, 8,197, 7,338 | 8,311, 8,578, 8,617 |
+
+The replicas' CPU rose by 8% at the median, and every new run is above every old one. The p99 follows how long the machine waited for its host's cores,
+so these runs show no change in it. [B55](B55.md) has the cost with two workers in each replica.
