@@ -129,14 +129,26 @@ export class Cluster {
         quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes"),
       ),
     );
+    const boardIsUp = this.hasQuorum();
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
       await eventually(`${name} (see ${this.folder})`, async () => {
         const reply = await this.get(name, path);
-        // An authority may be started without a board.
-        return (await text(reply)).startsWith("cut_off") || reply.statusCode === 200;
+        const cutOff = (await text(reply)).startsWith("cut_off");
+        return reply.statusCode === 200 || (cutOff && !boardIsUp);
       });
     }
+  }
+
+  private hasQuorum(): boolean {
+    const replicas = [...this.addresses.keys()].filter(
+      (name) => name.startsWith("replica") && !this.added.has(name),
+    );
+    const alive = replicas.filter((name) => {
+      const child = this.running.get(name);
+      return child?.exitCode === null && child.signalCode === null;
+    });
+    return 3 * alive.length > 2 * replicas.length;
   }
 
   /** The options by which a command acts for a node or for the officer. */

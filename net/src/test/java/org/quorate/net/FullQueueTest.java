@@ -57,7 +57,7 @@ class FullQueueTest {
     try (HttpNetwork node = HttpNetwork.node(TlsIdentity.generate(), 1)) {
       CompletableFuture<Response> reply = ask(node);
       while (dialling().size() < 2) {
-        reply = reply.isDone() ? ask(node) : reply;
+        assertFalse(reply.isDone(), "it never had two attempts at once");
         Thread.sleep(5);
       }
       port.accept().close();
@@ -79,10 +79,8 @@ class FullQueueTest {
   void anOperatorKnocksManyTimesAndAMemberOnce() throws Exception {
     try (HttpNetwork operator = HttpNetwork.knocking();
         HttpNetwork members = HttpNetwork.client(1)) {
-      // A test that is kept from looking sees fewer than there are.
-      while (attemptsUntilItFails(operator) <= 8) {
-        Thread.sleep(5);
-      }
+      int knocks = attemptsUntilItFails(operator);
+      assertTrue(knocks > 8, knocks + " attempts");
       assertEquals(1, attemptsUntilItFails(members));
       assertEquals(1, attemptsUntilItFails(members.withOwnConnections()));
     }

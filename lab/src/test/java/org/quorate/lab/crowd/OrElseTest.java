@@ -59,7 +59,7 @@ final class OrElseTest {
     CrowdFigures run = Crowd.run(setting.window("first", 10, 15).window("later", 15, 60));
     assertAtMost(1_100, run.waited("first", 0.99));
     // With nobody slow it is about 100 ms. Those who are not yet late are waited for.
-    assertAtMost(lag < CastingLimits.LATE ? 150 + lag : 200, run.waited("later", 0.99));
+    assertAtMost(lag < CastingLimits.LATE ? 120 + lag : 200, run.waited("later", 0.99));
     assertEquals(0, run.count(Count.STANDBY_SLOTS));
   }
 
