@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ public record Response(
   static final String ALLOW_ORIGIN = "access-control-allow-origin";
 
   private static final String CONNECTION = "connection";
+  private static final String NO_ROOM = "busy; try again shortly";
 
   /** The transport sets these itself. A response that was received has some among its headers. */
   private static final Set<String> NOT_PASSED_ON =
@@ -66,7 +68,7 @@ public record Response(
 
   /** 503 with a hint of when to come back. */
   public static Response busy(Duration retryAfter) {
-    return busy(retryAfter, "busy; try again shortly");
+    return busy(retryAfter, NO_ROOM);
   }
 
   public static Response busy(Duration retryAfter, String why) {
@@ -74,6 +76,11 @@ public record Response(
     return text(503, why)
         .withHeader("retry-after", Long.toString(Math.ceilDiv(millis, 1000)))
         .withHeader(RETRY_AFTER_MS, Long.toString(millis));
+  }
+
+  /** Whether this is {@link #busy(Duration)}: the server is well, but has no room just now. */
+  public boolean saysNoRoom() {
+    return status == 503 && Arrays.equals(body, NO_ROOM.getBytes(UTF_8));
   }
 
   /** Has a stranger's connection closed after this answer, unless it carries other requests. */

@@ -15,7 +15,7 @@ import org.quorate.base.RecentMedian;
  */
 public final class DownloadWindow {
   /** One to arrive while the next is asked for. */
-  private static final int LEAST = 2;
+  static final int LEAST = 2;
 
   /** 18 MB of ballots, which is 30,000 a second over a 250 ms round trip. */
   private static final int MOST = 32;

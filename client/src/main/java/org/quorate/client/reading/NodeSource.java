@@ -20,8 +20,16 @@ public final class NodeSource implements RecordSource {
   /** A node that sends nothing for this long has failed. Others are asked well before that. */
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
-  /** Time for a range on a link of 70 kbit/s. It ends a wait for a node that only trickles. */
-  static final Duration LONGEST = Duration.ofMinutes(2);
+  /**
+   * Time for a range on a link of 70 kbit/s, which the smallest window of downloads shares. It ends
+   * a wait for a node that only trickles.
+   */
+  static final Duration LONGEST = Duration.ofMinutes(2).multipliedBy(DownloadWindow.LEAST);
+
+  /** Before a node that had no room is asked again. The pause doubles each time. */
+  private static final long FIRST_PAUSE_MILLIS = 200;
+
+  private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
   /** A reply is held whole in memory, so long files come in ranges of this many bytes. */
   private static final int RANGE_BYTES = 1 << 20;
@@ -72,7 +80,9 @@ public final class NodeSource implements RecordSource {
 
   @Override
   public byte[] read(String path, int maxBytes) throws IOException {
-    Response reply = send(Request.get("/" + path).allowingAnswerOf(maxBytes + 1L));
+    Request request = Request.get("/" + path).allowingAnswerOf(maxBytes + 1L);
+    // Heads and evidence are polled in rounds, which a busy node must not hold up.
+    Response reply = maxBytes > Request.USUAL_ANSWER ? send(request) : sendOnce(request, longest);
     return RecordSource.bounded(path, body(path, reply, 200), maxBytes);
   }
 
@@ -99,10 +109,34 @@ public final class NodeSource implements RecordSource {
     return Request.get("/" + path).withHeader("range", wanted).allowingAnswerOf(length);
   }
 
+  /**
+   * This reader's other downloads may be what fills the node, so one that has no room is asked
+   * again. That may take half of the request's time, which leaves the rest for the answer.
+   */
   private Response send(Request request) throws IOException {
+    long began = System.nanoTime();
+    Response reply = sendOnce(request, longest);
+    long pause = FIRST_PAUSE_MILLIS;
+    while (reply.saysNoRoom()) {
+      Duration left = longest.minusNanos(System.nanoTime() - began).minusMillis(pause);
+      if (left.compareTo(longest.dividedBy(2)) < 0) {
+        break;
+      }
+      try {
+        Thread.sleep(pause);
+      } catch (InterruptedException e) {
+        throw Futures.interrupted();
+      }
+      pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS);
+      reply = sendOnce(request, left);
+    }
+    return reply;
+  }
+
+  private Response sendOnce(Request request, Duration limit) throws IOException {
     Request watched = request.untilStalled(SILENCE, received::addAndGet);
     try {
-      return Futures.awaitIo(network.send(endpoint, watched, longest), longest);
+      return Futures.awaitIo(network.send(endpoint, watched, limit), limit);
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {

@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -194,6 +196,68 @@ class SourcesTest {
         assertArrayEquals(roll, record.askInTurn(source -> source.open("roll", 0).readAllBytes()));
       }
     }
+  }
+
+  @Test
+  void downloadsThatShareAThinLinkEachHaveTimeForAMib() {
+    Duration needed = Duration.ofSeconds(DownloadWindow.LEAST * (8L << 20) / 70_000);
+    assertTrue(NodeSource.LONGEST.compareTo(needed) >= 0, "70 kbit/s needs " + needed);
+  }
+
+  @Test
+  void aNodeWithNoRoomForAnAnswerIsAskedAgainWhenTheReaderChooses() throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    Response full = Response.busy(Duration.ofDays(1));
+    try (Network network = answering(ask -> asked.getAndIncrement() % 3 < 2 ? full : serve(ask));
+        PublicRecord record = PublicRecord.of(List.of(nodeOn(network)))) {
+      assertArrayEquals(roll, record.read("roll", roll.length));
+      assertArrayEquals(roll, record.askInTurn(source -> source.open("roll", 0).readAllBytes()));
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aNodeThatNeverHasRoomIsGivenUp() throws IOException {
+    try (Network network = answering(_ -> Response.busy(Duration.ofDays(1)))) {
+      RecordSource node = nodeOn(network).within(Duration.ofSeconds(1));
+      String why =
+          assertThrows(IOException.class, () -> node.read("roll", roll.length)).getMessage();
+      assertTrue(why.contains("503"), why);
+    }
+  }
+
+  @Test
+  void aNodeThatIsDownIsAskedOnce() throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    Response down = Response.busy(Duration.ZERO, "this replica is down");
+    try (Network network = answering(ask -> asked.getAndIncrement() == 0 ? down : serve(ask))) {
+      assertThrows(IOException.class, () -> nodeOn(network).read("roll", roll.length));
+      assertEquals(1, asked.get());
+    }
+  }
+
+  @Test
+  void aHeadIsAskedForOnce() throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    Response full = Response.busy(Duration.ZERO);
+    try (Network network = answering(ask -> asked.getAndIncrement() == 0 ? full : serve(ask))) {
+      assertThrows(
+          IOException.class, () -> nodeOn(network).read("checkpoint", SignedHead.MAX_BYTES));
+      assertEquals(1, asked.get());
+    }
+  }
+
+  private static NodeSource nodeOn(Network network) {
+    return new NodeSource("node", new Endpoint("a:1", TlsIdentity.generate().pin()), network);
+  }
+
+  private static Network answering(Function<Request, Response> node) {
+    return new ForwardingNetwork(HttpNetwork.client(1)) {
+      @Override
+      public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+        return node.apply(request).now();
+      }
+    };
   }
 
   private Response serve(Request request) {
