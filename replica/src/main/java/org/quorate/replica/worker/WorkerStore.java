@@ -202,11 +202,11 @@ final class WorkerStore implements Closeable {
     return onceKnown == null;
   }
 
-  /** The highest certified head of any run, however old. */
   boolean hasLostItsHead() {
     return heads.isDamaged();
   }
 
+  /** The highest certified head of any run, however old. */
   @Nullable SignedHead savedHead() {
     return heads.highest().orElse(null);
   }
