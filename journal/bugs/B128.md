@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** With a worker down in f + 1 replicas, the others stayed `starting` after a restart. `status` exited with 1, and all members got receipts. The fix of B4 had brought this in.
 - **Cause:** Such a worker serves, but `status` and the status page counted only healthy ones.
 - **Fix:** Both count a worker that awaits only the others' unordered ballots. Its `/health` stays 503, since it cannot yet stand in for a peer that is wiped.
-- **Test:** `StatusProbeTest.aReplicaThatServesWhileItAwaitsOthersBatchesIsPartOfTheQuorum` failed before. The page's side has no test of its own.
+- **Test:** `StatusProbeTest.aReplicaThatServesWhileItAwaitsOthersBatchesIsPartOfTheQuorum` failed before. The first reproduction was rerun, and `status` exits with 0. The page's side has no test of its own.
 - **Cost:** None.

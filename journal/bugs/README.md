@@ -135,4 +135,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B126](B126.md) | One honest authority's fast clock opens the election early | fixed |
 | [B127](B127.md) | `--without` silences a replica that answers, and a restore drops its ballots | fixed |
 | [B128](B128.md) | `status` says that the board has no quorum while members vote | fixed |
+| [B129](B129.md) | A mirror gives up on an honest host over a thin link | fixed |
+| [B130](B130.md) | A replica with a small heap answers 503, and a mirror ends | fixed |
 | [S5](S5.md) | A mirror vouches for a copy that it did not check, and two more suspicions | fixed |
