@@ -137,4 +137,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B128](B128.md) | `status` says that the board has no quorum while members vote | fixed |
 | [B129](B129.md) | A mirror gives up on an honest host over a thin link | fixed |
 | [B130](B130.md) | A replica with a small heap answers 503, and a mirror ends | fixed |
+| [B131](B131.md) | The whole-board simulator hangs once a worker looks for a fork | fixed |
 | [S5](S5.md) | A mirror vouches for a copy that it did not check, and two more suspicions | fixed |

@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
@@ -49,6 +51,10 @@ public final class SimJdk {
     return (int) (nanoTime() % bound);
   }
 
+  public static int nextInt(ThreadLocalRandom unused) {
+    return (int) nanoTime();
+  }
+
   public static <T> BaseStream<T, ?> parallel(Stream<T> stream) {
     return stream;
   }
@@ -62,6 +68,10 @@ public final class SimJdk {
   }
 
   public static Thread start(Thread.Builder.OfVirtual unused, Runnable task) {
+    return SimThreads.current().start(task);
+  }
+
+  public static Thread startVirtualThread(Runnable task) {
     return SimThreads.current().start(task);
   }
 
@@ -79,6 +89,10 @@ public final class SimJdk {
 
   public static void sleep(Duration time) throws Exception {
     await(new CountDownLatch(1), time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  public static void sleep(long millis) throws Exception {
+    sleep(Duration.ofMillis(millis));
   }
 
   public static boolean await(CountDownLatch latch, long time, TimeUnit unit) throws Exception {
@@ -112,6 +126,15 @@ public final class SimJdk {
 
   public static <T> T get(CompletableFuture<T> future, long time, TimeUnit unit) throws Exception {
     return SimThreads.current().within(unit.toNanos(time), future::get);
+  }
+
+  public static <T> Future<T> poll(CompletionService<T> answers, long time, TimeUnit unit)
+      throws Exception {
+    try {
+      return SimThreads.current().within(unit.toNanos(time), answers::take);
+    } catch (TimeoutException late) {
+      return null;
+    }
   }
 
   public static <T> CompletableFuture<T> completeOnTimeout(

@@ -73,7 +73,17 @@ final class SimThreads {
 
   Thread unstarted(Runnable task) {
     Thread[] self = new Thread[1];
-    Executor scheduler = continuation -> schedule(new Turn(self[0], continuation));
+    Runnable[] own = new Runnable[1];
+    Executor scheduler =
+        continuation -> {
+          own[0] = own[0] == null ? continuation : own[0];
+          if (own[0].equals(continuation)) {
+            schedule(new Turn(self[0], continuation));
+          } else {
+            // A virtual thread inherits its scheduler from the one that starts it.
+            fail(new IllegalStateException("SimJdk lacks a call that starts a thread"));
+          }
+        };
     Runnable body =
         () -> {
           CURRENT.set(this);
