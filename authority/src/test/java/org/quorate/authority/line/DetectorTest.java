@@ -77,7 +77,7 @@ final class DetectorTest {
     list(8);
     detector.standAt(1, 4);
     assertEquals(Set.of("7/2", "7/3"), chosen(7));
-    probe(SILENT + 1_400, false, link -> !link.server.matches("7/[0-6]"));
+    probe(2_000, false, link -> !link.server.matches("7/[0-6]"));
     assertEquals(Set.of("7/7"), chosen(7));
     assertEquals(List.of(), detector.reported());
   }

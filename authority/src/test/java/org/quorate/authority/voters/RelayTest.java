@@ -189,7 +189,7 @@ class RelayTest extends ClusterFixture {
           return honest.get();
         };
     var reply = cluster.handle(1, Request.post("/open", attempt(3).openRequest()));
-    cluster.await(LONG.multipliedBy(2));
+    cluster.await(Duration.ofMillis(CastingLimits.SILENT + 4_200));
     assertTrue(reply.isDone());
     assertEquals(Set.of(1, 2, 3, 4, 6, 7), delivery(reply.join().body()).notes().keySet());
   }

@@ -61,6 +61,7 @@ final class ErrandTest {
     long returns = world.asks.size() - 2 * tries;
     // Every server calls her back as soon as it may, which only a liar does for long.
     assertTrue(tries + returns <= 200, "connections: " + (tries + returns));
+    assertTrue(returns <= 150, "returns: " + returns);
   }
 
   @Test
