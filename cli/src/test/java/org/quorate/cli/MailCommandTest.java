@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,12 +56,15 @@ class MailCommandTest {
       assertHolds("Contact: The desk", letters);
 
       Manifest manifest = ElectionFolder.readManifest(small.election);
+      BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
       try (Network network = Directory.open(manifest, small.election);
-          VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), _ -> {})) {
+          VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), warnings::add)) {
         small.command(0, "close", small.keys("officer"), "--yes");
         while (!watch.get().closed()) {
           Thread.sleep(Duration.ofMillis(100));
         }
+        small.stop("r1", "r2", "r3", "r4");
+        assertHolds("has stopped answering", warnings.take());
       }
     } finally {
       small.close();

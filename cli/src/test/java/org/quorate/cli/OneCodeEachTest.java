@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,15 +15,19 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.base.testing.KnownBug;
+import org.junit.jupiter.api.function.Executable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.organiser.registrar.HelpDesk;
@@ -36,11 +41,14 @@ class OneCodeEachTest extends DeskFixture {
   private static final Holder UNA = Holder.named("101", "Una", "una@example.org");
   private static final Holder VIC = Holder.named("201", "Vic", "vic@example.org");
 
+  private InstantSource clock = InstantSource.system();
+
   private Amender.Report amend(Action action, Amender.Delivery delivery, Holder... members)
       throws IOException {
     try (Network network = HttpNetwork.client(1)) {
       HelpDesk desk =
-          HelpDesk.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {});
+          HelpDesk.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {})
+              .withClock(clock);
       return new Amender(desk, action, false, null).run(List.of(members), delivery);
     }
   }
@@ -133,12 +141,51 @@ class OneCodeEachTest extends DeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B115", failsWith = "wanted status 3 and no stack trace, and got 0")
   void aBackupFromHalfWayDoesNotPrintTheSameCodeAgain() throws Exception {
     open(2, 10, "");
     Object[] replace = {"replace", "02", SITE, "--request=" + dir.resolve("request")};
-    Files.copy(replaceWithBackup(replace), secret(1), REPLACE_EXISTING);
-    roll(3, 1, with(new Object[] {"--email=new@example.org"}, replace));
+    Files.write(secret(1), Files.readAllBytes(replaceWithBackup(replace)));
+    Object[] elsewhere = with(new Object[] {"--email=new@example.org"}, replace);
+    assertHolds("may have been printed already", roll(1, 1, elsewhere));
+    assertEquals(List.of(), codesIn(roll(3, 1, elsewhere)));
+    small.vote(
+        0, codesIn(roll(0, 2, elsewhere) + roll(0, 1, elsewhere)).stream().collect(joining("\n")));
+  }
+
+  @Test
+  void aFileThatWasMovedHalfWayCanStillFinishItsChange() throws Exception {
+    open(2, 10, "");
+    Object[] rest = {"02", SITE, "--request=" + dir.resolve("request")};
+    roll(3, 1, with(rest, "replace"));
+    Files.move(Files.copy(secret(1), dir.resolve("moved")), secret(1), REPLACE_EXISTING);
+    String theirs = codesIn(roll(0, 2, with(rest, "replace"))).getFirst();
+    assertHolds("`quorate roll add` prints it", roll(1, 1, with(rest, "replace")));
+    small.vote(0, theirs + "\n" + codesIn(roll(0, 1, with(rest, "add"))).getFirst());
+  }
+
+  @Test
+  void noCodeIsMadeOnceTheDeadlineInForceHasPassed() throws Exception {
+    open(1, 10, "");
+    clock = InstantSource.offset(clock, Duration.ofMinutes(61));
+    Holder ada = Holder.named("01", "", "");
+    List<Amender.NewCode> handed = new ArrayList<>();
+    for (Executable late :
+        List.<Executable>of(
+            () -> amend(Action.ADD, handed::addAll, UNA),
+            () -> amend(Action.REPLACE, handed::addAll, ada))) {
+      assertHolds("has passed", assertThrows(IllegalStateException.class, late).getMessage());
+    }
+    assertEquals(1, amend(Action.REVOKE, _ -> {}, Holder.named("02", "", "")).done().size());
+
+    String closes = SmallElection.inMinutes(120);
+    String later = "--closes=" + closes;
+    List.of("a1", "a2")
+        .forEach(j -> small.command(0, "election", "extend", small.keys(j), later, "--yes"));
+    small.awaitStatus(
+        "Open until "
+            + DisplayText.time(Instant.parse(closes.replace(' ', 'T') + ":00Z"), ZoneId.of("UTC")));
+    amend(Action.REPLACE, handed::addAll, ada);
+    assertEquals(1, handed.size());
   }
 
   @Test
@@ -203,16 +250,6 @@ class OneCodeEachTest extends DeskFixture {
     run(0, with(folder, "election", "assemble"));
     run(0, with(desk, "roll", "issue", small.members, SITE, "--out", dir.resolve("codes-2")));
     assertHolds("0 replicas answered", run(1, with(desk, "roll", "waiting", "--wait=3")));
-  }
-
-  @Test
-  @KnownBug(id = "B50", failsWith = "no \"ada@example.net\"")
-  void anAddressThatWasCorrectedInTheFileOfCodesGetsHerNextCode() throws Exception {
-    open(1, 10, "");
-    Path codes = dir.resolve("codes-1");
-    Files.writeString(codes, Files.readString(codes).replace("ada@example.org", "ada@example.net"));
-    roll(0, 1, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
-    assertHolds("ada@example.net", Files.readString(dir.resolve("new.csv")));
   }
 
   @Test

@@ -199,11 +199,16 @@ public final class MailMerge {
     if (!hasCodes() || (state.revoked().isEmpty() && state.voted().isEmpty())) {
       return Use.LIVE;
     }
-    int index = Credential.parse(manifest, cell(member, "code")).member();
+    int index = index(member);
     if (state.revoked().get(index)) {
       return Use.REVOKED;
     }
     return state.voted().get(index) ? Use.VOTED : Use.LIVE;
+  }
+
+  /** Her code's place in the roll. */
+  int index(Member member) {
+    return Credential.parse(manifest, cell(member, "code")).member();
   }
 
   /** The voting page's address as the codes give it, for no language in particular. Or empty. */

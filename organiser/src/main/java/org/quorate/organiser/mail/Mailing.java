@@ -18,10 +18,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.MailMerge.Use;
+import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
 import org.quorate.organiser.members.Member;
+import org.quorate.organiser.registrar.MailedAddresses;
 
 /** One run that sends each member her message, unless an earlier run has or may have. */
 public final class Mailing {
@@ -118,6 +120,7 @@ public final class Mailing {
         first.connect();
         connections.giveBack(first);
         log.noteSite(merge.site());
+        noteAddresses(keys);
         say.accept(
             Forecast.of(
                 due[0], settings.perSecond(), Instant.now(), merge.state(), merge.definition()));
@@ -131,6 +134,21 @@ public final class Mailing {
       }
       pace.whyStopped().ifPresent(report::stopped);
       return report;
+    }
+  }
+
+  private void noteAddresses(MessageKeys keys) throws IOException {
+    if (merge.kind() == Kind.CODE) {
+      try (var notes = MailedAddresses.Notes.beside(merge.list.file(), merge.manifest)) {
+        merge.forEach(
+            "",
+            Progress.NONE,
+            member -> {
+              if (isDue(member, keys)) {
+                notes.add(member.id(), merge.index(member), member.email());
+              }
+            });
+      }
     }
   }
 

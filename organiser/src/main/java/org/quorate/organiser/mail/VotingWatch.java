@@ -26,17 +26,20 @@ public final class VotingWatch implements Supplier<VotingState>, AutoCloseable {
 
   private final BoardQuery board;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Consumer<String> warn;
   private volatile VotingState state;
+  private boolean answering;
   private Instant credentialsDue = Instant.MIN;
 
-  private VotingWatch(BoardQuery board) {
+  private VotingWatch(BoardQuery board, Consumer<String> warn) {
+    this.warn = warn;
     this.board = board;
     state = VotingState.atStart(board.manifest().definition());
   }
 
   /** Waits for the board's first answer, and warns if there is none. */
   public static VotingWatch start(BoardQuery board, Consumer<String> warn) throws IOException {
-    VotingWatch watch = new VotingWatch(board);
+    VotingWatch watch = new VotingWatch(board, warn);
     try {
       watch.look();
     } catch (InterruptedIOException e) {
@@ -57,7 +60,11 @@ public final class VotingWatch implements Supplier<VotingState>, AutoCloseable {
     try {
       look();
     } catch (IOException | RuntimeException silent) {
-      // What the board last said stands.
+      if (answering && !timer.isShutdown()) {
+        warn.accept(
+            "the board has stopped answering. Until it does, the messages go by what it last said.");
+      }
+      answering = false;
     }
   }
 
@@ -73,6 +80,7 @@ public final class VotingWatch implements Supplier<VotingState>, AutoCloseable {
       state = new VotingState(deadline, false, credentials.revoked(), credentials.voted());
       credentialsDue = Instant.now().plus(BETWEEN_CREDENTIALS);
     }
+    answering = true;
   }
 
   @Override

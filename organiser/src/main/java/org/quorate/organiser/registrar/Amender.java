@@ -72,6 +72,11 @@ public final class Amender {
       deliver(codes);
     }
 
+    /** The file of codes that it writes, which the mailer takes. */
+    default Optional<Path> file() {
+      return Optional.empty();
+    }
+
     default Optional<Earlier> earlier() throws IOException {
       return Optional.empty();
     }
@@ -152,7 +157,7 @@ public final class Amender {
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
-    List<String> refusals = plan.begin(members);
+    List<String> refusals = plan.begin(members, delivery.file().isPresent());
     Map<String, Change> pending = register.pending();
     List<Change> changes =
         members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
@@ -191,6 +196,9 @@ public final class Amender {
       codes.add(new NewCode(holder, spare.code(manifest), registrar));
     }
     warnOfEmptyColumns(codes);
+    if (delivery.file().isPresent() && !codes.isEmpty()) {
+      register.writing(delivery.file().get());
+    }
     delivery.deliver(codes, () -> register.handing(members));
     register.erase(members.stream().map(Holder::index).toList());
     return members;

@@ -51,7 +51,8 @@ final class ChangePlan {
   }
 
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
-  List<String> begin(List<Holder> members) throws IOException {
+  List<String> begin(List<Holder> members, boolean forMail) throws IOException {
+    MailedAddresses mailed = forMail ? register.mailed() : null;
     Likeness like = likenessFor(members);
     NavigableSet<Integer> spares =
         new TreeSet<>(
@@ -72,6 +73,9 @@ final class ChangePlan {
           throw new IllegalStateException(
               "the election has closed, so its roll cannot be amended.");
         } else {
+          if (mailed != null && asked.email().isEmpty()) {
+            requireLatestAddress(holder.get(), mailed);
+          }
           changes.add(new Change(holder.get(), takeSpare(holder.get(), spares)));
           register
               .find(asked.id())
@@ -88,6 +92,9 @@ final class ChangePlan {
     if (action == Action.REVOKE && !changes.isEmpty()) {
       requireRoomFor(changes.size());
     }
+    if (action != Action.REVOKE && !changes.isEmpty()) {
+      desk.requireTimeToVote();
+    }
     if (action == Action.ADD && !anotherPerson && !changes.isEmpty()) {
       requireNewestCopy(register, states, "nothing was changed");
     }
@@ -95,6 +102,14 @@ final class ChangePlan {
     register.correct(corrected);
     register.begin(changes);
     return refusals;
+  }
+
+  private static void requireLatestAddress(Holder holder, MailedAddresses mailed) {
+    if (!holder.email().isEmpty() && mailed.outdates(holder)) {
+      throw new IllegalArgumentException(
+          "the code of %s was last mailed to another address than %s, which this file has for her. Give the right one, with --email or in the list."
+              .formatted(DisplayText.quoted(holder.id()), DisplayText.quoted(holder.email())));
+    }
   }
 
   /** What was typed found her twins. The details that the register has of her may find more. */
@@ -155,6 +170,13 @@ final class ChangePlan {
       correct(holder, earlier, like);
       notes.add("this finishes an earlier command for " + who + ", with the same code.");
       return Optional.empty();
+    }
+    if (action == Action.REPLACE
+        && register.isNewlyDoubted(holder.index())
+        && ChangePoster.bar(holder, states).isEmpty()) {
+      throw new IllegalArgumentException(
+          "this file seems to have been put back or moved while the code of %s was being changed, so her new code may have been printed already. If nobody has seen it, `quorate roll add` prints it. To revoke it for another, run this again."
+              .formatted(who));
     }
     if (action == Action.ADD) {
       if (holder.hasCode()) {

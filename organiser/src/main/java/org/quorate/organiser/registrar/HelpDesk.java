@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -11,10 +13,12 @@ import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.Zones;
 import org.quorate.net.Network;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /**
@@ -23,7 +27,12 @@ import org.quorate.protocol.definition.Manifest;
  * @param patience how long to wait for the board at each step
  */
 public record HelpDesk(
-    BoardQuery board, Path election, Path secret, Duration patience, Consumer<String> warn) {
+    BoardQuery board,
+    Path election,
+    Path secret,
+    Duration patience,
+    Consumer<String> warn,
+    InstantSource clock) {
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
       throws IOException {
@@ -33,7 +42,17 @@ public record HelpDesk(
           "this election was defined by release 0.2.0, so its registrar has kept no list of"
               + " members' places, and its roll cannot be amended.");
     }
-    return new HelpDesk(new BoardQuery(manifest, network), election, secret, patience, warn);
+    return new HelpDesk(
+        new BoardQuery(manifest, network),
+        election,
+        secret,
+        patience,
+        warn,
+        InstantSource.system());
+  }
+
+  public HelpDesk withClock(InstantSource other) {
+    return new HelpDesk(board, election, secret, patience, warn, other);
   }
 
   /** Prints the current members who have not voted as CSV, and returns how many they are. */
@@ -55,21 +74,32 @@ public record HelpDesk(
     try (Register register = open(_ -> false)) {
       CredentialStates states = catchUp(register);
       Csv csv = new Csv(out, marked, "member_id", "name", "email", "language");
+      MailedAddresses mailed = register.mailed();
+      Problems outdated = new Problems();
       int[] count = {0};
       register.forEachMember(
           holder -> {
             if (holder.hasCode()
                 && !states.voted().get(holder.index())
                 && !states.revoked().get(holder.index())) {
+              boolean known = !mailed.outdates(holder);
+              if (!known) {
+                outdated.add(DisplayText.quoted(holder.id()));
+              }
               csv.row(
                   holder.id(),
                   holder.name(),
-                  CodesFile.addressCell(holder.email()),
+                  known ? CodesFile.addressCell(holder.email()) : "",
                   holder.language());
               count[0]++;
             }
           });
       csv.flush();
+      if (!outdated.isEmpty()) {
+        warn.accept(
+            "no address is given for these, since theirs were corrected in a file of codes: "
+                + String.join(", ", outdated.lines()));
+      }
       return count[0];
     }
   }
@@ -150,6 +180,7 @@ public record HelpDesk(
     var _ = board.highestHead(patience);
     CredentialStates states = CredentialStates.ask(board, patience);
     new ChangePoster(this).settle(register, states);
+    register.doubtIfCopy();
     long missed = missedCodes(register, states);
     if (missed > 0) {
       warn.accept(
@@ -158,6 +189,19 @@ public record HelpDesk(
               .formatted(secret, missed));
     }
     return states;
+  }
+
+  /** A code that is made after the deadline in force could not vote. */
+  void requireTimeToVote() throws IOException {
+    Definition definition = board.manifest().definition();
+    if (!clock.instant().isBefore(definition.closes())) {
+      Instant deadline = board.provenDeadline(patience).orElse(definition.closes());
+      if (!clock.instant().isBefore(deadline)) {
+        throw new IllegalStateException(
+            "the deadline, %s, has passed, so a new code could not vote. Nothing was changed."
+                .formatted(Zones.text(deadline, definition.zone())));
+      }
+    }
   }
 
   /** How many spares the board shows as given out, and this register does not. */

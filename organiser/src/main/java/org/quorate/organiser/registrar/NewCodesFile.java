@@ -25,6 +25,11 @@ public record NewCodesFile(Path out, Links links) implements Amender.Delivery {
   }
 
   @Override
+  public Optional<Path> file() {
+    return Optional.of(out);
+  }
+
+  @Override
   public Optional<Earlier> earlier() throws IOException {
     if (!Files.exists(out)) {
       return Optional.empty();

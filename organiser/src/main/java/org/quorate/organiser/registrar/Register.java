@@ -13,9 +13,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -68,6 +70,7 @@ final class Register implements AutoCloseable {
   private final FileChannel file;
   private final Manifest manifest;
   private final RegisterLines stored;
+  private final RegisterStamp stamp;
   private final Predicate<Holder> wanted;
   private final Map<Integer, Spare> unsent = new TreeMap<>();
   private final Set<Integer> promised = new HashSet<>();
@@ -75,6 +78,12 @@ final class Register implements AutoCloseable {
 
   /** The spares that the log has activated, and that no command has begun to hand out. */
   private final Set<Integer> held = new HashSet<>();
+
+  /** The spares that were held until this command found the file to be a copy. */
+  private final Set<Integer> doubted = new HashSet<>();
+
+  /** The folders into which files of codes were written, the latest last. */
+  private final SequencedSet<Path> codesFolders = new LinkedHashSet<>(List.of(Path.of("")));
 
   /** The members that were asked for, and all that the journal names. */
   private final Map<String, Holder> known = new LinkedHashMap<>();
@@ -85,6 +94,7 @@ final class Register implements AutoCloseable {
   private @Nullable Credential key;
   private @Nullable MemberKey signer;
   private RollColumns columns = RollColumns.UNKNOWN;
+  private boolean mayBeCopy;
   private int revocations;
   private long lines;
   private int members;
@@ -92,6 +102,7 @@ final class Register implements AutoCloseable {
 
   private Register(Path path, FileChannel file, Manifest manifest, Predicate<Holder> wanted) {
     this.stored = new RegisterLines(path);
+    this.stamp = new RegisterStamp(path);
     this.wanted = wanted;
     this.path = path;
     this.file = file;
@@ -126,6 +137,20 @@ final class Register implements AutoCloseable {
     return stored.encode("member", holder.fields(false));
   }
 
+  /** Says in which folder a file of codes is, as seen from the register's. */
+  static byte[] codesLine(RegisterLines stored, Path register, Path codes) throws IOException {
+    return stored.encode(
+        "codes", List.of(CheckedLines.escape(folderOf(codes, register).toString())));
+  }
+
+  static Path folderOf(Path codes, Path register) throws IOException {
+    return home(register).relativize(codes.resolveSibling(".").toRealPath());
+  }
+
+  private static Path home(Path register) throws IOException {
+    return requireNonNull(register.toRealPath().getParent());
+  }
+
   private static byte[] spareLine(RegisterLines stored, int index, String secret) {
     return stored.encode("spare", List.of(String.valueOf(index), secret));
   }
@@ -143,6 +168,7 @@ final class Register implements AutoCloseable {
       if (register.members != manifest.definition().members()) {
         throw register.damaged();
       }
+      register.mayBeCopy = register.hasChangeUnderWay() && !register.stamp.isCurrent();
       return register;
     } catch (IOException | RuntimeException e) {
       file.close();
@@ -186,6 +212,7 @@ final class Register implements AutoCloseable {
           known.put(holder.id(), holder);
         }
       }
+      case "codes" -> codesFolders.addLast(Path.of(CheckedLines.unescape(fields).getFirst()));
       case String later when lines == 1 ->
           throw new IllegalArgumentException(
               "%s has the format %s. Use a newer Quorate."
@@ -331,6 +358,40 @@ final class Register implements AutoCloseable {
     append("handing", members.stream().map(m -> new Change(m, m.index())).toList());
   }
 
+  /**
+   * Call it once the changes that the log shows are recorded. If this is a copy, the file that it
+   * was made from may have handed out every code that it holds. It cannot have handed out any
+   * other.
+   */
+  void doubtIfCopy() throws IOException {
+    if (mayBeCopy) {
+      doubted.addAll(held);
+      handing(known.values().stream().filter(holder -> isHeld(holder.index())).toList());
+      mayBeCopy = false;
+      sync();
+    }
+  }
+
+  /** Whether this command was the first to doubt that this new code has never left. */
+  boolean isNewlyDoubted(int index) {
+    return doubted.contains(index);
+  }
+
+  /** Call it before a file of codes is written. */
+  void writing(Path codes) throws IOException {
+    Path folder = folderOf(codes, path);
+    if (!folder.equals(codesFolders.getLast())) {
+      file.truncate(end);
+      end += write(end, codesLine(stored, path, codes));
+      codesFolders.addLast(folder);
+      sync();
+    }
+  }
+
+  MailedAddresses mailed() throws IOException {
+    return MailedAddresses.in(codesFolders.stream().map(home(path)::resolve).toList(), manifest);
+  }
+
   /** Whether this is a new code that is certain never to have left the file. */
   boolean isHeld(int index) {
     return held.contains(index);
@@ -357,7 +418,7 @@ final class Register implements AutoCloseable {
       end += write(end, stored.encode(kind, fields));
       apply(kind, fields);
     }
-    file.force(true);
+    sync();
   }
 
   /** Overwrites the secrets of whichever of these are unsent spares. */
@@ -368,7 +429,21 @@ final class Register implements AutoCloseable {
         write(spare.offset(), spareLine(stored, index, SENT));
       }
     }
+    sync();
+  }
+
+  /** Only a file with a change under way needs a stamp. */
+  private void sync() throws IOException {
     file.force(true);
+    if (mayBeCopy || !hasChangeUnderWay()) {
+      stamp.remove();
+    } else {
+      stamp.renew();
+    }
+  }
+
+  private boolean hasChangeUnderWay() {
+    return !pending.isEmpty() || !held.isEmpty();
   }
 
   private int write(long offset, byte[] bytes) throws IOException {

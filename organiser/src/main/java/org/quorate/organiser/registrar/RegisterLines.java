@@ -90,6 +90,8 @@ public final class RegisterLines {
     try (FileChannel file = openAlone(real);
         SecretDraft draft = SecretDraft.open(real)) {
       old.read(file, (_, _) -> {});
+      RegisterStamp stamp = new RegisterStamp(real);
+      boolean stamped = stamp.isCurrent();
       OutputStream out = new BufferedOutputStream(draft.stream());
       RegisterLines fresh = begin(path, out, passphrase.get());
       old.read(
@@ -101,6 +103,9 @@ public final class RegisterLines {
                       : fresh.encode(line.getFirst(), line.subList(1, line.size()))));
       out.flush();
       HexFields.scrub(real, draft::commit);
+      if (stamped) {
+        stamp.renew();
+      }
     }
   }
 

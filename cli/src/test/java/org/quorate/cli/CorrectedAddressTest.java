@@ -1,0 +1,85 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.subethamail.smtp.server.SMTPServer;
+
+/** The help desk does not go back to an address that was corrected in a file of codes. */
+@Timeout(240)
+class CorrectedAddressTest extends DeskFixture {
+  private static final String DOUBT = "last mailed to another address";
+
+  private void mail(Path codes) {
+    SMTPServer relay =
+        SMTPServer.port(0)
+            .bindAddress(InetAddress.getLoopbackAddress())
+            .messageHandler((_, _, _, _) -> {})
+            .build();
+    relay.start();
+    try {
+      String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
+      small.command(0, "mail", "send", codes, smtp, "--from=vote@example.org", "--rate=1000");
+    } finally {
+      relay.stop();
+    }
+  }
+
+  /** As the manual says: correct the row, mail it, and delete the file. */
+  private void correctAndMail(Path codes, String wrong, String right) throws IOException {
+    Files.writeString(codes, Files.readString(codes).replace(wrong, right));
+    mail(codes);
+    Files.delete(codes);
+  }
+
+  @Test
+  void herNextCodeAndHerRemindersDoNotGoToTheOldOne() throws Exception {
+    open(1, 10, "");
+    mail(dir.resolve("codes-1"));
+    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "ada@example.net");
+    Path out = Files.createDirectory(dir.resolve("elsewhere")).resolve("new.csv");
+    refused(DOUBT, "replace", "01", SITE, "--out", out);
+    refused(DOUBT, "replace", "--list", file("member_id\n01\n02\n"), SITE, "--out", out);
+    String waiting = roll(0, 1, "waiting");
+    assertFalse(waiting.contains("ada@example.org"), waiting);
+    assertHolds("bo@example.org", waiting);
+
+    roll(0, 1, "replace", "01", SITE, "--out", out, "--email=ada@example.net");
+    assertHolds("ada@example.net", roll(0, 1, "waiting"));
+    correctAndMail(out, "ada@example.net", "ada@example.com");
+    refused(DOUBT, "replace", "01", SITE, "--out", dir.resolve("third.csv"));
+  }
+
+  @Test
+  void anAddressThatTheHelpDeskWasGivenSinceIsNoDoubt() throws Exception {
+    open(1, 10, "");
+    correctAndMail(dir.resolve("codes-1"), "bo@example.org", "BO@example.org");
+    roll(0, 1, "replace", "01", SITE, "--email=ada@example.net");
+    roll(0, 1, "replace", "--list", file("id\n01\n02\n"), SITE, "--out", dir.resolve("new.csv"));
+    assertHolds("ada@example.net", Files.readString(dir.resolve("new.csv")));
+  }
+
+  @Test
+  void aTornLastLineIsCutOffAndADamagedOneStopsTheCommand() throws Exception {
+    open(1, 10, "");
+    Path codes = dir.resolve("codes-1");
+    mail(codes);
+    Path noted = dir.resolve("mail.addresses");
+    assertFalse(Files.readString(noted).contains("example"));
+    Files.writeString(noted, "torn", StandardOpenOption.APPEND);
+    correctAndMail(codes, "ada@example.org", "ada@example.net");
+    assertEquals(6, Files.readAllLines(noted).size());
+    refused(DOUBT, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
+    Files.writeString(noted, "x" + Files.readString(noted));
+    refused("is damaged", "replace", "02", SITE, "--out", dir.resolve("new.csv"));
+  }
+}
