@@ -24,6 +24,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -227,9 +229,10 @@ class OneCodeEachTest extends DeskFixture {
     refused("has the name and address of the member \"1\"", "add", "5", SITE);
   }
 
-  @Test
-  void aNewPersonUnderARevokedIdDoesNotGetTheEarlierOnesAddress() throws Exception {
-    open(1, 10, "");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ID,Email\n01,\n02,bo@example.org\n03,c@example.org\n04,\n05,\n"})
+  void aNewPersonUnderARevokedIdDoesNotGetTheEarlierOnesAddress(String list) throws Exception {
+    open(1, 10, list);
     roll(0, 1, "revoke", "02");
     roll(0, 1, "add", "02", "--name=Flo", SITE, "--out", dir.resolve("new.csv"));
     assertFalse(Files.readString(dir.resolve("new.csv")).contains("bo@example.org"));

@@ -76,10 +76,26 @@ class WhoIsMeantTest extends DeskFixture {
         "--email-column",
         replace("Email,Member No,Member email\nclerk@example.org,4,d@example.org\n"));
     roll(0, 1, replace("ID,Email\n4,d@example.net\n"));
+  }
 
-    roll(0, 1, "revoke", "5");
-    roll(0, 1, "add", "5", "--name=Flo", SITE, "--out", dir.resolve("flo.csv"));
-    assertFalse(Files.readString(dir.resolve("flo.csv")).contains("e@example.org"));
+  @Test
+  void aFormsRowNumbersAreNotAddedAsMembers() throws Exception {
+    open(1, 10, "");
+    for (String form :
+        List.of("ID,Your card,Email\n91,02,b@example.net\n", "ID,Card,Name\n91,02,Bo\n")) {
+      refused("--id-column", "add", "--list", file(form), SITE, "--out", dir.resolve("new"));
+    }
+  }
+
+  @Test
+  void aNewColumnOfAddressesIsADoubtWhereverItStands() throws Exception {
+    open(1, 10, "");
+    List<String> own = Files.readAllLines(dir.resolve("codes-1"));
+    refused(
+        "--email-column", replace(own.get(0) + ",New email\n" + own.get(1) + ",a@example.net\n"));
+    String note = "x".repeat(70_000);
+    refused(
+        "--email-column", replace("Member No,Note,Now at\n01," + note + ",\n02,,b@example.net\n"));
   }
 
   @Test

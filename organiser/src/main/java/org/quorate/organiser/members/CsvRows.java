@@ -58,6 +58,9 @@ final class CsvRows implements RowSource {
         line = parser.getCurrentLineNumber() + 1;
       }
     }
+    if (start.length() == TOP_CHARS && top.size() > 1) {
+      top.removeLast(); // It may be cut short.
+    }
   }
 
   /** The file as each of the usual separators splits it. */

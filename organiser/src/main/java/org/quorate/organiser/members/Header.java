@@ -136,6 +136,11 @@ public final class Header {
     return OWN_FILE.matcher(String.join("\t", row.texts())).matches();
   }
 
+  /** Whether Quorate itself wrote this column of one of its own lists. */
+  boolean isOwnColumn(int column) {
+    return isOwnFile() && column <= Math.max(3, row.texts().indexOf("link"));
+  }
+
   public String idHeading() {
     return row.get(id);
   }

@@ -1,7 +1,10 @@
 package org.quorate.organiser.members;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -54,14 +57,26 @@ public final class LaterList {
   }
 
   /** For a list whose addresses will get codes. */
-  public void requireSureAddresses() {
-    if (!list.emailHeading().isEmpty() || header.isOwnFile()) {
+  public void requireSureAddresses() throws IOException {
+    if (!list.emailHeading().isEmpty()) {
       return;
     }
-    List<String> withAddresses =
-        header.columnsOfAddresses(0).stream().map(header.row::get).toList();
-    List<String> unsure = newHeadings().filter(withAddresses::contains).toList();
-    if (header.email >= 0 && roll.hasOther(header.emailHeading())) {
+    List<Integer> added =
+        header
+            .otherColumns()
+            .filter(column -> !header.isOwnColumn(column) && !roll.hasOther(header.row.get(column)))
+            .boxed()
+            .toList();
+    Set<Integer> withAddresses = new TreeSet<>();
+    list.forEach(
+        "",
+        Progress.NONE,
+        row ->
+            added.stream()
+                .filter(c -> MailAddress.in(row.cell(c)).isPresent())
+                .forEach(withAddresses::add));
+    List<String> unsure = withAddresses.stream().map(header.row::get).toList();
+    if (header.email >= 0 && !header.isOwnFile() && roll.hasOther(header.emailHeading())) {
       unsure = List.of(header.emailHeading());
     }
     if (!unsure.isEmpty()) {
@@ -101,22 +116,55 @@ public final class LaterList {
                   String.join("\n  ", strangers.lines()),
                   idOption));
     }
-    if (!confirmed[0] && mayNumberSomethingElse()) {
-      throw doubt(
-          "%s may not hold the members' ids. If it does, name it with %s."
-              .formatted(DisplayText.quoted(header.idHeading()), idOption));
+    if (!confirmed[0] && !rivalsOfVagueIds().isEmpty()) {
+      throw vagueIds();
     }
   }
 
-  /** A vague heading, such as ID, beside a column that could as well hold the ids. */
-  private boolean mayNumberSomethingElse() {
-    return isGuess(list.idHeading(), header.id)
-        && Headings.means(Headings.ID, header.idHeading())
-        && !Headings.means(Headings.MEMBER_ID, header.idHeading())
-        && header
-            .otherColumns()
-            .filter(column -> column != header.language && checked.filledColumns().get(column))
-            .anyMatch(column -> !roll.hasOther(header.row.get(column)));
+  /** Asks the roll whether it has any of these ids, in the form of {@link MemberIds#likeness}. */
+  public interface RollIds {
+    boolean hasAny(Set<String> ids) throws IOException;
+  }
+
+  /** For a list of people who are not on the roll, so that its names bear out no id. */
+  public void requireSureIds(RollIds onRoll) throws IOException {
+    List<Integer> rivals = rivalsOfVagueIds();
+    if (rivals.isEmpty()) {
+      return;
+    }
+    Set<String> cells = new HashSet<>();
+    boolean[] named = {false};
+    list.forEach(
+        "",
+        Progress.NONE,
+        row -> {
+          rivals.forEach(column -> cells.add(MemberIds.likeness(row.cell(column))));
+          named[0] |= !row.name().isEmpty();
+        });
+    if (!named[0] || onRoll.hasAny(cells)) {
+      throw vagueIds();
+    }
+  }
+
+  /** Beside a vague heading, such as ID, the columns that could as well hold the ids. */
+  private List<Integer> rivalsOfVagueIds() {
+    if (!isGuess(list.idHeading(), header.id)
+        || !Headings.means(Headings.ID, header.idHeading())
+        || Headings.means(Headings.MEMBER_ID, header.idHeading())) {
+      return List.of();
+    }
+    return header
+        .otherColumns()
+        .filter(column -> column != header.language && checked.filledColumns().get(column))
+        .filter(column -> !roll.hasOther(header.row.get(column)))
+        .boxed()
+        .toList();
+  }
+
+  private IllegalArgumentException vagueIds() {
+    return doubt(
+        "%s may not hold the members' ids. If it does, name it with %s."
+            .formatted(DisplayText.quoted(header.idHeading()), idOption));
   }
 
   private IllegalArgumentException doubt(String what) {

@@ -80,19 +80,23 @@ final class LostRows {
   void inspectCells(Member row) {
     for (int column = 0; column < row.cells.texts().size(); column++) {
       String cell = row.cell(column);
-      if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+      if (hasLines(row.cells.untrimmed().get(column))) {
         String what =
             row.about(
                 "has a cell of several lines. If those are other members, remove a stray quote");
         if (unfoldsIntoMembers(row, column)) {
           findings.doubt(row.line(), what);
           return;
-        } else if (cell.indexOf('@') >= 0 || row.name().contains(cell)) {
+        } else if (hasLines(cell) && (cell.indexOf('@') >= 0 || row.name().contains(cell))) {
           findings.warnings.add(what);
           return;
         }
       }
     }
+  }
+
+  private static boolean hasLines(String cell) {
+    return cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
   }
 
   /** Whether without its quotes the cell would give two rows of a usual width, with like ids. */
@@ -103,7 +107,7 @@ final class LostRows {
     }
     List<String> cells = new ArrayList<>(row.cells.texts());
     cells.replaceAll(cell -> ANY_SEPARATOR.matcher(cell).replaceAll(" "));
-    cells.set(column, row.cell(column));
+    cells.set(column, row.cells.untrimmed().get(column));
     return String.join(separator, cells)
             .lines()
             .map(line -> new Cells(0, List.of(line.split(Pattern.quote(separator), -1)), false))

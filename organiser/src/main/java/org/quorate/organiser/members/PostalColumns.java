@@ -81,7 +81,14 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
   /** Longer than any postal heading, and short enough for the pattern to be quick. */
   private static final int MAX_KEY_CHARS = 48;
 
-  private record Column(int index, Part part, int kind) {}
+  private record Column(int index, Part part, int kind, boolean laterLine) {
+    boolean mayHoldStreet() {
+      return part == Part.STREET || part == Part.ADDRESS;
+    }
+  }
+
+  private static final Pattern LATER_LINE =
+      Pattern.compile(".*([2-9]|second|third|two|three|complement|zusatz).*");
 
   /** Headings that may stand beside an address, and are no part of it. */
   private static final Pattern OTHER =
@@ -100,7 +107,8 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
   /** For each kind of address, the best first, the column of its street or its first line. */
   public static List<Integer> streets(List<String> headings) {
     return kinds(columns(headings)).stream()
-        .flatMap(kind -> streetsIn(kind).stream().limit(1))
+        .flatMap(
+            kind -> streetsIn(kind.stream().filter(c -> !c.laterLine).toList()).stream().limit(1))
         .toList();
   }
 
@@ -127,12 +135,40 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
 
   /** The columns of the fullest address that hold the same part as this heading of another list. */
   public static List<Integer> placesFor(String heading, List<String> headings) {
-    Part part = column(0, Headings.key(heading)).orElseThrow().part;
+    Column own = column(0, Headings.key(heading)).orElseThrow();
     List<Column> fullest =
         Collections.max(kinds(columns(headings)), Comparator.comparingInt(List::size));
-    return part == Part.STREET || part == Part.ADDRESS
-        ? streetsIn(fullest)
-        : fullest.stream().filter(column -> column.part == part).map(Column::index).toList();
+    if (!own.mayHoldStreet()) {
+      return fullest.stream().filter(c -> c.part == own.part).map(Column::index).toList();
+    }
+    // A later line never takes the first one's place.
+    List<Integer> first = streets(headings);
+    return streetsIn(fullest).stream()
+        .filter(place -> !own.laterLine || !first.contains(place))
+        .sorted(Comparator.comparing(place -> !first.contains(place)))
+        .toList();
+  }
+
+  /** The postal columns, without those for work or bills if either list has a better address. */
+  public static List<Integer> forLetters(List<String> headings, List<String> others) {
+    int plain = KINDS.indexOf("");
+    boolean better =
+        Stream.concat(columns(headings).stream(), columns(others).stream())
+            .anyMatch(c -> c.mayHoldStreet() && c.kind <= plain);
+    return columns(headings).stream()
+        .filter(c -> !better || c.kind <= plain)
+        .map(Column::index)
+        .toList();
+  }
+
+  /** Whether at most one kind of address has a street under these headings. */
+  public static boolean areOneAddress(List<String> headings) {
+    return columns(headings).stream()
+            .filter(Column::mayHoldStreet)
+            .map(Column::kind)
+            .distinct()
+            .count()
+        <= 1;
   }
 
   private static List<Column> columns(List<String> headings) {
@@ -215,7 +251,7 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
     return Arrays.stream(Part.values())
         .filter(part -> isIn(part, key))
         .findFirst()
-        .map(part -> new Column(index, part, kind));
+        .map(part -> new Column(index, part, kind, LATER_LINE.matcher(key).matches()));
   }
 
   /** Whether one of its words is a word of the heading, and not a piece of a longer one. */
@@ -237,12 +273,7 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
   private static List<List<Column>> kinds(List<Column> all) {
     int plain = KINDS.indexOf("");
     List<Integer> withStreet =
-        all.stream()
-            .filter(c -> c.part == Part.STREET || c.part == Part.ADDRESS)
-            .map(Column::kind)
-            .distinct()
-            .sorted()
-            .toList();
+        all.stream().filter(Column::mayHoldStreet).map(Column::kind).distinct().sorted().toList();
     int best = withStreet.isEmpty() ? plain : withStreet.getFirst();
     return Stream.concat(Stream.of(best), withStreet.stream().filter(k -> k > best && k <= plain))
         .map(

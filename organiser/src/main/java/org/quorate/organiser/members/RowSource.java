@@ -13,14 +13,19 @@ interface RowSource {
    *
    * @param line the line on which it starts, from 1
    * @param hidden whether a spreadsheet does not show it
+   * @param untrimmed the cells as the file has them
    */
-  record Cells(long line, List<String> texts, boolean hidden) {
-    public Cells {
+  record Cells(long line, List<String> texts, boolean hidden, List<String> untrimmed) {
+    Cells(long line, List<String> untrimmed, boolean hidden) {
+      this(line, allTrimmed(untrimmed), hidden, untrimmed);
+    }
+
+    private static List<String> allTrimmed(List<String> texts) {
       String[] cells = new String[texts.size()];
       for (int column = 0; column < cells.length; column++) {
         cells[column] = trimmed(texts.get(column));
       }
-      texts = List.of(cells);
+      return List.of(cells);
     }
 
     /** Empty for a column that is absent. */

@@ -131,7 +131,9 @@ public final class Amender {
       LaterList later = new LaterList(list, register.columns(), "--id-column", desk.warn());
       List<Holder> members = Holder.allIn(later);
       register.remember(new Likeness(members.stream())::resembles);
-      if (action != Action.ADD) {
+      if (action == Action.ADD) {
+        later.requireSureIds(register::hasAnyId);
+      } else {
         later.requireSameMembers(id -> register.find(id).map(Holder::name).orElse(""));
       }
       if (action != Action.REVOKE) {

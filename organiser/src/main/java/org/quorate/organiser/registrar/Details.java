@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
@@ -69,7 +68,7 @@ public record Details(List<String> headings, List<String> cells) {
     return column < 0 ? "" : cells.get(column);
   }
 
-  private int indexOf(String heading) {
+  int indexOf(String heading) {
     int exact = headings.indexOf(heading);
     return exact >= 0
         ? exact
@@ -82,7 +81,7 @@ public record Details(List<String> headings, List<String> cells) {
     return column < 0 ? "" : cells.get(column);
   }
 
-  private int streetColumn() {
+  int streetColumn() {
     for (int column : STREETS.computeIfAbsent(headings, PostalColumns::streets)) {
       if (!cells.get(column).isEmpty()) {
         return column;
@@ -97,56 +96,18 @@ public record Details(List<String> headings, List<String> cells) {
    */
   Details over(Details earlier) {
     Details both = new Details(new ArrayList<>(earlier.headings), new ArrayList<>(earlier.cells));
-    List<Integer> places = placesIn(earlier);
-    if (isNewAddress(earlier, places)) {
+    AddressChange change = new AddressChange(this, earlier);
+    if (change.isWhole()) {
       PostalColumns.all(earlier.headings).forEach(column -> both.cells.set(column, ""));
     }
     for (int i = 0; i < headings.size(); i++) {
-      if (places.get(i) < 0) {
+      if (change.placeOf(i) < 0) {
         both.headings.add(headings.get(i));
         both.cells.add(cells.get(i));
       } else if (!cells.get(i).isEmpty()) {
-        both.cells.set(places.get(i), cells.get(i));
+        both.cells.set(change.placeOf(i), cells.get(i));
       }
     }
     return both;
-  }
-
-  /** For each column, the earlier one with its heading or its part of an address, or -1. */
-  private List<Integer> placesIn(Details earlier) {
-    List<Integer> places = new ArrayList<>(headings.stream().map(earlier::indexOf).toList());
-    for (int i : PostalColumns.all(headings)) {
-      if (places.get(i) < 0) {
-        places.set(
-            i,
-            PostalColumns.placesFor(headings.get(i), earlier.headings).stream()
-                .filter(place -> !places.contains(place))
-                .findFirst()
-                .orElse(-1));
-      }
-    }
-    return places;
-  }
-
-  /** A first line with a town or a postcode is one, and so is a whole address in a new column. */
-  private boolean isNewAddress(Details earlier, List<Integer> places) {
-    int street = streetColumn();
-    if (street < 0
-        || (places.get(street) >= 0
-            && !PostalColumns.streets(earlier.headings).contains(places.get(street)))) {
-      return false;
-    }
-    Set<String> given = PostalColumns.placeParts(headings, cells);
-    if (given.isEmpty()) {
-      return earlier.indexOf(headings.get(street)) < 0 && street().matches("(?s).*[,\\n].*");
-    }
-    for (String part : PostalColumns.placeParts(earlier.headings, earlier.cells)) {
-      if (!given.contains(part)) {
-        throw new IllegalArgumentException(
-            "the address at %s has no %s, though the earlier one has. Give the whole address."
-                .formatted(DisplayText.quoted(street()), part));
-      }
-    }
-    return true;
   }
 }

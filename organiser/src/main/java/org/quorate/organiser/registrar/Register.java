@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.RollColumns;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -298,6 +299,13 @@ final class Register implements AutoCloseable {
             known.putIfAbsent(holder.id(), holder);
           }
         });
+  }
+
+  /** Whether anyone's id has one of these {@link MemberIds#likeness likenesses}. */
+  boolean hasAnyId(Set<String> ids) throws IOException {
+    boolean[] found = {false};
+    forEachMember(holder -> found[0] |= ids.contains(MemberIds.likeness(holder.id())));
+    return found[0];
   }
 
   /** The member with exactly this id, if it was one of those asked for. */

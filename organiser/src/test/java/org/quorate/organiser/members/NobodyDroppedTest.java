@@ -44,6 +44,7 @@ class NobodyDroppedTest {
     HEADER_SORTED_IN,
     UNKNOWN_ID_HEADING,
     STRAY_QUOTES,
+    DITTO_MARKS,
     TWO_EXPORTS_JOINED
   }
 
@@ -95,11 +96,18 @@ class NobodyDroppedTest {
       switch (fault) {
         case HEADER_SORTED_IN -> rows.add(cut - 1, rows.removeFirst());
         case UNKNOWN_ID_HEADING -> rows.getFirst().set(0, "Card");
-        case STRAY_QUOTES -> {
+        case STRAY_QUOTES, DITTO_MARKS -> {
           rows.replaceAll(
               row ->
                   new ArrayList<>(
                       row.stream().map(c -> c.replace('\n', ' ').replace(",", "")).toList()));
+          if (fault == Fault.DITTO_MARKS) {
+            rows.forEach(row -> row.add(""));
+            rows.getFirst().set(6, "Note");
+            rows.subList(cut - 1, cut + 1).forEach(row -> row.set(6, "\""));
+            columns.add(random.nextBoolean() ? columns.size() : random.nextInt(columns.size()), 6);
+            break;
+          }
           int column = any(List.of(1, 2));
           rows.get(cut - 1).set(column, '"' + rows.get(cut - 1).get(column));
           rows.get(cut).set(column, rows.get(cut).get(column) + '"');
@@ -147,6 +155,18 @@ class NobodyDroppedTest {
   }
 
   @Test
+  void aLongListReadsWhereverItsSampleEnds() throws IOException {
+    String rows =
+        IntStream.range(2, 2000)
+            .mapToObj(i -> i + ",Ann Other,m" + i + "@example.org,1 Mill Lane\n")
+            .collect(Collectors.joining());
+    for (int shift = 0; shift < 50; shift++) {
+      String first = "1,A" + "l".repeat(shift) + ",a@example.org,\"Bat. A\n12, rue Haute\"\n";
+      assertEquals(1999, read("Member No,Name,Email,Street\n" + first + rows).size());
+    }
+  }
+
+  @Test
   void strayQuotesShowInRowsThatLeaveOutTheirEmptyCells() {
     String text = "Member No,Town,Phone,Note\n1,\"Ely\n2,Leeds\"\n3,York\n";
     String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
@@ -164,7 +184,7 @@ class NobodyDroppedTest {
           switch (fault) {
             case HEADER_SORTED_IN, TWO_EXPORTS_JOINED -> "is above the header";
             case UNKNOWN_ID_HEADING -> "--id-column";
-            case STRAY_QUOTES -> "stray quote";
+            case STRAY_QUOTES, DITTO_MARKS -> "stray quote";
           };
       assertTrue(refusal.contains(cause), text + refusal);
     }

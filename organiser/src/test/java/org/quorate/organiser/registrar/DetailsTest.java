@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,8 @@ class DetailsTest {
           Address 1,Town,Postcode     | s,,   | s,a2,Old,old,box,North
           Address 2,Postcode          | f,p   | a1,f,Old,p,box,North
           Address 1,Address 2         | s,f   | s,f,Old,old,box,North
-          Postal address              | s/t   | s/t,,,,,North
+          Line 2 address,Street,City,Zip | f,s,t,p | s,f,t,p,,North
+          Street,City                 | a1,Old | a1,a2,Old,old,box,North
           Town                        | t     | a1,a2,t,old,box,North
           Address 1                   | s     | s,a2,Old,old,box,North
           Street,City                 | ,     | a1,a2,Old,old,box,North
@@ -36,6 +38,47 @@ class DetailsTest {
     Details both = details(headings, cells).over(EARLIER);
     assertEquals(details(KNOWN, merged), both);
     assertEquals(both, details(headings, cells).over(both));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Postal address                 | s/t
+          Street                         | flat/s
+          Street,City,Postal code        | flat/s,,
+          Address line 2                 | f
+          Address 3,Town,Postcode        | f,t,p
+          Address 1,Address line 2       | s,f
+          Home street,Mailing street,Zip,City | s,m,p,t
+          """)
+  void partOfAnAddressUnderAnotherHeadingIsRefused(String headings, String cells) {
+    String refusal =
+        assertThrows(IllegalArgumentException.class, () -> details(headings, cells).over(EARLIER))
+            .getMessage();
+    assertTrue(refusal.contains("\"Address 1\""), refusal);
+  }
+
+  @Test
+  void anyFormServesWhereItCoversAllThatSheHad() {
+    Details lines = details("Address line 1,Address line 2", "s,t");
+    Details both = lines.over(Details.blank(EARLIER.headings()));
+    assertEquals(details(KNOWN, "s,t,,,,"), both);
+    assertEquals(both, lines.over(both));
+    assertEquals(
+        details("Address", "s/t"),
+        details("Postal address", "s/t").over(details("Address", "old")));
+  }
+
+  @Test
+  void anAddressAtWorkIsKeptApart() {
+    assertEquals(
+        details(KNOWN + ",Work address", "s,,t,p,,North,w"),
+        details("Address 1,Town,Postcode,Work address", "s,t,p,w").over(EARLIER));
+    assertEquals(
+        details(KNOWN + ",Work address,Work town", "a1,a2,Old,old,box,North,w,t"),
+        details("Work address,Work town", "w,t").over(EARLIER));
   }
 
   @Test

@@ -1,0 +1,106 @@
+package org.quorate.organiser.registrar;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.PostalColumns;
+
+/**
+ * How new details bear on a member's postal address. Under the record's own headings any part may
+ * be corrected. Under others it is a guess which part is meant, so only a whole address is taken.
+ */
+final class AddressChange {
+  private final Details given;
+  private final Details earlier;
+  private final List<Integer> places;
+
+  /** The given columns that hold part of an address for her letters, and those parts alone. */
+  private final List<Integer> filled;
+
+  private final Details address;
+
+  AddressChange(Details given, Details earlier) {
+    this.given = given;
+    this.earlier = earlier;
+    places = new ArrayList<>(given.headings().stream().map(earlier::indexOf).toList());
+    List<Integer> postal = PostalColumns.forLetters(given.headings(), earlier.headings());
+    for (int i : postal) {
+      if (places.get(i) < 0) {
+        places.set(
+            i,
+            PostalColumns.placesFor(given.headings().get(i), earlier.headings()).stream()
+                .filter(place -> !places.contains(place))
+                .findFirst()
+                .orElse(-1));
+      }
+    }
+    filled = postal.stream().filter(i -> !given.cells().get(i).isEmpty()).toList();
+    address =
+        new Details(
+            filled.stream().map(given.headings()::get).toList(),
+            filled.stream().map(given.cells()::get).toList());
+  }
+
+  /** For a given column, the earlier one with its heading or its part of an address, or -1. */
+  int placeOf(int column) {
+    return places.get(column);
+  }
+
+  /** Whether it is a whole address. Fails if it is a part that cannot be put in its place. */
+  boolean isWhole() {
+    Set<String> parts = PostalColumns.placeParts(address.headings(), address.cells());
+    Set<String> had = PostalColumns.placeParts(earlier.headings(), earlier.cells());
+    boolean guessed = filled.stream().anyMatch(this::isGuessed);
+    boolean single = !guessed || PostalColumns.areOneAddress(address.headings());
+    boolean meantAsWhole = hasFirstLine() && !parts.isEmpty();
+    if (meantAsWhole && parts.containsAll(had) && single) {
+      return true;
+    }
+    if (filled.stream().allMatch(this::isUnchanged)) {
+      return false;
+    }
+    if (guessed && !(single && coversAllThatSheHad())) {
+      throw new IllegalArgumentException(
+          "%s may be only part of an address, or parts of two. Give a street with a town and a postcode, or use the roll's headings, %s."
+              .formatted(
+                  DisplayText.quoted(address.headings()),
+                  DisplayText.quoted(
+                      PostalColumns.all(earlier.headings()).stream()
+                          .map(earlier.headings()::get)
+                          .toList())));
+    }
+    for (String part : had) {
+      if (meantAsWhole && !parts.contains(part)) {
+        throw new IllegalArgumentException(
+            "the address at %s has no %s, though the earlier one has. Give the whole address."
+                .formatted(DisplayText.quoted(address.street()), part));
+      }
+    }
+    return false;
+  }
+
+  private boolean hasFirstLine() {
+    int street = address.streetColumn();
+    return street >= 0
+        && (placeOf(filled.get(street)) < 0
+            || PostalColumns.streets(earlier.headings()).contains(placeOf(filled.get(street))));
+  }
+
+  private boolean isGuessed(int column) {
+    String heading = given.headings().get(column);
+    return earlier.indexOf(heading) < 0
+        && !PostalColumns.placesFor(heading, earlier.headings()).isEmpty();
+  }
+
+  private boolean isUnchanged(int column) {
+    return placeOf(column) >= 0
+        && earlier.cells().get(placeOf(column)).equals(given.cells().get(column));
+  }
+
+  private boolean coversAllThatSheHad() {
+    List<Integer> covered = filled.stream().map(this::placeOf).toList();
+    return PostalColumns.all(earlier.headings()).stream()
+        .allMatch(place -> covered.contains(place) || earlier.cells().get(place).isEmpty());
+  }
+}
