@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** Twenty members with an address of two lines were refused as stray quotes in seven of nine lists that differed in one name's length. The fix of B116 had brought this in.
 - **Cause:** The sample's last row was cut short, and its width was taken for that of a member's row.
 - **Fix:** A full sample drops its last row.
-- **Test:** `NobodyDroppedTest.aLongListReadsWhereverItsSampleEnds` was refused before.
+- **Test:** `NobodyDroppedTest.aLongListReadsWhereverItsSampleEnds` was refused before. The first reproduction now exits with 0.
 - **Cost:** None.

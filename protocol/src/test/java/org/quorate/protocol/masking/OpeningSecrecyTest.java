@@ -30,12 +30,7 @@ class OpeningSecrecyTest {
     Opening opening =
         Opening.decode(manifest, election.openings(ballots, 4, new byte[32]).get(AWAY - 1));
 
-    Ballot his = Ballot.decode(manifest.parameters(), ballots.get(1));
-    Point shared = manifest.standbyKey(AWAY).multiply(election.key(1).signing().scalar());
-    Mask standby =
-        Mask.ofPads(
-            Mask.standby(manifest.definitionHash(), manifest.parameters(), 1, AWAY, shared),
-            Pads.x(manifest, his.name(), his.slots()));
+    Mask standby = standbyMask(election, 1, ballots.get(1));
     Mask rest =
         new Mask(opening.masks(), opening.blinding()).plus(standby.times(Scalar.ONE.negate()));
 
@@ -45,5 +40,31 @@ class OpeningSecrecyTest {
         Mask.fresh(manifest, election.secrets(AWAY), hers.name(), serial).values(),
         rest.values(),
         "another member's code gives her fresh mask");
+  }
+
+  @Test
+  @KnownBug(id = "B133", failsWith = "her code gives the mask of her standby share")
+  void herCodeDoesNotGiveHerStandbyShare() {
+    Rehearsal election = Fixtures.ELECTION;
+    Manifest manifest = election.manifest();
+    boolean[] answers = manifest.parameters().layout().unmarked();
+    List<byte[]> ballots = election.ballots(0, List.of(answers), Set.of(AWAY));
+    // The opening of one ballot is that ballot's mask.
+    Opening real =
+        Opening.decode(manifest, election.openings(ballots, 3, new byte[32]).get(AWAY - 1));
+    assertNotEquals(
+        real.masks(),
+        standbyMask(election, 0, ballots.getFirst()).values(),
+        "her code gives the mask of her standby share");
+  }
+
+  /** From her code and the record alone. */
+  private static Mask standbyMask(Rehearsal election, int member, byte[] entry) {
+    Manifest manifest = election.manifest();
+    Ballot ballot = Ballot.decode(manifest.parameters(), entry);
+    Point shared = manifest.standbyKey(AWAY).multiply(election.key(member).signing().scalar());
+    return Mask.ofPads(
+        Mask.standby(manifest.definitionHash(), manifest.parameters(), member, AWAY, shared),
+        Pads.x(manifest, ballot.name(), ballot.slots()));
   }
 }
