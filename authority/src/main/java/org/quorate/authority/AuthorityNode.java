@@ -304,6 +304,7 @@ public final class AuthorityNode implements AutoCloseable {
                     ? counting.get()
                     : gate.health())
                 .and(around.get())
+                .and(casting == null ? Health.READY : casting.health())
                 .noting(casting == null ? "" : casting.describeLine());
     Parameters parameters = self.parameters();
     int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());

@@ -98,6 +98,9 @@ class CounterRestartTest extends OneAuthority {
     board = new MockBoard(fixture.election);
     connect(4);
     start(7, "new counter", new AuthorityPart.Counter());
+    for (int j = 2; j <= 4; j++) {
+      start(j, "other-" + j, new AuthorityPart.All());
+    }
     eventually("health", () -> server.apply(Request.get("/health")).startsWith("ok"));
     assertFalse(Files.exists(folder.resolve("server/halted")));
   }

@@ -5,7 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
+import org.quorate.base.DiskWatch;
+import org.quorate.net.Handler;
 import org.quorate.net.Health;
 
 /** What an authority says of itself while it cannot do its job. */
@@ -14,9 +20,51 @@ class CutOffTest extends CounterHarness {
     return get(1, "/metrics").text().contains("\n" + metric + "\n");
   }
 
+  /** As many as casting needs. */
+  private void startFour() throws IOException {
+    for (int authority = 1; authority <= 4; authority++) {
+      start(authority);
+    }
+  }
+
+  @Test
+  void itIsNotReadyWhileItReachesTooFewAuthoritiesUntilTheClose() throws IOException {
+    startFour();
+    eventually("health", () -> get(1, "/health").status() == 200);
+    Handler fourth = network.handlers.remove(counterAddress(4));
+    eventually("a complaint", () -> get(1, "/health").text().startsWith("cut_off"));
+    assertTrue(get(1, "/health").text().contains("4 5 6 7"));
+    network.handlers.put(counterAddress(4), fourth);
+    eventually("health", () -> get(1, "/health").status() == 200);
+
+    stop(4);
+    eventually("a complaint", () -> get(1, "/health").status() == 503);
+    board.append(fixture.officersClose());
+    eventually("health", () -> get(1, "/health").status() == 200);
+  }
+
+  @Test
+  void itIsNotReadyWhileItsDiskHangs() throws Exception {
+    start(1);
+    eventually("health", () -> status(1).ready());
+    // Opening a pipe for writing blocks until somebody reads it.
+    Path pipe = data(1).resolve("pipe");
+    assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+    Files.move(pipe, file(1, "leaves"), StandardCopyOption.ATOMIC_MOVE);
+    try {
+      board.append(ballots.subList(0, 1));
+      eventually("a complaint", () -> status(1).cause().equals(DiskWatch.CAUSE));
+      assertTrue(get(1, "/health").text().startsWith("damaged"));
+    } finally {
+      try (var _ = new RandomAccessFile(file(1, "leaves").toFile(), "rw")) {
+        stop(1);
+      }
+    }
+  }
+
   @Test
   void itIsNotReadyWhileItReachesNoQuorumOfReplicas() throws IOException {
-    start(1);
+    startFour();
     eventually("health", () -> status(1).ready());
     awaitMoreRounds();
     network.handlers.remove(workerAddress(1));

@@ -116,7 +116,9 @@ class SocketsTest {
     keep(() -> System.setErr(usual));
     System.setErr(new PrintStream(log, true, UTF_8));
     clock.now = Fixture.OPENS.minusSeconds(60);
-    start(config(1, "data"));
+    for (int authority = 1; authority <= 4; authority++) {
+      start(config(authority, "data"));
+    }
     Endpoint server = new AddressBook(fixture.definition).server(1, 0);
     eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
 

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
+import org.quorate.base.DiskWatch;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.reading.BoardQuery;
@@ -153,7 +154,7 @@ public final class Counter implements AutoCloseable {
 
   public void addTo(Routes routes, Metrics metrics, Supplier<Health> healthChecks) {
     later.addTo(routes);
-    routes.get("/status", _ -> Response.json(status.and(healthChecks.get())).now());
+    routes.get("/status", _ -> Response.json(status().and(healthChecks.get())).now());
     routes.get("/result", _ -> result().now());
     routes.get("/checkpoint", _ -> headOr(Response.busy(POLL, NO_HEAD)).now());
     routes.get("/" + SavedRecord.CHECKPOINT, _ -> savedHead().now());
@@ -188,8 +189,9 @@ public final class Counter implements AutoCloseable {
     goneBack.start();
   }
 
+  /** Its own thread cannot report a disk on which it is stuck. */
   public AuthorityStatus status() {
-    return status;
+    return counterFiles.disk().hangs() ? status.and(Health.damaged(DiskWatch.CAUSE)) : status;
   }
 
   private Health health() {
@@ -299,7 +301,9 @@ public final class Counter implements AutoCloseable {
 
   private void follow() throws IOException, InterruptedException {
     haltOnFork();
-    later.load();
+    try (var _ = counterFiles.disk().begin()) {
+      later.load();
+    }
     CertifiedLog log = refresh();
     haltOnFork();
     dispatcher.count(log, ledger.size(), this::append);

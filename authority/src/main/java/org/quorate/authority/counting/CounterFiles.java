@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
+import org.quorate.base.DiskWatch;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
@@ -68,6 +69,7 @@ public final class CounterFiles {
   private final Authority self;
   private final DataFolder folder;
   private final Consumer<Throwable> onFatal;
+  private final DiskWatch disk = new DiskWatch();
 
   public CounterFiles(Authority self, DataFolder folder, Consumer<Throwable> onFatal) {
     this.self = self;
@@ -77,6 +79,10 @@ public final class CounterFiles {
 
   Path folder() {
     return folder.path();
+  }
+
+  DiskWatch disk() {
+    return disk;
   }
 
   Path checkpointFile() {
@@ -280,7 +286,7 @@ public final class CounterFiles {
 
   /** Runs a write to the data folder, and stops the node if it fails. */
   void orHalt(Write write) {
-    try {
+    try (var _ = disk.begin()) {
       write.run();
     } catch (IOException e) {
       if (Thread.currentThread().isInterrupted()) {

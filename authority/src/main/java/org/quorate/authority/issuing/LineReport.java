@@ -18,14 +18,21 @@ final class LineReport {
 
   private final WorkLoop work;
   private final AuthorityLinks peers;
+  private final VotingHours hours;
   private final LongSupplier uptime;
-  private volatile LineStatus latest = new LineStatus(0, 0, 0, 0, "", false, List.of());
+  private volatile LineStatus latest = new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of());
   private long loggedAt = -LOG_EVERY;
   private boolean logged;
 
-  LineReport(WorkLoop work, AuthorityLinks peers, LongSupplier uptime, Metrics metrics) {
+  LineReport(
+      WorkLoop work,
+      AuthorityLinks peers,
+      VotingHours hours,
+      LongSupplier uptime,
+      Metrics metrics) {
     this.work = work;
     this.peers = peers;
+    this.hours = hours;
     this.uptime = uptime;
     metrics.gauge("quorate.line.waiting", "Members held in the line", () -> latest.waiting());
     metrics.gauge("quorate.line.away", "Members told to come back", () -> latest.away());
@@ -112,6 +119,9 @@ final class LineReport {
         line ? back.quote() : 0,
         line ? shortOf : "",
         Sockets.areShort() || gate.away(now) > 0,
-        peers.silent());
+        peers.silent(),
+        hours.closed() != null || hours.phase() == VotingHours.Phase.CLOSED
+            ? List.of()
+            : peers.unreached());
   }
 }

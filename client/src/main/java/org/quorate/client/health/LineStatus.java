@@ -1,7 +1,11 @@
 package org.quorate.client.health;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Objects;
+import org.quorate.net.Health;
+import org.quorate.protocol.definition.Parameters;
 
 /**
  * What an authority's server says of its line of members at {@code /line}. Nothing signs it, so it
@@ -15,6 +19,7 @@ import java.util.Objects;
  * @param shortOf empty with no line. Otherwise "cpu", "authorities" if masks are not coming,
  *     "board" if receipts are not coming, or "hours" if voting is not open
  * @param silent the authorities that it finds silent
+ * @param unreached those that have not answered it for 10 s, while voting has not ended
  */
 public record LineStatus(
     int waiting,
@@ -23,11 +28,22 @@ public record LineStatus(
     long quotedWaitMs,
     String shortOf,
     boolean shortOfSockets,
-    List<Integer> silent) {
+    List<Integer> silent,
+    List<Integer> unreached) {
   public static final String PATH = "/line";
 
   public LineStatus {
     Objects.requireNonNull(shortOf);
     silent = List.copyOf(silent);
+    unreached = List.copyOf(unreached);
+  }
+
+  /** A sealer can finish no ballot without the masks of enough authorities. */
+  public Health health(Parameters parameters) {
+    return unreached.size() <= parameters.maxStandby()
+        ? Health.READY
+        : Health.cutOff(
+            "it cannot seal ballots, since these authorities do not answer it: "
+                + unreached.stream().limit(32).map(String::valueOf).collect(joining(" ")));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.health.LineStatus;
 import org.quorate.net.Health;
+import org.quorate.protocol.definition.Parameters;
 
 /**
  * What the nodes say of themselves at one moment. It proves nothing; the audit does that.
@@ -101,8 +102,13 @@ public record ClusterStatus(
       return new Part(role, address, other, behind, why, line);
     }
 
-    Part with(@Nullable LineStatus other) {
-      return new Part(role, address, state, behind, cause, other);
+    /** A counter's status leaves out what ails the server beside it. */
+    Part with(@Nullable LineStatus other, Parameters parameters) {
+      Part both = new Part(role, address, state, behind, cause, other);
+      Health sealing = other == null ? Health.READY : other.health(parameters);
+      return sealing.ready() || (state != State.UP && state != State.STARTING)
+          ? both
+          : both.with(State.CUT_OFF, sealing.cause());
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
@@ -64,7 +65,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
     if (casting) {
       int needed = Math.max(threshold, authorities.size() - threshold + 1);
       long serving =
-          authorities.stream().filter(a -> anyUp(a, "server") || isCatchingUp(a, "server")).count();
+          authorities.stream().filter(a -> seals(a) || lacksOnlyPeers(a, "server")).count();
       if (serving < needed) {
         problems.add(
             tooFew(
@@ -75,6 +76,11 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
                     .formatted(needed, serving)));
         return problems;
       }
+      if (authorities.stream().noneMatch(Shortfalls::seals)) {
+        problems.add(
+            "No server reaches the %d authorities that a ballot needs. Check the network between them."
+                .formatted(needed));
+      }
     }
     long counting =
         authorities.stream()
@@ -83,6 +89,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
                 a ->
                     opened.contains(a.number())
                         || anyUp(a, "counter")
+                        || lacksOnlyPeers(a, "counter")
                         || (casting && isCatchingUp(a, "counter")))
             .count();
     if (counting < threshold) {
@@ -125,6 +132,22 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   /** Members and other nodes pass over a server or a worker that is down, and use the others. */
   private static boolean anyUp(Node node, String role) {
     return any(node, role, Set.of(State.UP));
+  }
+
+  private static boolean seals(Node authority) {
+    return anyUp(authority, "server") || isCatchingUp(authority, "server");
+  }
+
+  /** It still gives masks to those that reach it, and counts. */
+  private boolean lacksOnlyPeers(Node authority, String role) {
+    return authority.parts().stream()
+        .filter(part -> part.role().contains(role) && part.state() == State.CUT_OFF)
+        .anyMatch(
+            part -> {
+              LineStatus line = part.line();
+              return line != null
+                  && line.health(definition.parameters()).cause().equals(part.cause());
+            });
   }
 
   private static boolean takesBallots(Node replica) {

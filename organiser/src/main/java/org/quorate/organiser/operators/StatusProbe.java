@@ -151,7 +151,9 @@ public final class StatusProbe {
                     size ->
                         reply
                             .part(role, size, AuthorityStatus::size)
-                            .with(reply.status() == null ? null : line.orElse(null))));
+                            .with(
+                                reply.status() == null ? null : line.orElse(null),
+                                definition.parameters())));
     for (Endpoint server : servers) {
       if (!server.equals(counter)) {
         parts.add(askServer(server).thenApply(part -> _ -> part));
