@@ -47,6 +47,8 @@ public final class Main {
     // Under LC_ALL=C the JDK would print a question mark for every letter outside ASCII.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    // Some locales have digits of their own, which would get into files, pages and requests.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     configureLogging();
     int status = commandLine(args).execute(args);
     if (System.out.checkError()) {

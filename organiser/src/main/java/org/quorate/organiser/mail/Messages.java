@@ -23,6 +23,7 @@ import java.util.function.UnaryOperator;
 import org.quorate.client.site.Explanations;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Headings;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Wording;
 
@@ -220,9 +221,16 @@ public final class Messages {
   /** Fails if a template asks for what neither the election nor these keys of a member give. */
   void requireOnly(Set<String> memberKeys) {
     for (Version version : versions) {
-      Set<String> known = new TreeSet<>(memberKeys);
-      known.addAll(version.values.keySet());
+      Set<String> known = new TreeSet<>(version.values.keySet());
       known.addAll(List.of("closes", "site"));
+      for (String slot : version.template.capitalisedSlots()) {
+        if (known.contains(Headings.key(slot)) && memberKeys.contains(Headings.key(slot))) {
+          throw new IllegalArgumentException(
+              "%s has {{%s}}, which may mean the list's column or the election's value. Rename the column, or write the election's in lower case."
+                  .formatted(version.template.source(), slot));
+        }
+      }
+      known.addAll(memberKeys);
       if (definition.registrars() == 2) {
         known.add("registrar");
       }

@@ -89,6 +89,15 @@ record Template(String source, Locale language, String subject, String body) {
     return keys;
   }
 
+  /** Its slots as they are written, where that has a capital. */
+  List<String> capitalisedSlots() {
+    return SLOT.matcher(text())
+        .results()
+        .map(slot -> slot.group(1).strip())
+        .filter(slot -> !slot.equals(slot.toLowerCase(Locale.ROOT)))
+        .toList();
+  }
+
   /** In one pass, so that braces in a member's text are never taken for a slot. */
   static String fill(String text, UnaryOperator<String> valueOfKey) {
     return SLOT.matcher(text)

@@ -174,4 +174,19 @@ class LettersTest extends MailFixture {
     assertHolds("no postal address: 1 (\"101\")", report);
     assertFalse(html().contains(codes.get(2)));
   }
+
+  @Test
+  void aSlotThatMayMeanHerColumnOrTheElectionsValueIsRefused() throws IOException {
+    headings = headings.replace("Street", "Title");
+    template("en.txt", "Subject: {{title}}\n\nDear {{Title}} {{name}}, {{code}}");
+    assertHolds(
+        "{{Title}}",
+        assertThrows(IllegalArgumentException.class, () -> merge(Kind.LETTER)).getMessage());
+    templates.clear();
+    template("en.txt", "Subject: {{title}}\n\nDear {{Name}}, {{Code}}");
+    assertEquals(
+        List.of(),
+        unchecked(new Messages(manifest.definition(), List.of(), Kind.LETTER, templates, ""))
+            .check(Progress.NONE));
+  }
 }
