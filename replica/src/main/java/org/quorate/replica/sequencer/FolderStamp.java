@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,8 @@ import org.quorate.base.PendingFile;
 /**
  * Tells a folder that was put back from files. The stamp is a file that states its own birth time,
  * which no copying tool can set, and which no reboot, rename or change of owner alters. It is made
- * anew as the log grows, so that copying over the folder in place shows too.
+ * anew as the log grows, so that copying over the folder in place shows too. A hard link shares the
+ * birth time, so a stamp that has one is falsified once it has been replaced.
  *
  * <p>It cannot see a snapshot of a whole disk. Where the file system keeps no birth time, the JDK
  * gives the time of last change instead, and only a copy that drops that time shows.
@@ -52,13 +54,30 @@ final class FolderStamp {
     Path next = folder.resolve("stamp.next");
     Files.deleteIfExists(next);
     FileTime born = born(Files.createFile(next));
-    Files.writeString(next, "quorate/stamp/1 " + born.toMillis() + " " + born.toMillis() + "\n");
+    Files.write(next, stating(born.toMillis()));
     Files.setLastModifiedTime(next, born);
     try (FileChannel written = FileChannel.open(next, WRITE)) {
       written.force(true);
     }
-    PendingFile.rename(next, file);
+    if (Files.exists(file) && (int) Files.getAttribute(file, "unix:nlink") > 1) {
+      replaceLinked(next);
+    } else {
+      PendingFile.rename(next, file);
+    }
     stampedSize = logSize;
+  }
+
+  private void replaceLinked(Path next) throws IOException {
+    try (FileChannel linked = FileChannel.open(file, WRITE)) {
+      PendingFile.rename(next, file);
+      // No power cut may bring the falsified one back into this folder.
+      PendingFile.syncFolder(folder);
+      linked.truncate(linked.write(ByteBuffer.wrap(stating(-1)))).force(true);
+    }
+  }
+
+  private static byte[] stating(long born) {
+    return ("quorate/stamp/1 " + born + " " + born + "\n").getBytes(US_ASCII);
   }
 
   private static FileTime born(Path file) throws IOException {

@@ -45,4 +45,17 @@ class FolderStampTest {
     Files.write(file, backup);
     assertTrue(stamp.showsCopy());
   }
+
+  @Test
+  void aBackupOfHardLinksShowsOnceTheOriginalHasGoneOn() throws IOException {
+    Path original = Files.createDirectory(dir.resolve("original"));
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    new FolderStamp(original).renew(1);
+    Files.createLink(backup.resolve("stamp"), original.resolve("stamp"));
+    assertFalse(new FolderStamp(original).showsCopy());
+
+    new FolderStamp(original).renew(1);
+    assertFalse(new FolderStamp(original).showsCopy());
+    assertTrue(new FolderStamp(backup).showsCopy(), "the backup passes for the original");
+  }
 }
