@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.quorate.base.DiskWatch;
 import org.quorate.client.reading.DownloadWindow;
@@ -40,6 +41,7 @@ final class Bundler {
   private final BundleFiles files;
   private final EntryFinder finder;
   private final DiskWatch disk;
+  private final Semaphore room;
   private final DownloadWindow window = new DownloadWindow();
 
   /** Owned bundles with no good file, and when other replicas may be asked for each. */
@@ -54,7 +56,8 @@ final class Bundler {
   private volatile long examined;
   private long nextToCheck;
 
-  Bundler(LogIndex log, BundleFiles files, EntryFinder finder, DiskWatch disk) {
+  Bundler(LogIndex log, BundleFiles files, EntryFinder finder, DiskWatch disk, BundleRoom room) {
+    this.room = new Semaphore(room.bundles());
     this.log = log;
     this.files = files;
     this.finder = finder;
@@ -96,6 +99,7 @@ final class Bundler {
         long bundle = next.getKey();
         boolean askOthers = now - next.getValue() >= 0;
         if (failure.get() == null && (askOthers || !late.contains(bundle))) {
+          room.acquire();
           DownloadWindow.Slot slot = window.enter(bundle);
           threads.execute(
               () -> {
@@ -109,6 +113,8 @@ final class Bundler {
                   // It reads what peers have sent, which must not stop this process.
                   LoggerFactory.getLogger(Bundler.class)
                       .warn("cannot settle bundle {} yet: {}", bundle, e.toString());
+                } finally {
+                  room.release();
                 }
               });
         }

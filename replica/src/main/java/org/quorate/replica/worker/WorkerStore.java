@@ -35,9 +35,6 @@ import org.quorate.tlog.Tile;
  * the first copy ({@link SegmentRetirer}). A crash at any point leaves at least one of the two.
  */
 final class WorkerStore implements Closeable {
-  /** Entries lately proven to voters: a hot credential, or the close entry, is asked for often. */
-  private static final int RECENT = 1024;
-
   /** An answer to a peer stops growing at this size. */
   private static final int MAX_FETCH_BYTES = 8 << 20;
 
@@ -60,10 +57,13 @@ final class WorkerStore implements Closeable {
   private final OpenBundle open;
   private final UndecidedBatches undecided;
   private final SegmentRetirer retirer;
-  private final AtomicReferenceArray<Recent> recent = new AtomicReferenceArray<>(RECENT);
-  private final ReadPool forVoters = new ReadPool("read-entry", 8, 2048);
-  private final ReadPool forReaders = new ReadPool("read-bundle", 8, 256);
-  private final ReadPool forPeers = new ReadPool("read-batch", 2, 1024);
+
+  /** Entries lately proven to voters: a hot credential, or the close entry, is asked for often. */
+  private final AtomicReferenceArray<Recent> recent;
+
+  private final ReadPool forVoters;
+  private final ReadPool forReaders;
+  private final ReadPool forPeers;
   private final List<RepeatedTask> chores = new ArrayList<>();
 
   /** The head that an earlier run saved, until the log has reached it again. */
@@ -79,11 +79,16 @@ final class WorkerStore implements Closeable {
       throws IOException {
     this.replica = replica;
     this.log = log;
+    BundleRoom room = BundleRoom.of(replica.manifest());
+    recent = new AtomicReferenceArray<>(room.atMost(4) * Tile.WIDTH);
+    forVoters = new ReadPool("read-entry", room.atMost(8), 2048);
+    forReaders = new ReadPool("read-bundle", room.atMost(8), 256);
+    forPeers = new ReadPool("read-batch", room.atMost(2), 1024);
     batches = new BatchStore(folder);
     files = new BundleFiles(folder);
     finder = new EntryFinder(replica, worker, log, batches, files, disk);
     writer = new BatchWriter(replica, worker, batches, disk);
-    bundler = new Bundler(log, files, finder, disk);
+    bundler = new Bundler(log, files, finder, disk, room);
     open = new OpenBundle(log, batches, writer, finder.fetcher());
     undecided = new UndecidedBatches(replica, worker, log, batches, writer, admission);
     retirer = new SegmentRetirer(replica.peers(), worker, log, batches, bundler::settledBelow);
@@ -252,7 +257,7 @@ final class WorkerStore implements Closeable {
   }
 
   CompletableFuture<byte[]> entry(long position) {
-    int slot = (int) (position % RECENT);
+    int slot = (int) (position % recent.length());
     Recent known = recent.get(slot);
     if (known == null || known.position() != position || known.entry().isCompletedExceptionally()) {
       known =

@@ -91,6 +91,19 @@ final class StoredBoard implements AutoCloseable {
   /** With a real roll, {@link #SPARE_MEMBERS} are left to vote, whatever the log holds. */
   StoredBoard(Path folder, int replicas, int filled, int bundles, int entryBytes, boolean realRoll)
       throws IOException {
+    this(folder, replicas, filled, bundles, entryBytes, realRoll, 18);
+  }
+
+  /** With a roll of zeros, each question adds 256 bytes to the largest ballot. */
+  StoredBoard(
+      Path folder,
+      int replicas,
+      int filled,
+      int bundles,
+      int entryBytes,
+      boolean realRoll,
+      int questions)
+      throws IOException {
     this.folder = folder;
     size = (long) bundles * Tile.WIDTH;
     List<AuthorityAddresses> authorities =
@@ -105,6 +118,7 @@ final class StoredBoard implements AutoCloseable {
     Path setUp = folder.resolve("set-up");
     LocalElection.builder(authorities, addresses)
         .members(realRoll ? (int) size + SPARE_MEMBERS : 100)
+        .questions(questions)
         .create(setUp);
     if (!realRoll) {
       enlarge(LocalElection.open(setUp), (int) size);
