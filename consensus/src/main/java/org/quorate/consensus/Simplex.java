@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
@@ -90,6 +91,11 @@ public final class Simplex {
   /** Tells whether a quorum is ready without the restore that this replica comes from. */
   public boolean isRestoredAlone() {
     return recovery.isRestoredAlone();
+  }
+
+  /** Tells whether a peer says that it has committed more, which it may be unable to prove. */
+  public boolean hearsOfLaterCommit() {
+    return Arrays.stream(others).anyMatch(peer -> peers.committed(peer) > tree.committed().round());
   }
 
   /** Tells whether the chain has a first block. */

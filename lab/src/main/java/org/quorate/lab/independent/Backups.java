@@ -73,8 +73,8 @@ final class Backups {
     e.each(e.authorities(6, 7), Machine::pause);
     e.start(e.replicas());
     e.awaitHealthy(e.replicas());
-    e.each(e.authorities(6, 7), Machine::resume);
     e.require(Closings.ORDER);
+    e.each(e.authorities(6, 7), Machine::resume);
     for (Machine authority : e.authorities(1, 2, 3, 4, 5)) {
       e.await(
           authority + " has stopped for the fork",

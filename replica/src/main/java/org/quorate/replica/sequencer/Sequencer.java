@@ -103,6 +103,7 @@ public final class Sequencer implements AutoCloseable {
   private final List<Thread> threads;
   private final List<RepeatedTask> chores = new CopyOnWriteArrayList<>();
   private final long startedAt = System.nanoTime();
+  private volatile long sizeWhenReady = Long.MAX_VALUE;
 
   private Sequencer(
       Config config,
@@ -253,10 +254,9 @@ public final class Sequencer implements AutoCloseable {
     return Optional.ofNullable(core.lacking());
   }
 
-  /** Tells whether it has become ready, and the chain has a first block. */
+  /** Tells whether the log has grown since this run became ready. */
   public boolean isUnderWay() {
-    SequencerCore.View view = feeds.view();
-    return view.ready() && view.started();
+    return committedSize() > sizeWhenReady;
   }
 
   /** Tells whether the disk has lost history that has not yet come back from the peers. */
@@ -313,6 +313,7 @@ public final class Sequencer implements AutoCloseable {
       }
       SequencerCore.View view = core.view();
       if (view.ready() && !feeds.view().ready()) {
+        sizeWhenReady = view.size();
         LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
       }
       feeds.publish(view);

@@ -89,6 +89,7 @@ final class SequencerCore implements AutoCloseable {
   private volatile TreeHead committed;
   private volatile long restoredRound;
   private volatile boolean restoredAlone;
+  private volatile boolean peerIsAhead;
 
   /** Replays the disk. */
   SequencerCore(Setup setup, Disk disk) {
@@ -182,9 +183,10 @@ final class SequencerCore implements AutoCloseable {
       committed = ledger.head();
     }
     restoredAlone = simplex.isRestoredAlone();
+    peerIsAhead = simplex.hearsOfLaterCommit();
     updateJoining();
-    if (simplex.isReady() && (lacking != null || !simplex.hasCommitted())) {
-      // A board may wait for days to open, and witnesses come up meanwhile.
+    if (simplex.isReady()) {
+      // A witness may come up after the board.
       lacking = witnesses.beyond(chain::holds);
     }
 
@@ -255,7 +257,7 @@ final class SequencerCore implements AutoCloseable {
         ledger.size(),
         heads.certifiedSize(),
         heads.certifiedNote(),
-        simplex.isReady() && !isRetired(),
+        simplex.isReady() && lacking == null && !isRetired(),
         simplex.hasCommitted(),
         joining.isWaiting(simplex.hasCommitted()) && !isRetired());
   }
@@ -279,7 +281,9 @@ final class SequencerCore implements AutoCloseable {
 
   /** Tells whether peers may hold settled history that this replica lacks. Any thread may ask. */
   boolean isBehind(View view) {
-    return !view.ready() || view.round() - chain.committed().round() >= ROUNDS_BEHIND;
+    return !view.ready()
+        || peerIsAhead
+        || view.round() - chain.committed().round() >= ROUNDS_BEHIND;
   }
 
   /** Tells whether the disk shows that it has lost history. Any thread may call this. */

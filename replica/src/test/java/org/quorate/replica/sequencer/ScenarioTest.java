@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
+import org.quorate.consensus.Status;
 import org.quorate.consensus.Timing;
 import org.quorate.consensus.Vote;
 
@@ -94,6 +95,32 @@ class ScenarioTest {
     world.replica(4).side = 0;
     world.runFor(2000);
     world.filter = null;
+    cast(1, 30_000);
+  }
+
+  /** Its live peers have caught up by stretches alone, so they hold no certificate to show it. */
+  @Test
+  void aReadyReplicaLearnsThatItIsBehindFromPeersThatHoldNoFinalization() {
+    world = new Simulation(new Random(1), 4, Timing.DEFAULT, Map.of());
+    world.stretches = new Stretch.Length(1, 1);
+    world.nodes.forEach(SimNode::start);
+    cast(1, 60_000);
+    world.runFor(2000);
+    world.replica(4).side = 1;
+    submit(world.replica(1), 5);
+    world.runFor(5000);
+
+    world.filter = (_, _, message) -> !(message instanceof Status);
+    for (int replica : List.of(2, 3)) {
+      SimNode wiped = world.replica(replica);
+      wiped.loseDisk(new SimDisk());
+      wiped.start();
+      assertTrue(world.runUntil(() -> wiped.view().size() == 7, 10_000) >= 0);
+      world.runFor(2000);
+    }
+    kill(1);
+    world.filter = null;
+    world.replica(4).side = 0;
     cast(1, 30_000);
   }
 

@@ -99,6 +99,31 @@ class WitnessTest {
   }
 
   @Test
+  void aWitnessThatComesUpAfterTheBoardIsHeardWhileNothingNewIsLogged() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      byte[] head = head(board);
+      goBackToSnapshots(board);
+      board.awaitReady();
+      try (Network _ = counter(board, head)) {
+        awaitAllNameTheWitness(board);
+        assertEquals(503, board.send(1, 1, Request.get("/members/3")).join().status());
+        assertEquals(
+            503, board.send(1, 1, Request.post("/ballots", board.ballot(9))).join().status());
+      }
+    }
+  }
+
+  private static void awaitAllNameTheWitness(TestBoard board) {
+    for (int r = 1; r <= 4; r++) {
+      int replica = r;
+      TestBoard.eventually(
+          "it names the witness",
+          () -> board.send(replica, 1, Request.get("/health")).join().text().contains("restor"));
+    }
+  }
+
+  @Test
   @KnownBug(id = "B7", failsWith = "a position was given again")
   void aBoardOnSnapshotsGivesNoPositionAgainThoughNoWitnessAnswers() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
@@ -180,13 +205,7 @@ class WitnessTest {
       startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
       board.awaitReady();
       try (Network _ = counter(board, head)) {
-        for (int r = 1; r <= 4; r++) {
-          int replica = r;
-          TestBoard.eventually(
-              "it names the witness",
-              () ->
-                  board.send(replica, 1, Request.get("/health")).join().text().contains("restor"));
-        }
+        awaitAllNameTheWitness(board);
       }
     }
   }

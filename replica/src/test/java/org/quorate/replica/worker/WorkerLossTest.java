@@ -68,6 +68,21 @@ class WorkerLossTest {
   }
 
   @Test
+  void replicasAreWipedInTurnWhileTheirAddedWorkersAreOff() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAllWithAddedWorkers()) {
+      List<byte[]> ballots = board.ballots(0, 20);
+      List<Long> positions = board.cast(ballots, ADDED, ALL);
+      for (int replica : ALL) {
+        board.stop(replica);
+        board.wipe(replica);
+        board.start(replica, Clock.systemUTC());
+        board.awaitReady();
+      }
+      board.assertServes(1, 1, ballots, positions);
+    }
+  }
+
+  @Test
   void anyOneWorkerOfEachReplicaHidesNothingOfAClosedLog() throws IOException {
     try (TestBoard board = new TestBoard(folder, 2).startAll()) {
       List<byte[]> ballots = board.ballots(0, 280);
