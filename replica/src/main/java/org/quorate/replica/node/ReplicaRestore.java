@@ -17,7 +17,6 @@ import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
@@ -30,6 +29,7 @@ import org.quorate.replica.sequencer.RestoredLog;
 import org.quorate.replica.worker.Batch;
 import org.quorate.replica.worker.BatchStore;
 import org.quorate.replica.worker.BundleFiles;
+import org.quorate.replica.worker.BundleOwners;
 import org.quorate.replica.worker.HeadSurvey;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Merkle;
@@ -59,14 +59,14 @@ public final class ReplicaRestore {
 
   private final Manifest manifest;
   private final int self;
-  private final int workerCount;
+  private final BundleOwners owners;
   private final Map<Integer, BundleFiles> bundles = new TreeMap<>();
   private final List<Batch> lastBundle = new ArrayList<>();
 
   private ReplicaRestore(Manifest manifest, int self) {
     this.manifest = manifest;
     this.self = self;
-    this.workerCount = manifest.definition().replica(self).workers().size();
+    this.owners = new BundleOwners(manifest.definition());
   }
 
   /**
@@ -94,10 +94,14 @@ public final class ReplicaRestore {
       }
       CertifiedLog certified = new HeadTracker(order.copy(), manifest, _ -> {}).refresh();
       ExtendedLog log = new ExtendedLog(new TailRules(manifest, order.election(), certified));
-      log.append(Tail.in(order.copy().sources().getFirst(), certified.size()));
-      OldBoard old =
-          new OldBoard(manifest, self, survey, log, RestoredLog.round(log.size(), order.era()));
+      log.append(Tail.in(order.copy(), certified.size()));
+      long round = RestoredLog.round(log.size(), order.era());
+      OldBoard old = new OldBoard(manifest, self, survey, log, round);
       var standings = old.check();
+      RestoreNote note = new RestoreNote(order.election(), manifest, self);
+      if (withSequencer) {
+        note.requireLater(log.size(), order.era());
+      }
       // The survey has brought the notices that any node knows.
       AddressBook book = Directory.books(survey.network(), manifest.definition()).get();
       List<Integer> workers =
@@ -109,6 +113,9 @@ public final class ReplicaRestore {
       }
       new ReplicaRestore(manifest, self)
           .write(log, order.era(), workers, withSequencer, folder.path(), progress);
+      if (withSequencer) {
+        note.write(round);
+      }
       return log.head();
     }
   }
@@ -193,15 +200,19 @@ public final class ReplicaRestore {
       batches.add(Batch.of(1, 0, entries.subList(from, Math.min(entries.size(), from + capacity))));
     }
     long index = start / Tile.WIDTH;
-    BundleFiles owner = bundles.get(Endpoints.bundleOwner(self, workerCount, index));
     if (bundle.size() < Tile.WIDTH) {
       lastBundle.addAll(batches);
-    } else if (owner != null) {
-      try {
-        owner.write(index, EntryBundle.encode(bundle));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      return batches;
+    }
+    try {
+      for (int owner : owners.in(self, index)) {
+        BundleFiles files = bundles.get(owner);
+        if (files != null) {
+          files.write(index, EntryBundle.encode(bundle));
+        }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return batches;
   }

@@ -3,12 +3,14 @@ package org.quorate.replica.node;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.tlog.EntryBundle;
 
@@ -29,16 +31,23 @@ public record Tail(long start, List<byte[]> entries) {
   private static final byte[] MAGIC = "quorate/tail/1\n".getBytes(US_ASCII);
 
   /** The copy's tail from a position on. It is empty if the copy has none that reaches there. */
-  static List<byte[]> in(RecordSource copy, long position) throws IOException {
+  static List<byte[]> in(PublicRecord copy, long position) throws IOException {
+    RecordSource source = copy.sources().getFirst();
     Tail tail;
     try {
-      tail = decode(copy.read(FILE, 2 * MAX_BYTES));
+      tail = decode(source.read(FILE, 2 * MAX_BYTES));
     } catch (NoSuchFileException none) {
+      return List.of();
+    } catch (AccessDeniedException e) {
+      if (copy.localFolder().isPresent()) {
+        throw e;
+      }
+      // Some hosts say this of a missing file. A restore asks the replicas for what it lacks.
       return List.of();
     } catch (IllegalArgumentException e) {
       throw new IOException(
           "the file `tail` in %s is damaged. Delete it, and run `quorate mirror --replicas --saved` again."
-              .formatted(copy),
+              .formatted(source),
           e);
     }
     return position < tail.start

@@ -58,7 +58,7 @@ public final class TailCopy {
       CertifiedLog log = new HeadTracker(copy, manifest, _ -> {}).refresh();
       TailRules rules = new TailRules(manifest, folder, log);
       Run longest = new Run(folder.resolve(Tail.FILE).toString(), new ExtendedLog(rules));
-      longest.log().append(Tail.in(RecordSource.folder(folder), log.size()));
+      longest.log().append(Tail.in(copy, log.size()));
       for (Run run : fetchAll(replicas, rules)) {
         Run shorter = run.log().size() > longest.log().size() ? longest : run;
         longest = run.log().size() > longest.log().size() ? run : longest;
@@ -119,6 +119,11 @@ public final class TailCopy {
                 worker.read(SavedRecord.ENTRIES + from + "/" + to, EntryBundle.MAX_BYTES));
       } catch (IOException e) {
         most /= Tile.WIDTH;
+        if (most == 0) {
+          warn.accept(
+              "%s may have committed more than it has given: %s"
+                  .formatted(nameOf(worker), e.getMessage()));
+        }
         continue;
       }
       try {

@@ -3,12 +3,13 @@ package org.quorate.replica.worker;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.client.addresses.Endpoints;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * Which of the definition's workers keep each full bundle. One does in every replica. In f + 1 of
  * the replicas that have several, the next does too, so that one worker down in each hides nothing.
  */
-final class BundleOwners {
+public final class BundleOwners {
   /** The replicas take turns at the second copy, each turn for this many bundles. */
   private static final int TURN = 64;
 
@@ -27,8 +28,14 @@ final class BundleOwners {
             .toList();
   }
 
+  public BundleOwners(Definition definition) {
+    this(
+        definition.replicas().stream().map(replica -> replica.workers().size()).toList(),
+        definition.faults());
+  }
+
   /** One worker or two, from 0. */
-  List<Integer> in(int replica, long bundle) {
+  public List<Integer> in(int replica, long bundle) {
     int count = keepers.get(replica - 1);
     int first = Endpoints.bundleOwner(replica, count, bundle);
     int place = withSeveral.indexOf(replica);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.quorate.base.DiskWatch;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
@@ -51,10 +50,7 @@ final class EntryFinder {
     this.files = files;
     this.disk = disk;
     this.fetcher = new BatchFetcher(peers, worker);
-    owners =
-        new BundleOwners(
-            IntStream.rangeClosed(1, peers.count()).mapToObj(peers::keeperCount).toList(),
-            replica.committee().faults());
+    owners = new BundleOwners(replica.manifest().definition());
   }
 
   BatchFetcher fetcher() {

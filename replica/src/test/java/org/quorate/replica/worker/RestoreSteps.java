@@ -56,21 +56,40 @@ record RestoreSteps(TestBoard board, int workers, Path folder) {
   /** Restores one process. No authority runs, so all are named, with the replicas given. */
   TreeHead restore(int replica, ReplicaPart part, Path data, Path mirror, int era, int... without)
       throws IOException {
-    return restore(replica, part, data, mirror, era, List.of(), without);
+    return restore(replica, part, data, mirror.toString(), era, List.of(), without);
+  }
+
+  /** Restores a spare folder of replica 1 from a web server, with nobody's answer needed. */
+  TreeHead restoreFrom(String url) throws IOException {
+    return restore(1, ReplicaPart.WHOLE, folder.resolve("spare"), url, 0, List.of(), 1, 2, 3, 4);
+  }
+
+  /** As if the replica's operator had to fetch the election folder again. */
+  void forgetRestores(int replica) throws IOException {
+    Files.deleteIfExists(board.election.electionDir().resolve("restored-" + replica));
   }
 
   /** Restores a spare folder of replica 1, with nobody's answer needed and this one's ignored. */
   TreeHead restoreDisbelieving(int liar, Path mirror) throws IOException {
     Path spare = folder.resolve("spare");
     return restore(
-        1, ReplicaPart.SEQUENCER, spare, mirror, 0, List.of("replica-" + liar), 1, 2, 3, 4);
+        1,
+        ReplicaPart.SEQUENCER,
+        spare,
+        mirror.toString(),
+        0,
+        List.of("replica-" + liar),
+        1,
+        2,
+        3,
+        4);
   }
 
   private TreeHead restore(
       int replica,
       ReplicaPart part,
       Path data,
-      Path mirror,
+      String mirror,
       int era,
       List<String> disbelieved,
       int... without)
@@ -80,7 +99,7 @@ record RestoreSteps(TestBoard board, int workers, Path folder) {
                 IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
                 IntStream.of(without).mapToObj(r -> "replica-" + r))
             .toList();
-    try (PublicRecord copy = PublicRecord.folder(mirror);
+    try (PublicRecord copy = PublicRecord.at(mirror);
         Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
       return ReplicaRestore.run(
           new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, era),

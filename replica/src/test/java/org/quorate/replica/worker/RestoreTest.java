@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.Proven;
@@ -183,6 +184,7 @@ class RestoreTest {
       Files.move(
           data.resolve("sequencer"),
           Files.createDirectory(data.resolve("restoring")).resolve("sequencer"));
+      steps.forgetRestores(1);
 
       assertEquals(head, steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0, 1, 2, 3, 4));
       assertTrue(Files.exists(data.resolve("sequencer/stretches")));
@@ -248,6 +250,26 @@ class RestoreTest {
               .getMessage();
       assertTrue(stale.contains("would lose ballots"), stale);
       assertFalse(Files.exists(board.data(4, TestBoard.SEQUENCER).resolve("sequencer")));
+    }
+  }
+
+  /** Each replica has a worker that is gone for good, so only these folders are restored. */
+  @Test
+  void anyOneRestoredWorkerOfEachReplicaHoldsTheWholeLogBetweenThem() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 2).startAll()) {
+      board.cast(board.ballots(0, 256), 1, 1);
+      Path mirror = mirror(board, "mirror", 257);
+      IntStream.rangeClosed(1, 4).forEach(board::stop);
+      RestoreSteps steps = new RestoreSteps(board, 2, folder);
+      int copies = 0;
+      for (int replica = 1; replica <= 4; replica++) {
+        int second = 2 - Endpoints.bundleOwner(replica, 2, 0);
+        Path data = steps.restored(replica, second);
+        steps.restore(replica, ReplicaPart.worker(second), data, mirror, 0, 1, 2, 3, 4);
+        copies +=
+            Files.exists(data.resolve("worker-" + second + "/record/tile/entries/000")) ? 1 : 0;
+      }
+      assertEquals(2, copies, "second copies of the bundle");
     }
   }
 }
