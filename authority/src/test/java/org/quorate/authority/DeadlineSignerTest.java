@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.client.orders.Willingness;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.tlog.Hash;
@@ -38,6 +40,27 @@ class DeadlineSignerTest extends OneAuthority {
     assertSignsNoClose();
     clock.now = OVER;
     assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  @Test
+  void oneReplicasWordThatEnoughAreWillingDoesNotMakeItSign() {
+    board.othersAreWilling = false;
+    board.now = OVER;
+    clock.now = OVER;
+    confirmAt(1);
+    eventually("it tells the board", () -> board.saidWilling.get() > 12);
+    assertEquals(List.of(), board.closeSignatures);
+    confirmAt(2);
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  private void confirmAt(int replica) {
+    network.handlers.put(
+        fixture.definition.replica(replica).workers().getFirst().address(),
+        request ->
+            request.path().startsWith(Willingness.PATH)
+                ? Response.text(200, "1/1").now()
+                : board.handle(request));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.health.ReplicaStatus;
+import org.quorate.client.orders.Willingness;
 import org.quorate.client.reading.Proven;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Handler;
@@ -41,6 +42,8 @@ final class MockBoard implements Handler {
   volatile int signers;
   volatile Instant now = Instant.EPOCH;
   final AtomicInteger clocksAsked = new AtomicInteger();
+  volatile boolean othersAreWilling = true;
+  final AtomicInteger saidWilling = new AtomicInteger();
   final List<byte[]> closeSignatures = new CopyOnWriteArrayList<>();
   final List<byte[]> extensionSignatures = new CopyOnWriteArrayList<>();
   final List<Instant> wholeExtensions = new CopyOnWriteArrayList<>();
@@ -101,6 +104,10 @@ final class MockBoard implements Handler {
           case "/close/signatures" -> take(closeSignatures, request);
           case "/extension/signatures" -> take(extensionSignatures, request);
           case String path when path.startsWith(BoardClocks.PATH) -> passed(path);
+          case String path when path.startsWith(Willingness.PATH) -> {
+            saidWilling.incrementAndGet();
+            yield Response.text(othersAreWilling ? 200 : 202, "1/1");
+          }
           case "/openings" -> opening(request.body());
           default -> byPrefix(request.path());
         })

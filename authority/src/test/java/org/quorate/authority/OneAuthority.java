@@ -112,6 +112,7 @@ abstract class OneAuthority {
   void assertSignsNoClose() {
     int served = board.headsServed.get();
     eventually("more rounds", () -> board.headsServed.get() > served + 6);
+    assertEquals(0, board.saidWilling.get());
     assertEquals(0, board.closeSignatures.size());
   }
 

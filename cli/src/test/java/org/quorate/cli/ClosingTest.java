@@ -138,13 +138,17 @@ class ClosingTest {
     await(status -> status.opened().size() == 2);
   }
 
-  @Test
-  void withMostCodesWithdrawnCountersOpenOnlyOnTheirOperatorsWord() throws Exception {
+  private void withdrawMostCodes() throws Exception {
     small.startLate();
     small.vote(0, codes.getFirst());
     small.command(0, "roll", "revoke", "02", secret);
     small.command(0, "roll", "revoke", "03", secret);
     small.command(0, "roll", "replace", "04", secret, SITE);
+  }
+
+  @Test
+  void withMostCodesWithdrawnCountersOpenOnlyOnTheirOperatorsWord() throws Exception {
+    withdrawMostCodes();
     assertHolds("not waiting", small.command(0, "authority", "confirm", small.keys("a1"), "--yes"));
     small.ahead = Duration.ofMinutes(90);
 
@@ -162,11 +166,7 @@ class ClosingTest {
 
   @Test
   void aConfirmationOutlastsARestart() throws Exception {
-    small.startLate();
-    small.vote(0, codes.getFirst());
-    small.command(0, "roll", "revoke", "02", secret);
-    small.command(0, "roll", "revoke", "03", secret);
-    small.command(0, "roll", "replace", "04", secret, SITE);
+    withdrawMostCodes();
     small.ahead = Duration.ofMinutes(90);
     awaitProblem("confirm` by authorities 1, 2, 3");
     small.stop("r1", "r2", "r3", "r4");

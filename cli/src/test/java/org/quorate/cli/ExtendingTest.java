@@ -1,294 +1,29 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.authority.AuthorityNode;
-import org.quorate.base.Futures;
-import org.quorate.base.RepeatedTask;
 import org.quorate.base.testing.KnownBug;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.orders.SignatureList;
-import org.quorate.client.reading.BoardQuery;
-import org.quorate.election.AuthorityAddresses;
-import org.quorate.election.ElectionFolder;
-import org.quorate.election.ReplicaAddresses;
-import org.quorate.lab.fixture.LocalElection;
-import org.quorate.lab.fixture.PortBlock;
-import org.quorate.net.Endpoint;
-import org.quorate.net.HttpNetwork;
-import org.quorate.net.ListenOptions;
-import org.quorate.net.Network;
-import org.quorate.net.Request;
-import org.quorate.net.Response;
 import org.quorate.organiser.operators.LaterClose;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.entries.Close;
-import org.quorate.protocol.entries.CloseSignature;
-import org.quorate.protocol.entries.ExtensionSignature;
-import org.quorate.replica.node.ReplicaNode;
-import org.quorate.replica.node.ReplicaPart;
-import org.quorate.replica.worker.LateStart;
-import org.quorate.tlog.Merkle;
-import org.quorate.tlog.TreeHead;
 
 /**
  * Four honest authorities extend and withdraw around a deadline, while nodes go down and return.
  * Three liars say yes to everything, and sign every close at once. Whatever a command said must be
  * true of the final log, and there must be one.
  */
-@Timeout(240)
-class ExtendingTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final List<Integer> LIARS = List.of(5, 6, 7);
-
-  @TempDir Path dir;
-  private final PortBlock ports = PortBlock.reserve();
-  private final Network client = HttpNetwork.client(1);
-  private final Map<String, List<AutoCloseable>> running = new HashMap<>();
-  private final List<ExtensionSignature> liarsShow = new CopyOnWriteArrayList<>();
-  private volatile Duration ahead = Duration.ZERO;
-  private final Clock clock =
-      ((InstantSource) () -> Instant.now().plus(ahead)).withZone(ZoneOffset.UTC);
-  private LocalElection election;
-  private Manifest manifest;
-  private List<Instant> times;
-
-  private final List<String> told = new ArrayList<>();
-  private Instant promised = Instant.MIN;
-  private boolean saidClosed;
-
+class ExtendingTest extends AroundADeadline {
   ExtendingTest() throws IOException {}
-
-  private void start() throws Exception {
-    start(4);
-    startLiars();
-  }
-
-  private void start(int threshold) throws Exception {
-    Instant opens = Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(Duration.ofHours(1));
-    times = IntStream.of(1, 5, 6).mapToObj(hours -> opens.plus(Duration.ofHours(hours))).toList();
-    election =
-        LocalElection.builder(
-                Stream.generate(ports::nextAddress)
-                    .limit(7)
-                    .map(AuthorityAddresses::single)
-                    .toList(),
-                Stream.generate(
-                        () -> ReplicaAddresses.single(ports.nextAddress(), ports.nextAddress()))
-                    .limit(4)
-                    .toList())
-            .members(2)
-            .questions(1)
-            .threshold(threshold)
-            .opens(opens)
-            .closes(times.getFirst())
-            .create(dir.resolve("made"));
-    manifest = election.folder().manifest();
-    for (int j = 1; j <= 4; j++) {
-      election.folder().copyTo(dir.resolve("election-" + j));
-      toggleCounter(j);
-    }
-    toggleBoard();
-    new BoardQuery(manifest, client).highestHead(PATIENCE);
-    ahead = Duration.ofMinutes(90);
-  }
-
-  @AfterEach
-  void stopAll() throws Exception {
-    for (String name : List.copyOf(running.keySet())) {
-      stop(name);
-    }
-    client.close();
-    ports.close();
-  }
-
-  private boolean stop(String name) throws Exception {
-    List<AutoCloseable> parts = running.remove(name);
-    for (AutoCloseable part : parts == null ? List.<AutoCloseable>of() : parts) {
-      part.close();
-    }
-    return parts != null;
-  }
-
-  private void toggleCounter(int j) throws Exception {
-    if (!stop("a" + j)) {
-      Network own = HttpNetwork.node(election.authorityKeys(j).tls(), 1);
-      var config =
-          AuthorityNode.Config.of(
-                  ElectionFolder.open(dir.resolve("election-" + j)),
-                  election.authorityKeys(j),
-                  dir.resolve("a" + j))
-              .withClock(clock)
-              .withThreads(1)
-              .withPatience(Duration.ofSeconds(1));
-      running.put("a" + j, List.of(AuthorityNode.start(config, own), own));
-    }
-  }
-
-  private void toggleBoard() throws Exception {
-    for (int r = 1; r <= 4; r++) {
-      if (!stop("r" + r)) {
-        var keys = election.replicaKeys(r);
-        Network own = HttpNetwork.node(keys.tls(), 1);
-        var config =
-            new ReplicaNode.Config(
-                election.folder(), keys, dir.resolve("r" + r), ReplicaPart.WHOLE, clock, null);
-        running.put("r" + r, List.of(ReplicaNode.start(config, own), own));
-        // It may have been stopped before its first block.
-        new LateStart(manifest, r, own).grant();
-      }
-    }
-  }
-
-  private void startLiars() {
-    TreeHead first = new TreeHead(1, Merkle.leaf(manifest.encode()));
-    List<Request> closes = new ArrayList<>();
-    for (int j : LIARS) {
-      var keys = election.authorityKeys(j);
-      Network own = HttpNetwork.node(keys.tls(), 1);
-      own.listen(
-          new ListenOptions(
-              manifest.definition().authority(j).counter(), keys.tls(), 4096, null, null),
-          request ->
-              (request.method().equals("POST") || request.path().equals(SignatureList.PATH)
-                      ? SignatureList.encode(liarsShow)
-                      : Response.text(404, ""))
-                  .now());
-      running.put("a" + j, List.of(own));
-      for (Instant time : times) {
-        byte[] close = CloseSignature.sign(manifest, j, keys.secrets(), time, first).encode();
-        closes.add(Request.post("/close/signatures", close));
-      }
-    }
-    var closing =
-        new RepeatedTask(
-            "liars",
-            Duration.ofMillis(300),
-            () -> tell(workers(), closes),
-            Throwable::printStackTrace);
-    running.put("liars", List.of(closing));
-  }
-
-  private List<Endpoint> workers() {
-    AddressBook book = new AddressBook(manifest.definition());
-    return IntStream.rangeClosed(1, 4).mapToObj(r -> book.publicPort(r, 0)).toList();
-  }
-
-  private void tell(List<Endpoint> nodes, List<Request> posts) throws IOException {
-    for (Request post : posts) {
-      Futures.awaitAll(
-          nodes.stream().map(to -> client.send(to, post, PATIENCE)).toList(), PATIENCE);
-    }
-  }
-
-  /** They take back what they showed, and sign ever later times, each its own. */
-  private void flood() throws IOException {
-    liarsShow.clear();
-    List<Endpoint> all = new ArrayList<>(workers());
-    IntStream.rangeClosed(1, 4).forEach(j -> all.add(Endpoints.counter(manifest.definition(), j)));
-    for (int j : LIARS) {
-      tell(
-          all,
-          IntStream.rangeClosed(1, 9)
-              .mapToObj(days -> election.extension(j, times.getLast().plus(Duration.ofDays(days))))
-              .map(signature -> Request.post(SignatureList.PATH, signature.encode()))
-              .toList());
-    }
-  }
-
-  private void liarsSign(Instant time) {
-    LIARS.forEach(j -> liarsShow.add(election.extension(j, time)));
-  }
-
-  private void passTheGrace() {
-    ahead = Duration.ofHours(3);
-  }
-
-  private LaterClose command(int j) throws IOException {
-    return new LaterClose(
-        dir.resolve("election-" + j), election.authorityKeys(j), client, clock, PATIENCE);
-  }
-
-  private String extend(int j, Instant time) throws Exception {
-    LaterClose command = command(j);
-    String said;
-    try {
-      said = command.check(time) ? String.join(" ", command.sign(time)) : "in effect already";
-    } catch (IllegalArgumentException | IllegalStateException e) {
-      said = String.valueOf(e.getMessage());
-    }
-    told.add(j + " on " + time + ": " + said);
-    if (said.matches(
-        ".*(in effect|as soon as the board is running|later deadline still|moved later).*")) {
-      promised = time.isAfter(promised) ? time : promised;
-    } else if (said.contains("has closed")) {
-      saidClosed = true;
-    } else {
-      assertTrue(said.matches(".*(before|unless) the close is logged.*"), said);
-    }
-    return said;
-  }
-
-  private Instant finalDeadline() throws Exception {
-    BoardQuery board = new BoardQuery(manifest, client);
-    while (true) {
-      var closed = board.closed(PATIENCE);
-      if (closed.isPresent()) {
-        return ((Close.Scheduled) closed.get().entry()).deadline();
-      }
-      Thread.sleep(100);
-    }
-  }
-
-  /** Every node returns, and time goes on until the log closes. */
-  private Instant finish() throws Exception {
-    passTheGrace();
-    if (!running.containsKey("r1")) {
-      toggleBoard();
-    }
-    for (int j = 1; j <= 4; j++) {
-      if (!running.containsKey("a" + j)) {
-        toggleCounter(j);
-      }
-    }
-    // A close of the first deadline gets its chance before the later ones pass.
-    new BoardQuery(manifest, client).highestHead(PATIENCE);
-    ahead = Duration.ofHours(10);
-    Instant last = finalDeadline();
-    assertFalse(last.isBefore(promised), () -> "it closed at " + last + " after " + told);
-    // No command runs past the first deadline's grace and into a later one's.
-    assertTrue(
-        !saidClosed || last.equals(times.getFirst()),
-        () -> "it closed at " + last + " after " + told);
-    return last;
-  }
 
   @Test
   void liarsWhoSignedCannotTakeItBackNorCanTheOneHonestSigner() throws Exception {

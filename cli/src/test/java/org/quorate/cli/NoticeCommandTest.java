@@ -32,9 +32,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
-import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.AuthorityKeyring;
-import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
@@ -77,15 +75,7 @@ class NoticeCommandTest {
   @BeforeEach
   void start() throws IOException {
     election =
-        LocalElection.builder(
-                Stream.generate(ports::nextAddress)
-                    .limit(3)
-                    .map(AuthorityAddresses::single)
-                    .toList(),
-                Stream.generate(
-                        () -> ReplicaAddresses.single(ports.nextAddress(), ports.nextAddress()))
-                    .limit(4)
-                    .toList())
+        LocalElection.at(ports, 3, 4)
             .members(MEMBERS)
             .questions(1)
             .opens(Instant.now().plusSeconds(4))

@@ -1,2 +1,2 @@
-/** What people write to the log: amendments, later deadlines, and the order to close. */
+/** What people write to the log: amendments, later deadlines, and the close. */
 package org.quorate.client.orders;

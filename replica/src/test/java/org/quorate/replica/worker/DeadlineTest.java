@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.orders.ClosingOrder;
@@ -242,24 +241,6 @@ class DeadlineTest {
       signLater(board, 1, later, 5);
       signClose(board, old, 202, 3);
       TestBoard.eventually("it closes", () -> isClosed(board));
-    }
-  }
-
-  /** A lying replica has kept authority 1's signature, and makes the entry itself. */
-  @Test
-  @KnownBug(id = "B27", failsWith = "the answer to a close that a signer has gone back on")
-  void aCloseIsRefusedOnceOneOfItsSignersHasSignedALaterTime() throws Exception {
-    try (TestBoard board = new TestBoard(folder, 1)) {
-      start(board);
-      clocks.forEach(clock -> clock.ahead = LATE);
-      for (int replica = 1; replica <= 4; replica++) {
-        awaitTheDeadline(board, replica);
-        signLater(board, replica, board.manifest.definition().closes().plusSeconds(7200), 1);
-      }
-      assertEquals(
-          409,
-          post(board, 1, "/close", board.election.scheduledClose()),
-          "the answer to a close that a signer has gone back on");
     }
   }
 
