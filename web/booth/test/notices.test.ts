@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { copyFileSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { type Network, NO_REPLY } from "../src/client/network.ts";
 import { followNotices } from "../src/client/notices.ts";
@@ -73,4 +73,32 @@ test("pages written before a notice use the servers that it adds or moves", asyn
     manifest.authorities.map(({ servers }) => servers.length),
     [1, 2],
   );
+});
+
+test("when every address has moved, the page learns that from its site", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.close());
+  await cluster.setUp({
+    title: "Moved",
+    questions: ["Agreed?"],
+    members: 2,
+    authorities: 2,
+    replicas: 1,
+  });
+  const names: NodeName[] = ["replica-1", "authority-1", "authority-2"];
+  const free = await freeAddresses(names.length);
+  for (const [i, name] of names.entries()) {
+    const old = String(cluster.addresses.get(name));
+    await quorate("notice", "move", old, at(free, i), ...cluster.asOperator(name));
+    cluster.addresses.set(name, at(free, i));
+  }
+  await cluster.start(...names);
+  copyFileSync(`${cluster.election}/notices`, cluster.path("site", "notices"));
+
+  const browser = await launch(cluster.certificateHash);
+  t.after(() => browser.close());
+  const page = await newDevice(browser, PHONE);
+  await page.goto(`${cluster.site}#${cluster.codes[0]}`);
+  await answer(page, () => true);
+  await cast(page);
 });

@@ -5,7 +5,7 @@ import { at, type Bytes, check, concat, Reader, times, u16 } from "../protocol/b
 import { checkSignature } from "../protocol/group.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { shuffled } from "./member/turns.ts";
-import type { Call, Network, Reply } from "./network.ts";
+import { type Call, MIRROR, type Network, type Reply } from "./network.ts";
 
 const NOTICE = 0x40;
 const [ADD_SERVER, ADD_WORKER, MOVE, REMOVE_SERVER] = [1, 2, 3, 4];
@@ -31,6 +31,8 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   const askedAt = new Map<string, number>();
   /** Requests to replicas since one last answered. */
   let unanswered = 0;
+  /** Requests since any node last answered. */
+  let silent = 0;
 
   function send(call: Call): Promise<Reply> {
     const address = places.get(call.address);
@@ -86,11 +88,11 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     applied.set(party, rank);
   }
 
-  async function ask(address: string): Promise<boolean> {
+  async function ask(address: string, path = "/notices"): Promise<boolean> {
     askedAt.set(address, performance.now());
     const parties = manifest.authorities.length + manifest.replicas.length;
     const limit = parties * (2 + MAX_NOTICE_BYTES);
-    const { status, body } = await send({ address, path: "/notices", timeout: ASK_EVERY, limit });
+    const { status, body } = await send({ address, path, timeout: ASK_EVERY, limit });
     if (status !== 200) return false;
     try {
       const input = new Reader(body);
@@ -119,6 +121,11 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     if (manifest.replicas.some(({ workers }) => workers.includes(call.address))) {
       unanswered = reply.status === 0 ? unanswered + 1 : 0;
       if (unanswered > 0 && unanswered % manifest.replicas.length === 0) void askAuthorities();
+    }
+    if (call.address !== MIRROR) {
+      silent = reply.status === 0 ? silent + 1 : 0;
+      // Where nobody answers, only the site can say that all have moved.
+      if (silent > 0 && silent % manifest.authorities.length === 0) void ask(MIRROR, "/../notices");
     }
     const lately = performance.now() - (askedAt.get(call.address) ?? -ASK_EVERY) < ASK_EVERY;
     if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address);

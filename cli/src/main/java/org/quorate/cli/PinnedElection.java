@@ -1,9 +1,9 @@
 package org.quorate.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.terminal.PinnedManifest;
+import org.quorate.net.HttpNetwork;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Option;
 
@@ -23,9 +23,9 @@ final class PinnedElection {
       description = "The election id, from the election's public notice. No other is accepted.")
   String id;
 
-  /** A network that knows the folder's notices at once. It learns of any others from the nodes. */
+  /** A network that starts from the notices beside the manifest. */
   Directory network(Manifest manifest) throws IOException {
-    return Directory.open(manifest, Path.of(source));
+    return VotingSite.network(HttpNetwork.client(1), manifest, source);
   }
 
   Manifest manifest() throws IOException {

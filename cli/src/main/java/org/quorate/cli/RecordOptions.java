@@ -94,13 +94,9 @@ final class RecordOptions {
     return id.get();
   }
 
-  /** Knows the notices beside the manifest, if that is in a folder, and those of the board. */
+  /** Knows the notices beside the manifest, and those of the board. */
   static Network network(String place, Manifest manifest, int threads) throws IOException {
-    Network sockets = HttpNetwork.client(threads);
-    Directory network =
-        place.contains("://")
-            ? Directory.of(sockets, manifest)
-            : Directory.open(sockets, manifest, Path.of(place));
+    Directory network = VotingSite.network(HttpNetwork.client(threads), manifest, place);
     network.askBoard();
     return network;
   }

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.quorate.base.PendingFile;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
@@ -45,6 +48,12 @@ final class SiteCommand implements Callable<Integer> {
     Manifest manifest = ElectionFolder.readManifest(election);
     PrintWriter err = spec.commandLine().getErr();
     options.site(manifest, err::println).writeTo(out);
+    AddressBook book =
+        Directory.read(
+            manifest, new AddressBook(manifest.definition()), election.resolve(Directory.FILE));
+    if (book.hasNotices()) {
+      PendingFile.create(out.resolve(Directory.FILE), book.encode());
+    }
     err.flush();
     spec.commandLine()
         .getOut()

@@ -3,8 +3,13 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Optional;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.net.Network;
+import org.quorate.protocol.definition.Manifest;
 
 /** The voting site's address is the one that members know, so it also leads to the record. */
 final class VotingSite {
@@ -20,6 +25,20 @@ final class VotingSite {
     return isAt(place) && has(place, "record/checkpoint")
         ? Optional.of(place.replaceFirst("/?$", "/record/"))
         : Optional.empty();
+  }
+
+  /** A client that starts from the notices beside the manifest, in a folder or at an address. */
+  static Directory network(Network sockets, Manifest manifest, String place) throws IOException {
+    if (!place.contains("://")) {
+      return Directory.open(sockets, manifest, Path.of(place));
+    }
+    AddressBook book = new AddressBook(manifest.definition());
+    try (PublicRecord files = PublicRecord.at(place)) {
+      book = book.withAll(manifest, files.read(Directory.FILE, Directory.MAX_SET_BYTES));
+    } catch (IOException | IllegalArgumentException none) {
+      // Any node that answers has them too.
+    }
+    return Directory.of(sockets, manifest, book);
   }
 
   /** Throws if the place does not say, so that an outage is not taken for another kind of place. */

@@ -7,7 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
+import com.sun.net.httpserver.SimpleFileServer.OutputLevel;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -19,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,7 +80,7 @@ class NoticeCommandTest {
   NoticeCommandTest() throws IOException {}
 
   @BeforeEach
-  void start() throws IOException {
+  void start() throws Exception {
     election =
         LocalElection.at(ports, 3, 4)
             .members(MEMBERS)
@@ -95,6 +102,19 @@ class NoticeCommandTest {
     }
     booth = new VotingClient(election.folder().manifest(), network, 2);
     vote(booth);
+    awaitFirstHealth(new AddressBook(election.folder().definition()));
+  }
+
+  /** A process serves before it is first healthy. From then on it must stay so. */
+  private void awaitFirstHealth(AddressBook book) throws InterruptedException {
+    List<Endpoint> nodes = new ArrayList<>();
+    IntStream.rangeClosed(1, 4).forEach(r -> nodes.addAll(book.publicPorts(r)));
+    IntStream.rangeClosed(1, 3).forEach(j -> nodes.addAll(book.servers(j)));
+    for (Endpoint node : nodes) {
+      while (ask(book.place(node), Request.get("/health")).status() != 200) {
+        Thread.sleep(50);
+      }
+    }
   }
 
   @AfterEach
@@ -190,6 +210,10 @@ class NoticeCommandTest {
     // On a quiet board a sealer posts to one worker of each replica. For replica 2 it is the
     // second.
     replica("worker", 2, ReplicaPart.worker(2));
+    Manifest manifest = election.folder().manifest();
+    awaitFirstHealth(
+        Directory.read(
+            manifest, new AddressBook(manifest.definition()), operators.resolve(Directory.FILE)));
 
     voteUntilServed(() -> booth, "server respond", "worker ballots");
     served.remove("worker ballots");
@@ -270,6 +294,51 @@ class NoticeCommandTest {
     }
     // The quorum needs the replica that moved.
     vote(booth);
+  }
+
+  @Test
+  void whenEveryAddressHasMovedMembersAndAuditorsLearnThatFromTheSite() throws Exception {
+    Manifest manifest = election.folder().manifest();
+    for (int r = 1; r <= 4; r++) {
+      String old = manifest.definition().replica(r).workers().getFirst().address();
+      notice(0, election.replicaKeyFile(r), "move", old, ports.nextAddress());
+      stop("replica-" + r);
+      replica("replica-" + r, r, ReplicaPart.WHOLE);
+    }
+    for (int j = 1; j <= 3; j++) {
+      String old = manifest.definition().authority(j).counter();
+      notice(0, election.authorityKeyFile(j), "move", old, ports.nextAddress());
+      stop("authority-" + j);
+      authority("authority-" + j, j, new AuthorityPart.All());
+    }
+    Path site = dir.resolve("site");
+    Cli.run(0, "site", "--election", operators, "--out", site);
+    assertTrue(Files.exists(site.resolve(Directory.FILE)), "the site has the notices");
+    HttpServer web =
+        SimpleFileServer.createFileServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), site, OutputLevel.NONE);
+    web.start();
+    try {
+      String url = "http://127.0.0.1:" + web.getAddress().getPort();
+      Path code =
+          Files.writeString(
+              dir.resolve("code"), election.credentials().credential(voted).code(manifest));
+      Cli.run(
+          0,
+          "vote",
+          "--election",
+          url,
+          "--id",
+          manifest.idHex(),
+          "--code-file",
+          code,
+          "--answers=yes",
+          "--data",
+          dir.resolve("device"));
+      Cli.run(0, "mirror", url, "--replicas", "--out", dir.resolve("mirror"));
+    } finally {
+      web.stop(0);
+    }
   }
 
   @Test

@@ -47,10 +47,10 @@ import org.slf4j.LoggerFactory;
 public final class Directory extends ForwardingNetwork {
   public static final String PATH = "/notices";
 
-  /** In an election folder, and in a data folder. */
+  /** In an election folder, in a data folder, and on the voting site. */
   public static final String FILE = "notices";
 
-  private static final int MAX_SET_BYTES = 1 << 20;
+  public static final int MAX_SET_BYTES = 1 << 20;
   private static final String HEADER = "notices";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
