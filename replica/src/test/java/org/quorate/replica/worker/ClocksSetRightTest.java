@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -26,7 +27,7 @@ class ClocksSetRightTest {
   /** The replicas whose clocks are past the deadline and its grace. */
   private final Set<Integer> past = ConcurrentHashMap.newKeySet();
 
-  private void startAndPassTheDeadline(TestBoard board) throws IOException {
+  private void start(TestBoard board) throws IOException {
     for (int r = 1; r <= 4; r++) {
       int replica = r;
       InstantSource clock =
@@ -34,6 +35,15 @@ class ClocksSetRightTest {
       board.start(replica, clock.withZone(ZoneOffset.UTC));
     }
     board.awaitReady();
+  }
+
+  private void restart(TestBoard board) throws IOException {
+    List.of(1, 2, 3, 4).forEach(board::stop);
+    start(board);
+  }
+
+  private void startAndPassTheDeadline(TestBoard board) throws IOException {
+    start(board);
     byte[] spoiled = board.ballot(0);
     spoiled[spoiled.length - 20] ^= 1;
     past.addAll(List.of(1, 2, 3, 4));
@@ -49,21 +59,29 @@ class ClocksSetRightTest {
     return answer.text().contains("the deadline has passed");
   }
 
-  @Test
-  void votingGoesOnOnceAQuorumOfFastClocksIsSetRight() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votingGoesOnOnceAQuorumOfFastClocksIsSetRight(boolean restarts) throws IOException {
     try (TestBoard board = new TestBoard(folder, 1)) {
       startAndPassTheDeadline(board);
       past.clear();
+      if (restarts) {
+        restart(board);
+      }
       assertEquals(4, board.cast(board.ballots(0, 4), 1, 1, 2, 3, 4).size());
     }
   }
 
   /** One of the two may be a liar. */
-  @Test
-  void fewerThanAQuorumOfClocksThatStepBackReopenNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fewerThanAQuorumOfClocksThatStepBackReopenNothing(boolean restarts) throws IOException {
     try (TestBoard board = new TestBoard(folder, 1)) {
       startAndPassTheDeadline(board);
       past.removeAll(List.of(3, 4));
+      if (restarts) {
+        restart(board);
+      }
       AtomicInteger asked = new AtomicInteger();
       board.lost =
           request -> {

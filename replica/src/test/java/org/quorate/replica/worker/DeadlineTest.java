@@ -13,6 +13,7 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,12 +25,16 @@ import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.orders.ClosingOrder;
 import org.quorate.client.reading.BoardQuery;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
+import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
 /** The election is open for a day from now. */
@@ -303,6 +308,28 @@ class DeadlineTest {
       clocks.subList(0, 2).forEach(clock -> clock.ahead = Duration.ZERO);
       assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 3));
       assertFalse(isClosed(board));
+    }
+  }
+
+  /** To the command, which gets a replica's very answer, that is no refusal. */
+  @Test
+  void anOrderForAHeadThatReplicasHaveYetToReachIsNotSaidToBeRefused() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      byte[] ahead = board.election.officersClose(new TreeHead(2, Merkle.leaf(new byte[1])));
+      AtomicInteger posts = new AtomicInteger();
+      Network behindAtFirst =
+          new ForwardingNetwork(board.client) {
+            @Override
+            public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+              boolean early = request.body().length > 0 && posts.incrementAndGet() <= 4;
+              return super.send(to, early ? request.withBody(ahead) : request, limit);
+            }
+          };
+      assertTrue(board.ask(1, 1, Request.post("/close", ahead)).text().contains("is shorter than"));
+      var officer = board.election.officerKeys().signing();
+      assertEquals(
+          1, new ClosingOrder(board.manifest, officer, behindAtFirst).post(TestBoard.PATIENCE));
     }
   }
 
