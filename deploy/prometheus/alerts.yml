@@ -32,7 +32,7 @@ groups:
 
       - alert: QuorateCloseOverdue
         expr: quorate_close_overdue_seconds > 0
-        for: 30s
+        for: 1m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }}: The grace period is over, and it has seen no close. Run quorate status."

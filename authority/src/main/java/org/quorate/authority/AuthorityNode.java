@@ -37,6 +37,7 @@ import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.SigningRecord;
 import org.quorate.group.Group;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
@@ -72,6 +73,7 @@ public final class AuthorityNode implements AutoCloseable {
    * @param clock decides opening, closing, and whether the sums may be opened
    * @param threads cores for curve arithmetic
    * @param patience how long a counter that has restarted or lost the board waits for silent nodes
+   * @param keyFile beside which the counter notes its opening, so that a lost folder forgets less
    * @param shards the {@code host:port} of each shard that the counter may use
    */
   public record Config(
@@ -83,7 +85,8 @@ public final class AuthorityNode implements AutoCloseable {
       int threads,
       List<String> shards,
       @Nullable PublicCertificate certificate,
-      Duration patience) {
+      Duration patience,
+      @Nullable Path keyFile) {
     public static final Duration PATIENCE = Duration.ofSeconds(30);
 
     public Config {
@@ -105,27 +108,38 @@ public final class AuthorityNode implements AutoCloseable {
           cores,
           List.of(),
           null,
-          PATIENCE);
+          PATIENCE,
+          null);
     }
 
     public Config withClock(Clock other) {
-      return new Config(election, keys, data, other, part, threads, shards, certificate, patience);
+      return new Config(
+          election, keys, data, other, part, threads, shards, certificate, patience, keyFile);
     }
 
     public Config withPart(AuthorityPart other) {
-      return new Config(election, keys, data, clock, other, threads, shards, certificate, patience);
+      return new Config(
+          election, keys, data, clock, other, threads, shards, certificate, patience, keyFile);
     }
 
     public Config withThreads(int other) {
-      return new Config(election, keys, data, clock, part, other, shards, certificate, patience);
+      return new Config(
+          election, keys, data, clock, part, other, shards, certificate, patience, keyFile);
     }
 
     public Config withShards(List<String> other) {
-      return new Config(election, keys, data, clock, part, threads, other, certificate, patience);
+      return new Config(
+          election, keys, data, clock, part, threads, other, certificate, patience, keyFile);
     }
 
     public Config withPatience(Duration other) {
-      return new Config(election, keys, data, clock, part, threads, shards, certificate, other);
+      return new Config(
+          election, keys, data, clock, part, threads, shards, certificate, other, keyFile);
+    }
+
+    public Config withKeyFile(Path other) {
+      return new Config(
+          election, keys, data, clock, part, threads, shards, certificate, patience, other);
     }
   }
 
@@ -212,7 +226,10 @@ public final class AuthorityNode implements AutoCloseable {
     if (!config.shards().isEmpty() && !addresses.contains(self.listing().counter())) {
       throw new IllegalArgumentException("only the process that runs the counter takes shards");
     }
-    CounterFiles counterFiles = new CounterFiles(self, data, onFatal);
+    Path keyFile = config.keyFile();
+    CounterFiles counterFiles =
+        new CounterFiles(
+            self, data, keyFile == null ? null : SigningRecord.folder(keyFile), onFatal);
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
     BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));

@@ -32,7 +32,8 @@ class AddedWorkerTest extends OneAuthority {
       addWorker(replica, board);
     }
     board.append(fixture.ballots(0, 2));
-    eventually("it counts", () -> result().ballots() == 2);
+    eventually("it counts", () -> status().ballots() == 2);
+    assertEquals(2, result().ballots());
     clock.now = OVER;
     board.now = OVER;
     assertEquals(Fixture.CLOSES, signedDeadline());

@@ -6,10 +6,8 @@ import static org.quorate.authority.Fixture.eventually;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,7 +31,6 @@ abstract class CounterHarness {
   final TestClock clock = new TestClock(Fixture.OPENS);
   final Map<Integer, AuthorityNode> nodes = new HashMap<>();
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
-  private final Set<AuthorityNode> gaveOutcome = new HashSet<>();
   MockBoard board;
 
   @BeforeAll
@@ -114,11 +111,7 @@ abstract class CounterHarness {
     return Json.read(get(authority, "/status").body(), AuthorityStatus.class);
   }
 
-  /** Only before its first outcome may a counter say that it is catching up. */
   Outcome result(int authority) {
-    if (gaveOutcome.add(nodes.get(authority))) {
-      eventually("an outcome", () -> !get(authority, "/result").text().contains("catching up"));
-    }
     Response reply = get(authority, "/result");
     assertEquals(200, reply.status(), reply::text);
     return Json.read(reply.body(), Outcome.class);

@@ -37,6 +37,7 @@ class CounterRestartTest extends OneAuthority {
     for (int j = 2; j <= 4; j++) {
       start(j, "other-" + j, new AuthorityPart.All());
     }
+    eventually("it has caught up", () -> status().ready());
     eventually("the result", () -> result().state() == Outcome.State.FINAL);
     awaitMoreRounds();
     stopOthers();
@@ -65,6 +66,7 @@ class CounterRestartTest extends OneAuthority {
     assertEquals(503, ask(Request.get("/result")).status());
     assertEquals(410, ask(Request.post("/extension/signatures", signature)).status());
     connect(4);
+    eventually("it has caught up", () -> status().ready());
     assertEquals(before, result());
   }
 

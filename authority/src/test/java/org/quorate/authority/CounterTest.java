@@ -351,6 +351,7 @@ class CounterTest extends CounterHarness {
     for (int authority = 1; authority <= 4; authority++) {
       start(authority);
     }
+    eventually("its opening", () -> status(1).opened());
     eventually("a final result", () -> result(1).state() == Outcome.State.FINAL);
     stop(1);
     Erasure.erase(election, keys, data(1), false, List.of());
@@ -388,6 +389,7 @@ class CounterTest extends CounterHarness {
     for (int authority : List.of(1, 2, 3, 5)) {
       start(authority);
     }
+    eventually("its opening", () -> status(1).opened());
     eventually("a result", () -> result(1).state() == Outcome.State.FINAL);
     assertEquals(Fixture.yesOfFirst(100), result(1).yes());
     assertEquals(40, vouched(1));

@@ -48,10 +48,24 @@ class DeadlineSignerTest extends OneAuthority {
     board.now = OVER;
     clock.now = OVER;
     confirmAt(1);
-    eventually("it tells the board", () -> board.saidWilling.get() > 12);
+    eventually("it tells the board", () -> board.saidWilling.size() > 12);
     assertEquals(List.of(), board.closeSignatures);
     confirmAt(2);
     assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  @Test
+  void onceItHasBeenUnwillingItsEarlierCallsCountForNothing() {
+    board.othersAreWilling = false;
+    board.now = OVER;
+    for (int time = 0; time < 2; time++) {
+      board.saidWilling.clear();
+      clock.now = OVER;
+      eventually("it tells the board again", () -> board.saidWilling.contains("1/1"));
+      assertEquals(Willingness.FIRST_CALL, board.saidWilling.getFirst());
+      clock.now = Fixture.OPENS;
+      awaitMoreRounds();
+    }
   }
 
   private void confirmAt(int replica) {

@@ -10,8 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +59,7 @@ class LaterDeadlinesTest extends OneAuthority {
 
   private void assertHoldsTheClose() {
     awaitMoreRounds();
+    assertEquals(0, board.saidWilling.size(), "times that it was willing to close");
     assertEquals(0, board.closeSignatures.size(), "signatures on the close");
   }
 
@@ -230,20 +229,45 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(Fixture.CLOSES, signedDeadline());
   }
 
-  /** One replica runs throughout and serves its last head, but the board has no quorum. */
+  /** As after a pause that it did not notice. What the others said before counts for nothing. */
   @Test
-  void aBoardWithNoQuorumIsAGapThoughItServesAHead() throws IOException {
+  void thoughItHasSeenNoOutageItHearsTheOtherCountersOnceTheCloseIsDue() throws IOException {
     node.close();
     Files.move(folder.resolve("data"), folder.resolve("first"));
     patience = Duration.ofDays(1);
+    startOtherCounters();
     start();
     eventually("it has caught up", () -> status().ready());
-    connect(1);
-    eventually("it has twice looked for a quorum", () -> board.clocksAsked.get() >= 2);
+    awaitMoreRounds();
+    network.handlers.remove(counterAddress(2));
     passTheDeadline();
     assertHoldsTheClose();
     startOtherCounters();
     assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  /** The first came from another machine. The second is written here while the counter is down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWordThatAFastClockDatedGivesWayToOneWrittenAfterItCame(boolean withdraws)
+      throws IOException {
+    CloseHold fast = hold(86_400, withdraws ? LATER : CloseHold.NONE);
+    assertEquals(200, post(fast));
+    node.close();
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
+        .write(hold(60, withdraws ? CloseHold.NONE : LATER));
+    for (int run = 0; run < 2; run++) {
+      restart();
+      assertEquals(withdraws ? null : LATER, holdsUntil());
+      assertEquals(409, post(fast), "a replay");
+    }
+    assertEquals(200, post(hold(86_401, fast.until())));
+    restart();
+    assertEquals(withdraws ? LATER : null, holdsUntil());
+  }
+
+  private Instant holdsUntil() {
+    return Json.read(ask(Request.get(ClosingState.PATH)).body(), ClosingState.class).holdsUntil();
   }
 
   /** It withdrew, and then lost its machine, with the hold. */
@@ -258,9 +282,7 @@ class LaterDeadlinesTest extends OneAuthority {
     restart();
     passTheDeadline();
     awaitMoreRounds();
-    assertEquals(
-        null,
-        Json.read(ask(Request.get(ClosingState.PATH)).body(), ClosingState.class).holdsUntil());
+    assertEquals(null, holdsUntil());
     assertEquals(Fixture.CLOSES, signedDeadline());
   }
 
@@ -288,30 +310,34 @@ class LaterDeadlinesTest extends OneAuthority {
     eventually("a repair", () -> stored("hold-1").toFile().length() > 3);
   }
 
+  /** It cannot read the board in every other second. */
   @Test
-  void aSecondOutageGivesSilentCountersTheirTimeAgain() throws IOException {
-    awaitMoreRounds();
-    patience = Duration.ofSeconds(5);
+  void aBoardThatComesAndGoesCannotPutTheCloseOff() throws IOException {
+    patience = Duration.ofSeconds(4);
     restart();
     passTheDeadline();
-    eventually("the wait", () -> board.clocksAsked.get() > 4);
-    awaitMoreRounds();
-    AtomicInteger refused = new AtomicInteger();
-    AtomicLong lastRefusal = new AtomicLong();
     for (var replica : fixture.definition.replicas()) {
       network.handlers.put(
           replica.workers().getFirst().address(),
-          request -> {
-            if (request.path().equals("/checkpoint") && refused.incrementAndGet() == 40) {
-              lastRefusal.set(System.nanoTime());
-            }
-            return Response.busy(Duration.ZERO).now();
-          });
+          request ->
+              request.path().equals("/checkpoint") && System.nanoTime() / 1_000_000_000 % 2 == 0
+                  ? Response.busy(Duration.ZERO).now()
+                  : board.handle(request));
     }
-    eventually("failed rounds", () -> refused.get() > 60);
-    board.closeSignatures.clear();
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  /** One replica goes on serving its head. Operators may sign a later time meanwhile. */
+  @Test
+  void timeInWhichTheBoardHasNoQuorumIsNotTakenFromSilentCounters() throws Exception {
+    patience = Duration.ofSeconds(8);
+    restart();
+    passTheDeadline();
+    eventually("the wait", () -> board.clocksAsked.get() >= 8);
+    connect(1);
+    Thread.sleep(patience);
+    assertHoldsTheClose();
     connect(4);
     assertEquals(Fixture.CLOSES, signedDeadline());
-    assertTrue(System.nanoTime() - lastRefusal.get() >= patience.toNanos(), "it signed too soon");
   }
 }

@@ -43,7 +43,7 @@ final class MockBoard implements Handler {
   volatile Instant now = Instant.EPOCH;
   final AtomicInteger clocksAsked = new AtomicInteger();
   volatile boolean othersAreWilling = true;
-  final AtomicInteger saidWilling = new AtomicInteger();
+  final List<String> saidWilling = new CopyOnWriteArrayList<>();
   final List<byte[]> closeSignatures = new CopyOnWriteArrayList<>();
   final List<byte[]> extensionSignatures = new CopyOnWriteArrayList<>();
   final List<Instant> wholeExtensions = new CopyOnWriteArrayList<>();
@@ -105,7 +105,7 @@ final class MockBoard implements Handler {
           case "/extension/signatures" -> take(extensionSignatures, request);
           case String path when path.startsWith(BoardClocks.PATH) -> passed(path);
           case String path when path.startsWith(Willingness.PATH) -> {
-            saidWilling.incrementAndGet();
+            saidWilling.add(path.substring(path.indexOf('/', Willingness.PATH.length()) + 1));
             yield Response.text(othersAreWilling ? 200 : 202, "1/1");
           }
           case "/openings" -> opening(request.body());

@@ -7,9 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +30,6 @@ abstract class OneAuthority {
   Fixture fixture;
   MockBoard board;
   AuthorityNode node;
-  private final Set<AuthorityNode> gaveOutcome = new HashSet<>();
   Duration patience = Duration.ZERO;
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
@@ -52,7 +49,11 @@ abstract class OneAuthority {
 
   void start() throws IOException {
     var config = fixture.config(1, folder.resolve("data"), clock).withPatience(patience);
-    node = AuthorityNode.start(config, network, fatal::add);
+    node = AuthorityNode.start(adjusted(config), network, fatal::add);
+  }
+
+  AuthorityNode.Config adjusted(AuthorityNode.Config config) {
+    return config;
   }
 
   void restart() throws IOException {
@@ -99,11 +100,7 @@ abstract class OneAuthority {
     return network.handlers.get(fixture.definition.authority(1).counter()).handle(request).join();
   }
 
-  /** Only before its first outcome may a counter say that it is catching up. */
   Outcome result() {
-    if (gaveOutcome.add(node)) {
-      eventually("an outcome", () -> !ask(Request.get("/result")).text().contains("catching up"));
-    }
     Response reply = ask(Request.get("/result"));
     assertEquals(200, reply.status(), reply::text);
     return Json.read(reply.body(), Outcome.class);
@@ -112,7 +109,7 @@ abstract class OneAuthority {
   void assertSignsNoClose() {
     int served = board.headsServed.get();
     eventually("more rounds", () -> board.headsServed.get() > served + 6);
-    assertEquals(0, board.saidWilling.get());
+    assertEquals(0, board.saidWilling.size());
     assertEquals(0, board.closeSignatures.size());
   }
 

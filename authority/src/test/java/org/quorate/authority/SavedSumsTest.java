@@ -16,7 +16,7 @@ import org.quorate.tlog.Merkle;
 
 /** A copy of a counter's folder gives nothing away without the key file. */
 class SavedSumsTest extends CounterHarness {
-  private static final String TITLE = "quorate-sums/2\n";
+  private static final String TITLE = "quorate-sums/3\n";
 
   private String saved() throws IOException {
     return Files.readString(file(1, "sums"), ISO_8859_1);
@@ -26,6 +26,19 @@ class SavedSumsTest extends CounterHarness {
     byte[] file = Files.readAllBytes(file(1, "sums"));
     return new SumsCipher(fixture.manifest, fixture.authority(keysOf).secrets())
         .decrypt(Arrays.copyOfRange(file, TITLE.length(), file.length));
+  }
+
+  @Test
+  void sumsUnderTheLastReleasesTitleAreResumedFrom() throws IOException {
+    useBoard(boardWith(5));
+    start(1);
+    awaitSize(1, 6);
+    stop(1);
+    Files.writeString(file(1, "sums"), saved().replace(TITLE, "quorate-sums/2\n"), ISO_8859_1);
+    useBoard(boardWith(7));
+    start(1);
+    awaitSize(1, 8);
+    assertEquals(6, board.lowestEntryServed.get());
   }
 
   @Test

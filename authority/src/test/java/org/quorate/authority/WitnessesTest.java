@@ -5,6 +5,7 @@ import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +14,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.KnownBug;
+import org.quorate.election.SigningRecord;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
 
 /** The board is back at two ballots and closes. Authority 2 remembers five, and is slow to say. */
 class WitnessesTest extends OneAuthority {
+  @Override
+  AuthorityNode.Config adjusted(AuthorityNode.Config config) {
+    return config.withKeyFile(fixture.election.authorityKeyFile(1));
+  }
+
   /** Its first start, on an empty log. */
   private void beginWithPatience(Duration given) throws IOException {
     node.close();
@@ -28,7 +35,7 @@ class WitnessesTest extends OneAuthority {
   }
 
   private void loseFolder() throws IOException {
-    Files.move(folder.resolve("data"), Files.createTempDirectory(folder, "lost").resolve("data"));
+    loseIfThere(folder.resolve("data"));
   }
 
   private void makeGap(String gap) throws IOException {
@@ -38,6 +45,11 @@ class WitnessesTest extends OneAuthority {
         node.close();
         loseFolder();
         start();
+      }
+      case "no quorum" -> {
+        connect(1);
+        eventually("it has twice looked for a quorum", () -> board.clocksAsked.get() >= 2);
+        connect(4);
       }
       default -> {
         AtomicInteger refused = new AtomicInteger();
@@ -56,7 +68,7 @@ class WitnessesTest extends OneAuthority {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "lost folder", "lost board"})
+  @ValueSource(strings = {"restart", "lost folder", "lost board", "no quorum"})
   void afterAGapItWaitsForAWitnessThatIsSilentAndThenSlow(String gap) throws IOException {
     beginWithPatience(Duration.ofDays(1));
     List<byte[]> ballots = fixture.ballots(0, 5);
@@ -118,16 +130,45 @@ class WitnessesTest extends OneAuthority {
     eventually("the opening", () -> status().opened());
   }
 
+  @Test
+  void onALostFolderItOpensNoSecondLogThoughEveryWitnessStaysSilent() throws IOException {
+    openTwoLogs(false);
+  }
+
   /** To it, this is the same as an election in which the other authorities have crashed. */
   @Test
   @KnownBug(id = "B14", failsWith = "openings of the second log")
-  void onALostFolderItOpensNoSecondLogThoughEveryWitnessStaysSilent() throws IOException {
+  void onANewMachineItOpensNoSecondLogThoughEveryWitnessStaysSilent() throws IOException {
+    openTwoLogs(true);
+  }
+
+  @Test
+  void itOpensThoughItCannotWriteBesideItsKeys() throws IOException {
+    Path signed = SigningRecord.folder(fixture.election.authorityKeyFile(1));
+    loseIfThere(signed);
+    Files.writeString(signed, "in the way");
+    restart();
+    board.append(fixture.ballots(0, 2)).append(fixture.officersClose());
+    eventually("the opening", () -> status().opened());
+    assertEquals(List.of(), fatal);
+  }
+
+  private void loseIfThere(Path lost) throws IOException {
+    if (Files.exists(lost)) {
+      Files.move(lost, Files.createTempDirectory(folder, "lost").resolve("it"));
+    }
+  }
+
+  private void openTwoLogs(boolean keysFromABackup) throws IOException {
     beginWithPatience(Duration.ofSeconds(1));
     List<byte[]> ballots = fixture.ballots(0, 5);
     board.append(ballots).append(fixture.officersClose());
     eventually("the opening", () -> status().opened());
     node.close();
     loseFolder();
+    if (keysFromABackup) {
+      loseIfThere(SigningRecord.folder(fixture.election.authorityKeyFile(1)));
+    }
     board =
         new MockBoard(fixture.election)
             .append(ballots.subList(0, 4))

@@ -96,7 +96,8 @@ final class AuthorityCommand {
               node.threads,
               shards == null ? List.of() : shards,
               node.publicCertificate(),
-              AuthorityNode.Config.PATIENCE);
+              AuthorityNode.Config.PATIENCE,
+              node.keys);
       return node.serve(keys.tls(), network -> AuthorityNode.start(config, network));
     }
   }

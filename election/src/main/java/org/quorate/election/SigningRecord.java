@@ -45,7 +45,7 @@ public final class SigningRecord {
                 + " organiser to define the election again.");
       }
     }
-    Path file = folders(keyFile).getFirst().resolve(name);
+    Path file = folder(keyFile).resolve(name);
     if (!noted.contains(file)) {
       byte[] title = draft.definition().title().getBytes(StandardCharsets.UTF_8);
       new HexFields(KIND).put("draft", hash).put("title", title).writeSecret(file);
@@ -96,7 +96,12 @@ public final class SigningRecord {
    * it beside the name that they were given.
    */
   private static List<Path> folders(Path keyFile) throws IOException {
-    return List.of(Path.of(keyFile.toRealPath() + ".signed"), Path.of(keyFile + ".signed"));
+    return List.of(folder(keyFile), Path.of(keyFile + ".signed"));
+  }
+
+  /** Where notes of what these keys have signed are written. It may not exist yet. */
+  public static Path folder(Path keyFile) throws IOException {
+    return Path.of(keyFile.toRealPath() + ".signed");
   }
 
   private static String fingerprint(Definition definition) {

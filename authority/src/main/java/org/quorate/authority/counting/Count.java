@@ -2,6 +2,7 @@ package org.quorate.authority.counting;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +56,10 @@ final class Count {
     }
   }
 
-  /** A count as JSON, for checkpoints and shards. Those of release 0.2.0 lack {@code changes}. */
+  /**
+   * A count as JSON, for checkpoints and shards. Those of release 0.2.0 lack {@code changes}, and
+   * up to 0.4.0 the amendments are among the changes.
+   */
   record Stored(
       long from,
       long to,
@@ -63,7 +67,8 @@ final class Count {
       byte[] privateSums,
       @Nullable Closing closing,
       List<LoggedEntry> openings,
-      @Nullable List<LoggedEntry> changes) {
+      @Nullable List<LoggedEntry> changes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] amendments) {
     Stored {
       requireNonNull(publicSums);
       requireNonNull(privateSums);
@@ -81,9 +86,8 @@ final class Count {
   private final PrivateSums privateSums;
   private @Nullable Closing closing;
 
-  /** The amendments and extensions. */
-  private final List<LoggedEntry> changes = new ArrayList<>();
-
+  private final LoggedAmendments amendments = new LoggedAmendments();
+  private final List<LoggedEntry> extensions = new ArrayList<>();
   private final List<LoggedEntry> openings = new ArrayList<>();
 
   private Count(Authority self, long from, PublicSums publicSums, PrivateSums privateSums) {
@@ -158,10 +162,10 @@ final class Count {
       openings.add(new LoggedEntry(position, entry));
     } else if (kind == Entry.Kind.AMENDMENT) {
       Amendment.decode(self.manifest(), self.election(), entry);
-      changes.add(new LoggedEntry(position, entry));
+      keepChange(new LoggedEntry(position, entry));
     } else if (kind == Entry.Kind.EXTENSION) {
       Extension.decode(self.manifest(), entry);
-      changes.add(new LoggedEntry(position, entry));
+      keepChange(new LoggedEntry(position, entry));
     } else if (kind == Entry.Kind.CLOSE) {
       if (closing != null) {
         throw new IllegalArgumentException("it is a second close entry");
@@ -176,6 +180,14 @@ final class Count {
     return kind;
   }
 
+  private void keepChange(LoggedEntry change) {
+    if (LogEvent.of(change.entry()) instanceof LogEvent.Amended amended) {
+      amendments.add(change.position(), amended);
+    } else {
+      extensions.add(change);
+    }
+  }
+
   /** Extends this count with that of the range right after it. */
   void append(Count next) {
     if (next.from != to) {
@@ -186,7 +198,8 @@ final class Count {
     privateSums.merge(next.privateSums);
     closing = closing == null ? next.closing : closing;
     openings.addAll(next.openings);
-    changes.addAll(next.changes);
+    extensions.addAll(next.extensions);
+    amendments.addAll(next.amendments.encode());
     to = next.to;
   }
 
@@ -213,7 +226,8 @@ final class Count {
   /** Every entry but the manifest and the ballots, by position. */
   SortedMap<Long, LogEvent> events() {
     SortedMap<Long, LogEvent> events = new TreeMap<>();
-    Stream.concat(changes.stream(), openings.stream())
+    amendments.forEach(events::put);
+    Stream.concat(extensions.stream(), openings.stream())
         .forEach(each -> events.put(each.position(), LogEvent.of(each.entry())));
     closing().ifPresent(known -> events.put(known.size() - 1, LogEvent.of(known.entry())));
     return events;
@@ -243,7 +257,14 @@ final class Count {
 
   Stored store() {
     return new Stored(
-        from, to, publicSums.encode(), privateSums.encode(), closing, openings, changes);
+        from,
+        to,
+        publicSums.encode(),
+        privateSums.encode(),
+        closing,
+        openings,
+        extensions,
+        amendments.encode());
   }
 
   /** Throws IllegalArgumentException unless the sums decode and this authority's keys open them. */
@@ -258,7 +279,8 @@ final class Count {
     count.to = stored.to();
     count.closing = stored.closing();
     count.openings.addAll(stored.openings());
-    count.changes.addAll(Objects.requireNonNullElse(stored.changes(), List.of()));
+    Objects.requireNonNullElse(stored.changes(), List.<LoggedEntry>of()).forEach(count::keepChange);
+    count.amendments.addAll(Objects.requireNonNullElse(stored.amendments(), new byte[0]));
     try {
       count.open(1, new byte[32]);
     } catch (IllegalStateException e) {

@@ -122,8 +122,9 @@ public final class Counter implements AutoCloseable {
     this.dispatcher = dispatcher;
     this.counterFiles = counterFiles;
     headComparer = new HeadComparer(self.manifest().policy(), heads);
-    later = new LaterDeadlines(self, counterFiles);
-    witnesses = new CounterWitnesses(self, network, patience, headComparer, later);
+    later = new LaterDeadlines(self, clock, counterFiles);
+    witnesses =
+        new CounterWitnesses(self, network, patience, System::nanoTime, headComparer, later);
     deadline = new DeadlineSigner(self, clock, network, later, witnesses);
     opener = new Opener(self, clock, network, witnesses, headComparer, counterFiles);
     ledger = CountedPrefix.empty(self);
@@ -327,6 +328,7 @@ public final class Counter implements AutoCloseable {
     try {
       restore();
       CertifiedLog log = heads.refresh();
+      witnesses.noteBoard();
       if (knownSize == 0) {
         knownSize = Math.max(log.size(), opener.openedSize());
         if (knownSize > 1 || memory.head().isPresent() || memory.isDamaged()) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
@@ -40,7 +41,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class CounterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
-  private static final byte[] MAGIC = "quorate-sums/2\n".getBytes(US_ASCII);
+  private static final byte[] MAGIC = "quorate-sums/3\n".getBytes(US_ASCII);
+
+  /** Release 0.4.0 wrote this, and kept each amendment whole. */
+  private static final byte[] SECOND_MAGIC = "quorate-sums/2\n".getBytes(US_ASCII);
 
   /** Releases up to 0.3.0 wrote this, a checksum, and the sums in the clear. */
   private static final byte[] PLAIN_MAGIC = "quorate-sums/1\n".getBytes(US_ASCII);
@@ -68,12 +72,16 @@ public final class CounterFiles {
 
   private final Authority self;
   private final DataFolder folder;
+  private final @Nullable Path besideKeys;
   private final Consumer<Throwable> onFatal;
   private final DiskWatch disk = new DiskWatch();
 
-  public CounterFiles(Authority self, DataFolder folder, Consumer<Throwable> onFatal) {
+  /** {@code besideKeys} is a folder that does not share the data folder's fate. */
+  public CounterFiles(
+      Authority self, DataFolder folder, @Nullable Path besideKeys, Consumer<Throwable> onFatal) {
     this.self = self;
     this.folder = folder;
+    this.besideKeys = besideKeys;
     this.onFatal = onFatal;
   }
 
@@ -89,7 +97,7 @@ public final class CounterFiles {
     return file("sums");
   }
 
-  Path openingFile() {
+  private Path openingFile() {
     return file("opening");
   }
 
@@ -150,7 +158,7 @@ public final class CounterFiles {
   }
 
   private byte[] json(byte[] file) {
-    if (begins(file, MAGIC)) {
+    if (begins(file, MAGIC) || begins(file, SECOND_MAGIC)) {
       return cipher().decrypt(Arrays.copyOfRange(file, MAGIC.length, file.length));
     }
     int start = PLAIN_MAGIC.length + Hash.SIZE;
@@ -193,6 +201,27 @@ public final class CounterFiles {
   void saveOpening(byte[] entry) {
     write(openingFile(), entry);
     write(openingCopy(), entry);
+    saveBesideKeys(entry);
+  }
+
+  /** The result must not wait for this copy, since keys may well be on a read-only disk. */
+  private void saveBesideKeys(byte[] entry) {
+    if (besideKeys != null) {
+      try {
+        PendingFile.replaceSecret(
+            PendingFile.createFolder(besideKeys).resolve(name("opening")), entry);
+      } catch (IOException e) {
+        LOG.warn(
+            "if its data folder is lost, it will not know that it has opened: {}", e.toString());
+      }
+    }
+  }
+
+  /** Every place that may hold the opening. */
+  private Stream<Path> openingFiles() {
+    return Stream.concat(
+        Stream.of(openingFile(), openingCopy()),
+        Stream.ofNullable(besideKeys).map(keys -> keys.resolve(name("opening"))));
   }
 
   /** The log cannot show an opening that never reached it, so this one fact is kept twice. */
@@ -200,24 +229,31 @@ public final class CounterFiles {
     return Path.of(openingFile() + ".copy");
   }
 
-  /** The signed opening, if either copy is whole. */
+  /** The signed opening, if any copy is whole. */
   Optional<byte[]> loadOpening() {
     Function<byte[], byte[]> check =
         entry -> {
           Opening.decode(self.manifest(), entry);
           return entry;
         };
-    Optional<byte[]> opening = read(openingFile(), check).or(() -> read(openingCopy(), check));
+    Optional<byte[]> opening =
+        openingFiles().flatMap(file -> read(file, check).stream()).findFirst();
     for (Path file : List.of(openingFile(), openingCopy())) {
       opening.ifPresent(entry -> folder.guard(file.getFileName().toString(), entry));
     }
+    opening.ifPresent(this::saveBesideKeys);
     return opening;
   }
 
-  /** Whether there is a copy of an opening, whole or not. It is written by a rename. */
-  boolean hasOpeningFile() {
-    return Stream.of(openingFile(), openingCopy())
-        .anyMatch(file -> !Files.notExists(file, NOFOLLOW_LINKS) && !Files.isDirectory(file));
+  /** A copy of an opening, whole or not. It is written by a rename. */
+  Optional<Path> anyOpeningFile() {
+    return openingFiles()
+        .filter(
+            file ->
+                file.startsWith(folder.path())
+                    ? !Files.notExists(file, NOFOLLOW_LINKS) && !Files.isDirectory(file)
+                    : Files.isRegularFile(file))
+        .findFirst();
   }
 
   void saveHold(HoldFile file, CloseHold hold) {

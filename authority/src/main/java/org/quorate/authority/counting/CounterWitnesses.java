@@ -2,11 +2,9 @@ package org.quorate.authority.counting;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -28,9 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks the other counters and the workers what they remember. A counter that has restarted or lost
- * the board may have missed a log or an extension. So before a step that cannot be undone it waits
- * for each one that it has not heard since. For the counter's thread alone.
+ * Asks the other counters and the workers what they remember, and has a step that cannot be undone
+ * wait for their answers. For the counter's thread alone.
  */
 final class CounterWitnesses {
   private static final Logger LOG = LoggerFactory.getLogger(CounterWitnesses.class);
@@ -43,12 +40,13 @@ final class CounterWitnesses {
   private final Authority self;
   private final Network network;
   private final Duration patience;
+  private final LongSupplier nanos;
   private final HeadComparer heads;
   private final LaterDeadlines later;
   private final Supplier<AddressBook> books;
   private final List<Endpoint> counters;
 
-  private final AtomicLong gaps = new AtomicLong();
+  private @Nullable Long sawBoard;
 
   /** Those with a question open. */
   private final Set<Endpoint> asked = ConcurrentHashMap.newKeySet();
@@ -60,11 +58,13 @@ final class CounterWitnesses {
       Authority self,
       Network network,
       Duration patience,
+      LongSupplier nanos,
       HeadComparer heads,
       LaterDeadlines later) {
     this.self = self;
     this.network = network;
     this.patience = patience;
+    this.nanos = nanos;
     this.heads = heads;
     this.later = later;
     this.books = Directory.books(network, self.definition());
@@ -76,17 +76,26 @@ final class CounterWitnesses {
   }
 
   /**
-   * This counter has not seen a working board for a time, so what anyone said before is out of
-   * date. Any thread may call it.
+   * This counter has not seen a working board for a time, so it may have missed a log. Any thread
+   * may call it.
    */
   void noteGap() {
-    gaps.incrementAndGet();
     settled = ConcurrentHashMap.newKeySet();
+  }
+
+  /** It has read the board. A long time since it last did, as in a paused process, is a gap. */
+  void noteBoard() {
+    long now = nanos.getAsLong();
+    if (sawBoard != null && now - sawBoard > TIMEOUT.toNanos()) {
+      noteGap();
+    }
+    sawBoard = now;
   }
 
   /** Asks every counter, and each worker not heard since the last gap. It does not wait. */
   void askAround() {
-    Stream.concat(counters.stream(), unheard(all()).stream()).forEach(this::askUnlessAsked);
+    Stream.concat(counters.stream(), unheard(all()).stream())
+        .forEach(node -> askUnlessAsked(node, () -> {}));
   }
 
   /** Asks everyone afresh. The future ends within {@link #LAST_CALL}, and never fails. */
@@ -94,45 +103,51 @@ final class CounterWitnesses {
     return Futures.gather(all().stream().map(node -> ask(node, LAST_CALL)).toList(), LAST_CALL);
   }
 
-  /** Each gap begins it again, since operators may sign a later time in any outage. */
+  /** For every other counter's answer to a question that is put from now on. */
   Wait waitForCounters() {
-    return new Wait(() -> counters, gaps::get);
+    Set<Endpoint> heard = ConcurrentHashMap.newKeySet();
+    return new Wait(
+        () -> counters.stream().filter(node -> !heard.contains(node)).toList(), heard::add);
   }
 
-  /** Nothing begins it again, so a board that comes and goes cannot put the result off. */
+  /** For every counter and worker that has not been heard since the last gap. */
   Wait waitForAll() {
-    return new Wait(this::all, () -> 0);
+    return new Wait(() -> unheard(all()), _ -> {});
   }
 
-  /** A deadline that runs from when a witness is first found silent. */
+  /**
+   * Counts the time for which questions to silent witnesses have been open. Nothing begins it
+   * again, so a board that comes and goes cannot put a step off.
+   */
   final class Wait {
-    private final Supplier<List<Endpoint>> witnesses;
-    private final LongSupplier attempt;
-    private long beganIn = -1;
-    private long began;
+    private final Supplier<List<Endpoint>> silent;
+    private final Consumer<Endpoint> onAnswer;
+    private @Nullable Long askedAt;
+    private long waited;
 
-    private Wait(Supplier<List<Endpoint>> witnesses, LongSupplier attempt) {
-      this.attempt = attempt;
-      this.witnesses = witnesses;
+    private Wait(Supplier<List<Endpoint>> silent, Consumer<Endpoint> onAnswer) {
+      this.silent = silent;
+      this.onAnswer = onAnswer;
     }
 
     /** Whether each has been heard, or the time is up. Otherwise it asks again. It never blocks. */
     boolean isOver() {
-      List<Endpoint> silent = unheard(witnesses.get());
-      if (silent.isEmpty()) {
+      List<Endpoint> left = silent.get();
+      if (left.isEmpty()) {
         return true;
       }
-      if (beganIn != attempt.getAsLong()) {
-        beganIn = attempt.getAsLong();
-        began = System.nanoTime();
-      }
-      if (System.nanoTime() - began < patience.toNanos()) {
-        silent.forEach(CounterWitnesses.this::askUnlessAsked);
+      long now = nanos.getAsLong();
+      waited += askedAt == null ? 0 : Math.min(now - askedAt, TIMEOUT.toNanos());
+      askedAt = now;
+      if (waited < patience.toNanos()) {
+        left.forEach(node -> askUnlessAsked(node, () -> onAnswer.accept(node)));
         return false;
       }
-      LOG.warn(
-          "going on without an answer from {}", silent.stream().map(Endpoint::address).toList());
-      Objects.requireNonNull(settled).addAll(silent);
+      LOG.warn("going on without an answer from {}", left.stream().map(Endpoint::address).toList());
+      Set<Endpoint> done = settled;
+      if (done != null) {
+        done.addAll(left);
+      }
       return true;
     }
   }
@@ -151,14 +166,17 @@ final class CounterWitnesses {
     return done == null ? List.of() : nodes.stream().filter(node -> !done.contains(node)).toList();
   }
 
-  private void askUnlessAsked(Endpoint node) {
+  private void askUnlessAsked(Endpoint node, Runnable onAnswer) {
     if (asked.add(node)) {
       Set<Endpoint> since = settled;
       Futures.then(
           ask(node, TIMEOUT),
           (_, failure) -> {
-            if (failure == null && since != null) {
-              since.add(node);
+            if (failure == null) {
+              onAnswer.run();
+              if (since != null) {
+                since.add(node);
+              }
             }
             asked.remove(node);
           });

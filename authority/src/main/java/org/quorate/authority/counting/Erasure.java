@@ -42,7 +42,7 @@ public final class Erasure {
     Authority self =
         new Authority(election, keys, keys.numberEvenIfErasedIn(election.definition()));
     try (DataFolder folder = DataFolder.open(data)) {
-      CounterFiles counterFiles = new CounterFiles(self, folder, Fatal::stop);
+      CounterFiles counterFiles = new CounterFiles(self, folder, null, Fatal::stop);
       if (!self.secrets().isErased()) {
         requireOver(otherElections(self, keyFile, data), over);
         if (!force && !resultStands(counterFiles)) {

@@ -117,7 +117,7 @@ final class GoneBackWatch implements AutoCloseable {
     }
   }
 
-  /** By the test that the close must pass, so that a board which can close is never put off. */
+  /** By the test that the close must pass, which a replica that lacks old ballots passes too. */
   private boolean hasQuorumForTheClose() throws InterruptedException {
     BoardClocks clocks =
         new BoardClocks(

@@ -2,6 +2,7 @@ package org.quorate.authority.counting;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -40,10 +41,10 @@ final class LaterDeadlines {
   private volatile boolean closed;
   private volatile Instant logsDeadline;
 
-  LaterDeadlines(Authority self, CounterFiles files) {
+  LaterDeadlines(Authority self, InstantSource clock, CounterFiles files) {
     this.self = self;
     this.store = new SignatureStore(self, files);
-    this.hold = new OwnHold(self, files);
+    this.hold = new OwnHold(self, clock, files);
     this.logsDeadline = self.definition().closes();
   }
 

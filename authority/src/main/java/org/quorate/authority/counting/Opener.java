@@ -76,10 +76,14 @@ final class Opener {
     this.consent = new OpeningConsent(self, counterFiles);
     this.saved = counterFiles.loadOpening();
     this.damage =
-        saved.isEmpty() && counterFiles.hasOpeningFile()
-            ? "it does not open, since it has opened a log before and cannot read which in "
-                + counterFiles.openingFile()
-            : null;
+        counterFiles
+            .anyOpeningFile()
+            .filter(_ -> saved.isEmpty())
+            .map(
+                file ->
+                    "it does not open, since it has opened a log before and cannot read which in "
+                        + file)
+            .orElse(null);
   }
 
   OpeningConsent consent() {

@@ -1,6 +1,8 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
@@ -12,10 +14,16 @@ import org.quorate.protocol.entries.CloseHold;
 /** This authority's latest word on which of its signed deadlines still stands. Thread-safe. */
 final class OwnHold {
   private final Authority self;
+  private final InstantSource clock;
   private final CounterFiles files;
   private final HoldFile stored;
   private final HoldFile inElectionFolder;
   private volatile @Nullable CloseHold latest;
+
+  /** The latest word again, dated when it came here. Its own date may be a fast clock's. */
+  private final HoldFile arrival;
+
+  private @Nullable Instant arrivedAt;
 
   // Why each file cannot be used. It may have held a later word than the other.
   private volatile @Nullable String storedDamage;
@@ -24,11 +32,18 @@ final class OwnHold {
   /** The latest word in the election folder when the stored one was found damaged. */
   private @Nullable CloseHold doubted;
 
-  OwnHold(Authority self, CounterFiles files) {
+  OwnHold(Authority self, InstantSource clock, CounterFiles files) {
+    this.clock = clock;
     this.self = self;
     this.files = files;
     this.stored = new HoldFile(self.manifest(), files.folder(), self.number());
     this.inElectionFolder = new HoldFile(self.manifest(), self.election().dir(), self.number());
+    this.arrival = new HoldFile(self.manifest(), files.folder().resolve("arrival"), self.number());
+    try {
+      arrivedAt = arrival.read().map(CloseHold::givenAt).orElse(null);
+    } catch (IOException e) {
+      arrivedAt = null; // The words' own dates decide.
+    }
     try {
       Optional<CloseHold> found = stored.read();
       found.ifPresent(hold -> files.guardHold(stored, hold));
@@ -43,8 +58,23 @@ final class OwnHold {
   synchronized void load() {
     CloseHold written = written();
     if (written != null) {
-      take(written);
+      take(inOrder(written), written.givenAt());
     }
+  }
+
+  /** A word given after the latest came here is the later one, and is dated so for good. */
+  private CloseHold inOrder(CloseHold written) {
+    CloseHold known = latest;
+    return known != null
+            && arrivedAt != null
+            && written.givenAt().isAfter(arrivedAt)
+            && !written.givenAt().isAfter(known.givenAt())
+        ? sign(known.givenAt().plusMillis(1), written.until())
+        : written;
+  }
+
+  private CloseHold sign(Instant givenAt, Instant until) {
+    return CloseHold.sign(self.manifest(), self.number(), self.secrets(), givenAt, until);
   }
 
   private @Nullable CloseHold written() {
@@ -63,17 +93,22 @@ final class OwnHold {
     CloseHold hold = CloseHold.decode(self.manifest(), body);
     Require.that(hold.authority() == self.number(), "the hold is another authority's");
     load();
-    take(hold);
+    CloseHold written = written();
+    take(hold, written == null ? Instant.EPOCH : written.givenAt());
     return damage().isEmpty()
         && latest().filter(word -> word.until().equals(hold.until())).isPresent();
   }
 
-  private void take(CloseHold hold) {
+  /** Its arrival is dated no earlier than {@code written}, even if this clock is slow. */
+  private void take(CloseHold hold, Instant written) {
     CloseHold known = latest != null ? latest : doubted;
     if (known == null || hold.givenAt().isAfter(known.givenAt())) {
       files.saveHold(stored, hold);
       latest = hold;
       storedDamage = null;
+      Instant now = written.isAfter(clock.instant()) ? written : clock.instant();
+      files.saveHold(arrival, sign(now, hold.until()));
+      arrivedAt = now;
     }
   }
 

@@ -35,7 +35,7 @@ public final class Shard implements Handler {
   /** Several times what one core takes for that many; after it the ranges are counted elsewhere. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private record Order(int version, byte[] head, long from, long to) {
     private Order {

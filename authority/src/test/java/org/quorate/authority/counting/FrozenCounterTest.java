@@ -14,6 +14,8 @@ import org.quorate.base.Json;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.masking.SumsCipher;
 
 /** The counter's files that release 0.3.0 lacked. The open elections in testdata hold the rest. */
@@ -48,6 +50,15 @@ class FrozenCounterTest {
         "openings":[{"position":8,"entry":"BQ=="}],"changes":[{"position":3,"entry":"Bg=="}]}""";
     Count.Stored count = Json.read(frozen.getBytes(US_ASCII), Count.Stored.class);
     assertEquals(frozen, Json.MAPPER.writeValueAsString(count));
+  }
+
+  @Test
+  void packedAmendments() {
+    LoggedAmendments amendments = new LoggedAmendments();
+    amendments.add(3, new LogEvent.Amended(Amendment.NONE, 6));
+    assertEquals(
+        "0000000000000003" + "00000000" + "00000007",
+        HexFormat.of().formatHex(amendments.encode()));
   }
 
   @Test
