@@ -167,7 +167,7 @@ class SocketsTest {
         client.listen(
             ListenOptions.open(address, fixture.election.authorityKeys(2).tls(), 4096),
             request -> {
-              frames.addAndGet(request.path().endsWith("/relay") ? 1 : 0);
+              frames.addAndGet(request.path().contains("/relay") ? 1 : 0);
               return reply.now();
             }));
     return frames;

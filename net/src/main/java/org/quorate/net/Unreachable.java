@@ -43,6 +43,11 @@ public final class Unreachable extends IOException {
     return SHORTAGE.matcher(String.valueOf(getMessage())).find();
   }
 
+  /** True if the machine was reached, and nothing listens at the port. */
+  public boolean refused() {
+    return String.valueOf(getMessage()).contains("Connection refused");
+  }
+
   /** True if something listens at the address, and closed the connection that it had accepted. */
   public boolean dropped() {
     return DROPPED.matcher(String.valueOf(getMessage())).find();

@@ -39,11 +39,16 @@ public final class CloseWatch {
     this.turn = self.number();
   }
 
-  /** Asks the next replica, without waiting. Call it from one timer. */
+  /**
+   * Asks the next f + 1 replicas, of which one is honest, without waiting. Call it from one timer.
+   */
   public void poll() {
-    if (hours.closed() != null) {
-      return;
+    for (int i = 0; i <= self.definition().faults() && hours.closed() == null; i++) {
+      askNext();
     }
+  }
+
+  private void askNext() {
     int replicas = self.definition().replicas().size();
     var worker = books.get().publicPort(1 + turn % replicas, turn / replicas);
     turn++;

@@ -11,6 +11,7 @@ import org.quorate.net.Response;
 import org.quorate.net.Sockets;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 
@@ -46,6 +47,9 @@ record Greeter(
     Response reply =
         Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");
+    if (line.hasLine() || Sockets.areShort()) {
+      reply = reply.withHeader("retry-after-ms", Integer.toString(CastingLimits.CROWDED_HOURS_GAP));
+    }
     return reading && Sockets.areShort() ? reply.thenClose() : reply;
   }
 

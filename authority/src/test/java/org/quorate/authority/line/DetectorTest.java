@@ -65,6 +65,33 @@ final class DetectorTest {
     assertEquals(List.of(), detector.reported());
   }
 
+  /**
+   * Their frames time out meanwhile, and three of the links come back two seconds after the rest.
+   */
+  @ParameterizedTest
+  @CsvSource({"7500", "9000", "600000"})
+  void anOutageThatAllShareIsHeldAgainstNobody(int outage) {
+    list(1);
+    probeOrFail(1_000, _ -> true);
+    probeOrFail(100, link -> link.authority != 7);
+    probeOrFail(outage, link -> link.authority == 1);
+    probeOrFail(2_000, link -> link.authority <= 4);
+    assertEquals(List.of(), detector.reported());
+    probeOrFail(SILENT - 2_000, link -> link.authority != 7);
+    assertEquals(List.of(7), detector.reported());
+  }
+
+  @Test
+  void outagesDoNotForgiveOneThatNeverAnswers() {
+    list(1);
+    for (int outages = 0; outages < 4; outages++) {
+      probeOrFail(1_000, link -> link.authority != 7);
+      probeOrFail(3_000, link -> link.authority == 1);
+    }
+    probeOrFail(200, link -> link.authority != 7);
+    assertEquals(List.of(7), detector.reported());
+  }
+
   @Test
   void aServerThatIsSlowItselfBlamesNobody() {
     list(1);
@@ -110,6 +137,18 @@ final class DetectorTest {
       }
       detector.judge(hasLine, now);
     }
+  }
+
+  private void probeOrFail(int time, Predicate<PeerLink<String>> answers) {
+    probe(
+        time,
+        false,
+        link -> {
+          if (!answers.test(link)) {
+            detector.failed(link, now, false);
+          }
+          return answers.test(link);
+        });
   }
 
   private Set<String> chosen(int authority) {

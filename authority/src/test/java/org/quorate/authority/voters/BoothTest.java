@@ -198,19 +198,24 @@ class BoothTest extends ClientFixture {
     assertEquals(position, assertInstanceOf(Verdict.AlreadyVoted.class, vote(0).join()).position());
   }
 
-  @Test
-  void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone(@TempDir Path folder)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone(boolean early, @TempDir Path folder)
       throws IOException {
-    Parties past = new Parties(folder, Definition.VERSION, Instant.parse("2020-01-01T00:00:00Z"));
-    try (Cluster nodes = new Cluster(past, capacity());
-        VotingClient late = new VotingClient(past.manifest, nodes.from(0), 1)) {
+    Parties closed =
+        early
+            ? parties
+            : new Parties(folder, Definition.VERSION, Instant.parse("2020-01-01T00:00:00Z"));
+    try (Cluster nodes = new Cluster(closed, capacity());
+        VotingClient late = new VotingClient(closed.manifest, nodes.from(0), 1)) {
       nodes.board.close();
       nodes.conduct =
           (call, honest) ->
               !call.toAuthority()
                   ? honest.get()
                   : call.node() <= 3 ? Response.text(410, "closed").now() : Cluster.dead();
-      assertEquals(new Verdict.Closed(1), late.vote(past.credential(2), Parties.answers()).join());
+      assertEquals(
+          new Verdict.Closed(1), late.vote(closed.credential(2), Parties.answers()).join());
     }
   }
 

@@ -2,7 +2,10 @@ package org.quorate.authority.voters;
 
 import static org.quorate.authority.Fixture.eventually;
 
+import java.time.Clock;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -12,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,6 +80,9 @@ final class Cluster implements AutoCloseable {
   final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   final TestClock clock = new TestClock(Parties.OPENS);
   volatile Conduct conduct = HONEST;
+
+  /** How far an authority's clock is ahead of {@link #clock}. */
+  final Map<Integer, Duration> fast = new ConcurrentHashMap<>();
 
   /** Runs in whichever of a server's threads reads its time. */
   volatile Runnable whenTimeIsRead = () -> {};
@@ -274,9 +281,14 @@ final class Cluster implements AutoCloseable {
     return Objects.requireNonNull(nodes.get("a" + authority + ":1"));
   }
 
+  private Clock clockOf(int authority) {
+    InstantSource own = () -> clock.instant().plus(fast.getOrDefault(authority, Duration.ZERO));
+    return own.withZone(ZoneOffset.UTC);
+  }
+
   private Node start(Authority self, String address, CastingServer.Capacity capacity) {
     Network network = from(self.number());
-    VotingHours hours = new VotingHours(self.definition(), clock);
+    VotingHours hours = new VotingHours(self.definition(), clockOf(self.number()));
     BallotPoster poster = new BallotPoster(parties.manifest, network);
     BoardRelay relay = new BoardRelay(poster::post, poster::lookUp);
     Metrics metrics = new Metrics();

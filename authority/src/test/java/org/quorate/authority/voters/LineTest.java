@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +176,48 @@ class LineTest extends ClusterFixture {
     join(8, null).awaitBeat(Beat.Cause.LATE);
   }
 
+  @Test
+  void aServerThatRefusedAHelloBeforeTheDeadlineLetsInThoseWithNoTicket() {
+    cluster.clock.now = Parties.CLOSES.minusSeconds(1);
+    cluster.atOnce(
+        () ->
+            assertTrue(
+                Stream.generate(() -> cluster.handle(1, Request.get("/hello/7")).join())
+                    .limit(40_000)
+                    .anyMatch(reply -> reply.status() == 503)));
+    cluster.pass(Duration.ofMillis(CastingLimits.TICK));
+    cluster.clock.now = Parties.CLOSES.plusSeconds(1);
+    Sent ungreeted = join(7, null);
+    eventually("her session", ungreeted.reply::isDone);
+    assertEquals(200, ungreeted.status());
+  }
+
+  @Test
+  void aGreetingAsksForARestOnlyWhileThereIsALine() {
+    Supplier<Duration> rest = () -> cluster.handle(1, Request.get("/hello/5")).join().retryAfter();
+    assertEquals(Duration.ZERO, rest.get());
+    cluster.conduct = (_, _) -> Cluster.silent();
+    cluster.clock.now = SHUT;
+    join(4, null);
+    eventually("its word", () -> rest.get().isPositive());
+  }
+
+  @Test
+  void oneRoundOfAskingFindsTheCloseThoughReplicasAreSilent() {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/close") && call.node() <= parties.manifest.policy().faults()
+                ? Cluster.silent()
+                : honest.get();
+    cluster.board.close();
+    cluster.doChores();
+    for (int j : Parties.ALL) {
+      eventually(
+          "authority " + j + " knowing of the close",
+          () -> cluster.handle(j, Request.get("/hello/5")).join().status() == 410);
+    }
+  }
+
   /** Its clock may be fast, or it may not have heard of an extension yet. */
   @Test
   void aServerGivesItsPeersMasksUntilTheCloseIsCertified() {
@@ -185,11 +229,41 @@ class LineTest extends ClusterFixture {
   }
 
   @Test
-  void aServerGivesMasksBeforeItsOwnOpeningOnlyOnceFourOthersHaveOpened() {
-    cluster.clock.now = Parties.OPENS.minusSeconds(3_600);
-    assertEquals(
-        List.of(410, 410, 410, 410, 200, 200),
-        Stream.of(1, 1, 3, 4, 5, 1).map(this::orderFromTheSecond).toList());
+  void aServerGivesMasksBeforeItsOwnOpeningOnlyWhileFourOthersHaveOpened() {
+    cluster.clock.now = Parties.OPENS.minusSeconds(60);
+    for (int j : List.of(1, 3, 4)) {
+      setFast(j, true);
+      assertEquals(410, orderFromTheSecond(j));
+    }
+    setFast(5, true);
+    eventually("its masks", () -> orderFromTheSecond(1) == 200);
+    setFast(5, false);
+    eventually("its refusal", () -> orderFromTheSecond(1) == 410);
+  }
+
+  @Test
+  void clocksThatAreFastInTurnOpenNothing() {
+    cluster.clock.now = Parties.OPENS.minusSeconds(60);
+    for (int j : List.of(3, 4, 5, 6, 1)) {
+      setFast(j, true);
+      assertEquals(410, orderFromTheSecond(j));
+      setFast(j, false);
+    }
+  }
+
+  @Test
+  void fastClocksThatHaveSinceFallenSilentOpenNothing() {
+    cluster.clock.now = Parties.OPENS.minusSeconds(60);
+    List.of(1, 3, 4, 5).forEach(j -> setFast(j, true));
+    eventually("its masks", () -> orderFromTheSecond(1) == 200);
+    cluster.conduct = (call, honest) -> call.from() > 2 ? Cluster.silent() : honest.get();
+    eventually("its refusal", () -> orderFromTheSecond(1) == 410);
+  }
+
+  /** Returns once all have had that authority's next probe. */
+  private void setFast(int authority, boolean fast) {
+    cluster.fast.put(authority, Duration.ofHours(fast ? 1 : 0));
+    cluster.await(Duration.ofMillis(3L * CastingLimits.PEER_PROBE_EVERY));
   }
 
   private int orderFromTheSecond(int sender) {
@@ -260,7 +334,7 @@ class LineTest extends ClusterFixture {
     assertEquals(Beat.COME_BACK, youngest.status());
     int absence = Beat.decode(youngest.reply.join().body()).returnIn();
     assertTrue(
-        absence > CastingLimits.FIRST_CONNECTION_GAP && absence <= CastingLimits.LONGEST_ABSENCE);
+        absence >= CastingLimits.SHORTEST_ABSENCE && absence <= CastingLimits.LONGEST_ABSENCE);
     eventually("the report", () -> cluster.line(1).away() == 1 && gauge("line.away") == 1);
     assertTrue(cluster.line(1).shortOfSockets());
     cluster.clock.now = Parties.OPENS;
@@ -279,7 +353,7 @@ class LineTest extends ClusterFixture {
         eventually("her admission", () -> admitted() > before);
       }
       Sent next = join(OPENING, null);
-      assertShortOf("authorities", next, Beat.Cause.AUTHORITIES);
+      assertShortOf("authorities", next, Beat.Cause.AUTHORITIES, () -> 1);
       assertEquals(wave * OPENING, admitted());
       next.hold.leave();
       admitted.forEach(sent -> sent.hold.leave());
@@ -305,7 +379,8 @@ class LineTest extends ClusterFixture {
     // Now and then one is let in, to try the board.
     List<Sent> line =
         IntStream.range(POSTING, POSTING + PLACES).mapToObj(i -> join(i, null)).toList();
-    assertShortOf("board", line.getLast(), Beat.Cause.BOARD);
+    assertShortOf(
+        "board", line.getLast(), Beat.Cause.BOARD, () -> POSTING + PLACES - (int) admitted());
     posts.getFirst().awaitBeat(Beat.Cause.BOARD);
 
     cluster.atOnce(
@@ -323,12 +398,16 @@ class LineTest extends ClusterFixture {
     eventually("the end of the line", () -> cluster.line(1).shortOf().isEmpty());
   }
 
-  private void assertShortOf(String what, Sent waiting, Beat.Cause cause) {
+  private void assertShortOf(String what, Sent waiting, Beat.Cause cause, IntSupplier held) {
     waiting.awaitBeat(cause);
     eventually(
         "a line that stands still",
         () -> cluster.line(1).shortOf().equals(what) && cluster.line(1).quotedWaitMs() == -1);
-    assertTrue(cluster.line(1).waiting() > 0);
+    eventually(
+        "a count of just those who wait",
+        () ->
+            cluster.line(1).waiting() == held.getAsInt()
+                && gauge("line.waiting") == held.getAsInt());
     assertTrue(cluster.line(1).longestWaitMs() > 0);
     String metrics = cluster.handle(1, Request.get("/metrics")).join().text();
     assertTrue(metrics.contains("quorate_line_short{of=\"" + what + "\"} 1"), metrics);

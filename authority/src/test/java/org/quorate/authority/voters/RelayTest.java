@@ -12,16 +12,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.Attempt;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.MaskJob;
@@ -82,6 +85,26 @@ class RelayTest extends ClusterFixture {
 
     cluster.atOnce(() -> release.complete(true));
     assertAllFresh(voter.finishFrom(reply.join().body()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"connection timed out", "No route to host", "Network is unreachable"})
+  void sheWhoWaitsThroughAnOutageGetsEveryMaskThoughSomeLinksReturnLater(String failure) {
+    cluster.await(Duration.ofSeconds(1));
+    IntFunction<Cluster.Conduct> cutFrom =
+        first ->
+            (call, honest) ->
+                call.node() >= first
+                    ? CompletableFuture.failedFuture(new Unreachable(failure, false))
+                    : honest.get();
+    cluster.conduct = cutFrom.apply(1);
+    Attempt voter = attempt(3);
+    var reply = cluster.handle(1, Request.post("/open", voter.openRequest()));
+    cluster.await(LONG);
+    cluster.conduct = cutFrom.apply(6);
+    cluster.await(Duration.ofSeconds(1));
+    cluster.conduct = Cluster.HONEST;
+    assertEquals(Set.copyOf(Parties.ALL), delivery(reply.join().body()).notes().keySet());
   }
 
   @Test

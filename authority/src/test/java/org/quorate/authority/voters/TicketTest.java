@@ -26,6 +26,16 @@ class TicketTest extends ClientFixture {
   }
 
   @Test
+  void aTicketFromTheLastMomentInTimeIsNotDoubted() {
+    cluster.clock.now = Parties.CLOSES.minusMillis(1);
+    Visit visit = arriveAt(1, 5, PATIENT, Observer.NONE);
+    visit.greeted().join();
+    cluster.clock.now = Parties.CLOSES;
+    assertAllFresh(receipt(visit));
+    assertEquals(1, hers("/hello").size());
+  }
+
+  @Test
   void aMemberWhoseClockIsSlowBelievesFourLateTicketsAndWaitsInLine() {
     cluster.clock.now = Parties.CLOSES;
     CompletableFuture<Boolean> toldLate = new CompletableFuture<>();
