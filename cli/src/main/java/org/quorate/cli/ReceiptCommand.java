@@ -109,7 +109,7 @@ final class ReceiptCommand {
     private void checkCopy(byte[] receipt, Manifest manifest, String place)
         throws IOException, ReceiptCheck.Forked {
       try (PublicRecord record = PublicRecord.at(place)) {
-        print(ReceiptCheck.of(receipt, manifest, record), true);
+        print(ReceiptCheck.ofCopy(receipt, manifest, record), true);
       }
     }
 

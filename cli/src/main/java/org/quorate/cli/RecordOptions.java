@@ -58,22 +58,24 @@ final class RecordOptions {
   }
 
   /**
-   * Takes a voting site's address for that of its record. Refuses a site that has none, and a
-   * folder that has the manifest and no log.
+   * Takes a voting site's address or folder for that of its record. Refuses a site that has none,
+   * and a folder that has the manifest and no log.
    */
   void requireLog(String command) throws IOException {
     if (replicas) {
       return;
     }
-    if (place.contains("://")) {
-      if (VotingSite.isAt(place)) {
-        place =
-            VotingSite.recordAt(place)
-                .orElseThrow(
-                    () ->
-                        new IllegalArgumentException(
-                            "add --replicas. That is the voting site, and it has no copy of the record under record/ yet."));
-      }
+    boolean isAddress = place.contains("://");
+    if ((isAddress || Files.isDirectory(Path.of(place))) && VotingSite.isAt(place)) {
+      place =
+          VotingSite.recordAt(place)
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "add --replicas. That is the voting site, and it has no copy of the record under record/ yet."));
+      System.err.println("note: that is the voting site, so this reads its copy, " + place);
+    }
+    if (isAddress) {
       return;
     }
     Path dir = Path.of(place);

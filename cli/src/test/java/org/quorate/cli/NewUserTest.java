@@ -110,9 +110,10 @@ class NewUserTest {
       small.awaitStatus("3 of 3 authorities have opened");
       Cli.run(0, "mirror", url, "--replicas", "--out", site.resolve("record"));
       small.stop("a1", "a2", "a3", "r1", "r2", "r3", "r4");
-      assertHolds("The record is valid", Cli.run(0, "audit", url, small.id()));
       Cli.run(0, "mirror", url + "/", "--out", dir.resolve("copy"));
       for (Object place : List.of(url, site)) {
+        assertHolds("The record is valid", Cli.run(0, "audit", place, small.id()));
+        assertHolds("result.csv", Cli.run(0, "result", place, "--out", dir.resolve("result")));
         String at = "--election=" + place;
         assertHolds("In the count: yes", Cli.run(0, "receipt", "check", receipt, at, small.id()));
         assertHolds(

@@ -1,5 +1,6 @@
 package org.quorate.authority.voters;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -17,6 +18,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,16 +29,20 @@ import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.terminal.BoardNotice;
 import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.PinnedManifest;
 import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.client.terminal.TerminalVote;
+import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.roll.Credential;
 
 class TerminalTest extends ClientFixture {
   private Path folder;
@@ -239,11 +245,70 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void aMadeUpCodeWithHerIndexDoesNotCallHerBallotDamaged() throws Exception {
+    Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
+    byte[] hers = prepare(7);
+    Files.write(own.resolve("ballot"), hers);
+    String madeUp = Credential.of(parties.manifest, 7, new byte[16]).code(parties.manifest);
+
+    Verdict verdict = session(client, "").run(madeUp, null, folder).verdict();
+    assertArrayEquals(hers, assertInstanceOf(Verdict.AlreadyVoted.class, verdict).ballot());
+    assertFalse(screen.toString().contains("damaged"), screen.toString());
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+  }
+
+  @Test
   void aSavedBallotReachesABoardThatHasMoved() throws Exception {
     Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
     Files.write(own.resolve("ballot"), prepare(7));
     moveTheBoard();
     assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+  }
+
+  @Test
+  void aCommandFindsABoardThatHasMovedThoughItsOldAddressesAreSilent() throws Exception {
+    moveTheBoard();
+    Cluster.Conduct moved = cluster.conduct;
+    cluster.conduct =
+        (call, honest) ->
+            call.toAuthority() || call.to().address().endsWith(":9")
+                ? moved.answer(call, honest)
+                : Cluster.silent();
+    Directory asking = Directory.of(cluster.from(0), parties.manifest);
+    assertEquals(
+        1, new BoardQuery(parties.manifest, asking).highestHead(Duration.ofSeconds(60)).size());
+
+    cluster.conduct = moved;
+    Directory reading = Directory.of(cluster.from(0), parties.manifest);
+    reading.askBoard();
+    eventually("their notices", () -> reading.book().hasNotices());
+  }
+
+  @Test
+  void withTheBoardSilentTheDeadlineIsNotGivenAsCertain() throws Exception {
+    cluster.conduct = (_, _) -> Cluster.dead();
+    String said = BoardNotice.deadline(parties.manifest, cluster.from(0));
+    assertTrue(said.contains("unless it was extended"), said);
+  }
+
+  @Test
+  void aCopyThatIsOlderThanHerReceiptStillShowsHerBallot() throws Exception {
+    FakeBoard copy = new FakeBoard(parties);
+    byte[] hers = cast(7).ballot();
+    var _ = copy.handle(Request.post("/ballots", hers));
+    byte[] later = cast(8).proof();
+    byte[] fetched = cluster.board.proven(1, 5).proof();
+    cluster.conduct = (call, _) -> copy.handle(call.request()).now();
+    try (PublicRecord record =
+        PublicRecord.replicas(parties.manifest.definition(), cluster.from(0))) {
+      assertEquals(
+          new ReceiptCheck(1, 7, 2, false), ReceiptCheck.ofCopy(fetched, parties.manifest, record));
+      var tooOld =
+          assertThrows(
+              IllegalArgumentException.class,
+              () -> ReceiptCheck.ofCopy(later, parties.manifest, record));
+      assertTrue(tooOld.getMessage().contains("older than"), tooOld.getMessage());
+    }
   }
 
   @Test

@@ -135,7 +135,7 @@ public final class Directory extends ForwardingNetwork {
     Directory directory =
         new Directory(
             inner, manifest, book, onChange, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
-    if ((isNew && directory.askBoard() > 0) || directory.book().hasNotices()) {
+    if ((isNew && directory.askReplicas() > 0) || directory.book().hasNotices()) {
       keep(data, book);
     }
     return directory;
@@ -198,8 +198,39 @@ public final class Directory extends ForwardingNetwork {
     return Objects.requireNonNull(book.get());
   }
 
+  /** Learns where the board is: from its replicas, or if no quorum answers from the authorities. */
+  public void askBoard() {
+    if (askReplicas() < manifest.definition().quorum()) {
+      askAuthorities().completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+  }
+
+  /**
+   * Asks every authority for its notices, since the replicas may all have moved. A node asks none,
+   * since those that have moved call it.
+   *
+   * @return true as soon as one brings news, or false once all have answered or failed to
+   */
+  public CompletableFuture<Boolean> askAuthorities() {
+    AddressBook before = book();
+    int authorities = offered == null ? manifest.definition().authorities().size() : 0;
+    CompletableFuture<Boolean> news = new CompletableFuture<>();
+    Runnable look =
+        () -> {
+          if (!book().tag().equals(before.tag())) {
+            news.complete(true);
+          }
+        };
+    CompletableFuture<?>[] all =
+        IntStream.rangeClosed(1, authorities)
+            .mapToObj(j -> askAny(before.servers(j), 0).thenRun(look))
+            .toArray(CompletableFuture<?>[]::new);
+    Futures.then(CompletableFuture.allOf(all), (_, _) -> news.complete(false));
+    return news;
+  }
+
   /** Asks every replica for its notices, and waits for a quorum or for all that can be reached. */
-  public int askBoard() {
+  private int askReplicas() {
     Definition definition = manifest.definition();
     AtomicInteger answered = new AtomicInteger();
     CompletableFuture<Void> enough = new CompletableFuture<>();

@@ -47,7 +47,11 @@ public final class BoardNotice {
     if (replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()))) {
       deadline = board.provenDeadline(PATIENCE).orElse(deadline);
     }
-    return "The deadline is " + Zones.text(deadline, definition.zone()) + ".";
+    return "The deadline is "
+        + Zones.text(deadline, definition.zone())
+        + (replicas.size() < definition.quorum()
+            ? ", unless it was extended: too few replicas answer."
+            : ".");
   }
 
   private static List<ReplicaStatus> statuses(BoardQuery board) throws IOException {

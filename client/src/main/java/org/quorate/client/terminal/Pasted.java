@@ -32,7 +32,20 @@ public final class Pasted {
   private static final Pattern SIGNATURE =
       Pattern.compile("\\G [^\\p{Alnum} ]{1,3} (\\S++) ([A-Za-z0-9+/ ]{88,120}+= ?=?)(?<! )");
 
+  /**
+   * The log's name, or a cosigner's, with a line break anywhere. The length of the signature that
+   * follows tells where a replica's number ends.
+   */
+  private static final Pattern NAME =
+      Pattern.compile(
+          "%s(?: ?[0-9a-f]){64}(?: ?%s(?: ?\\d){1,3}(?= (?:[A-Za-z0-9+/] ?){102}=))?"
+              .formatted(breakable("quorate/"), breakable("/replica/")));
+
   private Pasted() {}
+
+  private static String breakable(String word) {
+    return String.join(" ?", word.split("", word.length()));
+  }
 
   /** The code in a link or a sentence. Anything else only loses the punctuation around it. */
   public static String code(String pasted) {
@@ -76,7 +89,8 @@ public final class Pasted {
    */
   public static byte[] receipt(String pasted) {
     // Quoting counts as space, since no receipt has a ">" in it.
-    String words = INVISIBLE.matcher(pasted).replaceAll("").replaceAll("[\\h\\v>]++", " ");
+    String spaced = INVISIBLE.matcher(pasted).replaceAll("").replaceAll("[\\h\\v>]++", " ");
+    String words = NAME.matcher(spaced).replaceAll(name -> name.group().replace(" ", ""));
     int at = words.indexOf(HEADER);
     if (at < 0) {
       throw new IllegalArgumentException(

@@ -13,6 +13,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
 /**
@@ -46,6 +47,18 @@ public record ReceiptCheck(long position, int member, long boardSize, boolean in
    */
   public static ReceiptCheck of(byte[] receipt, Manifest manifest, PublicRecord record)
       throws IOException, Forked {
+    return check(receipt, manifest, record, false);
+  }
+
+  /** The same against a copy, which may have been made before the receipt was given. */
+  public static ReceiptCheck ofCopy(byte[] receipt, Manifest manifest, PublicRecord copy)
+      throws IOException, Forked {
+    return check(receipt, manifest, copy, true);
+  }
+
+  private static ReceiptCheck check(
+      byte[] receipt, Manifest manifest, PublicRecord record, boolean isCopy)
+      throws IOException, Forked {
     String text = new String(receipt, UTF_8);
     Matcher index = INDEX.matcher(text);
     int blank = text.indexOf("\n\n");
@@ -56,13 +69,24 @@ public record ReceiptCheck(long position, int member, long boardSize, boolean in
     long position = Long.parseLong(index.group(1));
     HeadTracker tracker = new HeadTracker(record, manifest, _ -> {});
     tracker.compareAll();
-    tracker.offer(manifest.policy().verify(text.substring(blank + 2).getBytes(UTF_8)));
+    SignedHead hers = manifest.policy().verify(text.substring(blank + 2).getBytes(UTF_8));
+    if (position >= hers.size()) {
+      throw new IllegalArgumentException("the receipt names a position past its own head");
+    }
+    boolean isOlder =
+        isCopy && tracker.latest().filter(log -> log.size() < hers.size()).isPresent();
+    if (!isOlder) {
+      tracker.offer(hers);
+    }
     if (tracker.fork().isPresent()) {
       throw new Forked(tracker.fork().get());
     }
     CertifiedLog log = tracker.latest().orElseThrow();
     if (position >= log.size()) {
-      throw new IllegalArgumentException("the receipt names a position past its own head");
+      throw new IllegalArgumentException(
+          closesAfter(log, 0)
+              ? "the record has closed, and does not hold this ballot. Give the receipt to the organiser"
+              : "this copy of the record is older than the receipt's ballot. Check against a later one");
     }
     byte[] entry = log.entry(position);
     Receipt.verify(receipt, entry, manifest.policy());

@@ -131,7 +131,7 @@ public final class TerminalVote {
     if (Files.exists(folder.resolve(BALLOT))) {
       byte[] saved = Files.readAllBytes(folder.resolve(BALLOT));
       if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
-        return withoutBallot(member, folder.resolve(BALLOT));
+        return judgeOnBoard(member, saved, folder.resolve(BALLOT));
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       return held == null
@@ -180,17 +180,23 @@ public final class TerminalVote {
     return MemberKey.derive(manifest, List.of(credential)).getFirst();
   }
 
-  /** The ballot may have been posted before its file was damaged. */
-  private Verdict withoutBallot(int member, Path damaged) throws InterruptedException {
-    dialogue.say(
-        "The saved ballot is damaged, or not this code's. Asking the board whether this code has voted.");
-    return Futures.await(client.lookUp(member, client.anyReplica()))
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    damaged
-                        + " is damaged, or was made with another code, and the board has no ballot for this code. Delete that file"
-                        + " to answer afresh"));
+  /** Either the file or the code is wrong. Only the board has her key, and can tell which. */
+  private Verdict judgeOnBoard(int member, byte[] saved, Path file) throws InterruptedException {
+    dialogue.say("This code does not fit the ballot that is saved here. Showing it to the board.");
+    return switch (Futures.await(client.post(member, saved, client.anyReplica()))) {
+      case Verdict.Receipt hers ->
+          new Verdict.AlreadyVoted(hers.position(), hers.ballot(), hers.proof());
+      // It may have been posted before its file was damaged.
+      case Verdict.Invalid _ ->
+          Futures.await(client.lookUp(member, client.anyReplica()))
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          file
+                              + " is damaged, and the board has no ballot for this code. Delete"
+                              + " that file to answer afresh"));
+      case Verdict other -> other;
+    };
   }
 
   /**

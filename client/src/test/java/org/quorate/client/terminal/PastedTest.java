@@ -69,6 +69,19 @@ class PastedTest {
     }
   }
 
+  /** A signature may begin with a digit, just as a replica's number may end with one. */
+  @Test
+  void aReceiptIsFoundAtWhateverWidthItsLinesWereWrapped() {
+    for (String replica : List.of("/1 5", "/10 5", "/10 s")) {
+      String receipt = RECEIPT.replace("/1 s", replica);
+      for (int width = 44; width < 200; width++) {
+        String wrapped = receipt.replaceAll(".{%d}(?=.)".formatted(width), "$0\r\n");
+        String quoted = wrapped.replaceAll("(?m)^", "> ");
+        assertEquals(receipt, new String(Pasted.receipt(quoted), UTF_8), quoted);
+      }
+    }
+  }
+
   @Test
   void damageIsPlaced() {
     assertDamaged("not a receipt", RECEIPT.substring(3));
