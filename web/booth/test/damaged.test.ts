@@ -43,6 +43,17 @@ function damaged(text: string): string {
   return text.slice(0, place) + put + text.slice(place + at([0, 1, 1, 40, 9999], below(5)));
 }
 
+test("a real receipt survives wrapping at any width", () => {
+  const { formats } = JSON.parse(
+    readFileSync(`${ROOT}testdata/vectors/version-2/vectors.json`, "utf8"),
+  );
+  const proof = Buffer.from(formats.receipt, "hex").toString();
+  for (let width = 44; width < 200; width++) {
+    const text = proof.replace(new RegExp(`.{${width}}(?=.)`, "g"), "$&\n");
+    assert.deepEqual(findReceipt(text), { proof }, text);
+  }
+});
+
 test("a receipt survives the mail", () => {
   for (const text of times(200, () => mailed(RECEIPT))) {
     assert.deepEqual(findReceipt(text), { proof: RECEIPT }, text);

@@ -20,7 +20,6 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
-import { nodeNetwork } from "./support/member.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
 const HOSTILE = `<img src=x onerror="document.title='owned'"></legend><script>x=1</script> {id} &amp;`;
@@ -327,22 +326,16 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
   await review(slow, 10);
   await quorate("close", ...cluster.asOperator("officer"), "--yes");
   await press(slow, "Cast my ballot");
-  // Her sealer may still seal a ballot, which the board then refuses.
-  await slow
-    .getByText(/holds no ballot for this code|No ballot was cast from this device/)
-    .waitFor();
-  // Four servers are still up. Each asks the board about the close once a second, and greets her as usual until it knows.
-  const send = nodeNetwork(cluster);
-  for (const name of ["authority-2", "authority-4", "authority-6", "authority-7"] as const) {
-    const address = cluster.addresses.get(name) ?? assert.fail();
-    const hello = () => send({ address, path: "/hello/11", timeout: 5000 });
-    await eventually(`${name} knowing of the close`, async () => (await hello()).status === 410);
-  }
+  // A server may not know of the close yet, and seal one's ballot or greet the other as usual.
   const page = await newDevice(browser, PHONE);
   await page.goto(link(11));
-  await page.getByText("No ballot was cast from this device").waitFor();
-  await press(page, "Check whether I voted");
-  await page.getByText("holds no ballot for this code").waitFor();
+  for (const late of [slow, page]) {
+    const proven = late.getByText("holds no ballot for this code");
+    const unproven = late.getByText("No ballot was cast from this device");
+    await proven.or(unproven).waitFor();
+    if (await unproven.isVisible()) await press(late, "Check whether I voted");
+    await proven.waitFor();
+  }
   await page.getByRole("link", { name: "See the result" }).waitFor();
   await scan(page, "late-phone");
 

@@ -1,20 +1,45 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Board } from "../src/client/board.ts";
 import { Client } from "../src/client/client.ts";
 import { type Network, NO_REPLY } from "../src/client/network.ts";
-import { at, times, u8 } from "../src/protocol/bytes.ts";
+import { at, times, u8, utf8 } from "../src/protocol/bytes.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
 import { ROOT } from "./support/programs.ts";
 
+const bytes = readFileSync(`${ROOT}/testdata/vectors/registrars/election/manifest`);
+const real = readManifest(Uint8Array.from(bytes), createHash("sha256").update(bytes).digest("hex"));
+const manifest = { ...real, faults: 3, replicas: times(10, () => at(real.replicas, 0)) };
+
+test("silent replicas are waited for together, and not in turns", async () => {
+  let [waiting, most] = [0, 0];
+  const timeOut = new AbortController();
+  const over = Promise.race([once(timeOut.signal, "abort"), sleep(30_000, 0, { ref: false })]);
+  const network: Network = async () => {
+    most = Math.max(most, ++waiting);
+    if (waiting === manifest.replicas.length) timeOut.abort();
+    await over;
+    waiting--;
+    return NO_REPLY;
+  };
+  assert.equal(await new Board(manifest, network).head(), undefined);
+  assert.equal(most, manifest.replicas.length);
+});
+
+test("on a link that is long enough to vote over, no node is called silent", async () => {
+  const roundTrip = 2500;
+  const status = utf8(JSON.stringify({ election: real.idHex, state: "ready" }));
+  // A new connection takes two round trips before the request's own.
+  const network: Network = async ({ timeout }) =>
+    timeout > 3 * roundTrip ? { status: 200, body: status } : NO_REPLY;
+  assert.equal((await new Client(real, network, roundTrip).nodes()).canCast, true);
+});
+
 test("while she casts, ten healthy replicas are not taken for silent", async () => {
-  const bytes = readFileSync(`${ROOT}/testdata/vectors/registrars/election/manifest`);
-  const real = readManifest(
-    Uint8Array.from(bytes),
-    createHash("sha256").update(bytes).digest("hex"),
-  );
-  const manifest = { ...real, faults: 3, replicas: times(10, () => at(real.replicas, 0)) };
   let release = () => {};
   const released = new Promise<void>((give) => {
     release = give;

@@ -38,7 +38,7 @@ authority = [
 replica = [{ name = "East", address = "east.example:443", peer_address = "east.example:7000" }]
 
 [[question]]
-text = ${inEach("Merge with the Valley society?")}
+text = ${inEach("Merge with the Valley telecommunications society?")}
 description = "The board recommends it.\\nIt would take effect in June."
 abstain = true
 majority = "55%"

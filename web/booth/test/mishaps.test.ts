@@ -19,7 +19,6 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
-import { knownBug } from "./support/known-bug.ts";
 import { manifestOf, nodeNetwork } from "./support/member.ts";
 import { eventually, freeAddresses, quorate } from "./support/programs.ts";
 
@@ -38,7 +37,7 @@ async function check(page: Page, receipt: string): Promise<void> {
 }
 
 before(async () => {
-  const plan = { title: "Mishaps", questions: ["Agreed?"], members: 12, authorities: 2 };
+  const plan = { title: "Mishaps", questions: ["Agreed?"], members: 20, authorities: 2 };
   await cluster.setUp({ ...plan, replicas: 1 });
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
@@ -146,17 +145,46 @@ test("a replica's second worker is asked when its first is dead", async () => {
   }
 });
 
-knownBug(
-  "B48",
-  /not a valid receipt/,
-  "a receipt that was wrapped at 72 columns is read",
-  async () => {
-    const page = await newDevice(browser);
-    await page.goto(`${cluster.site}receipt.html`);
-    await check(page, voter.receipt.replace(/.{72}(?=.)/g, "$&\n"));
+test("a receipt that a mailer has wrapped is read", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}receipt.html`);
+  for (const width of [60, 72, 78]) {
+    await check(page, voter.receipt.replace(new RegExp(`.{${width}}(?=.)`, "g"), "$&\n"));
     assert.match(await findings(page), /in the public record, at position 1/);
-  },
-);
+  }
+});
+
+test("Back leaves the review, though she has been back and forward before", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await answer(page, () => true);
+  await page.goBack();
+  await heading(page, "Your ballot");
+  await page.goForward();
+  await answer(page, () => true);
+  await page.goBack();
+  await heading(page, "Your ballot");
+});
+
+test("a sealer that asks for a rest is not asked for the hours again soon", async () => {
+  const page = await newDevice(browser);
+  let hellos = 0;
+  await page.route("**/hello/**", async (route) => {
+    hellos++;
+    const { host: address, pathname: path } = new URL(route.request().url());
+    const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
+    const [open, rest] = [{ "access-control-allow-origin": "*" }, { "retry-after-ms": "120000" }];
+    const headers = { ...open, ...rest, "access-control-expose-headers": "*" };
+    await route.fulfill({ headers, body: Buffer.from(body) });
+  });
+  await page.clock.install();
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
+  const before = hellos;
+  await page.clock.runFor(20_000);
+  await cast(page);
+  assert.equal(hellos, before);
+});
 
 test("a copy of the record that is older than her ballot does not call it missing", async () => {
   await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("site", "record"));
@@ -194,7 +222,13 @@ test("a saved ballot reaches a board that has moved", async () => {
   assert.match(checked, /On the board: yes/);
 });
 
-test("the status page is not stale when she returns to it after the close", async () => {
+test("neither an open ballot nor the status page is stale after the close", async () => {
+  const [reader, arrival] = [await newDevice(browser), Date.now()];
+  await reader.clock.setFixedTime(arrival);
+  const greeted = reader.waitForResponse("**/look-up");
+  await reader.goto(`${cluster.site}#${nextCode()}`);
+  await greeted;
+  await heading(reader, "Your ballot");
   const page = await newDevice(browser);
   await page.goto(`${cluster.site}status.html`);
   await page.getByText("Voting is open.").waitFor();
@@ -206,6 +240,19 @@ test("the status page is not stale when she returns to it after the close", asyn
   await page.getByRole("banner").getByText("The returning officer closed").waitFor();
   await page.getByRole("link", { name: "Status" }).click();
   await page.getByText("Voting is open.").waitFor({ state: "detached" });
+
+  for (const address of [1, 2].map((j) => String(cluster.addresses.get(`authority-${j}`)))) {
+    const hello = () => nodeNetwork(cluster)({ address, path: "/hello/0", timeout: 5000 });
+    await eventually("its word of the close", async () => (await hello()).status !== 200);
+  }
+  await reader.clock.setFixedTime(arrival + 10_000);
+  await reader.getByText("holds no ballot for this code").waitFor();
+
+  const late = await newDevice(browser);
+  await late.goto(`${cluster.site}#${nextCode()}`);
+  await late.getByText("No ballot was cast from this device").waitFor();
+  await press(late, "Check whether I voted");
+  await late.getByText("holds no ballot for this code").waitFor();
 });
 
 test("with the nodes off, her code gets her receipt from the site's copy", async () => {

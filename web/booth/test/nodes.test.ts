@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Network } from "../src/client/network.ts";
 import { fetchNodes } from "../src/client/nodes.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
+import { ROOT } from "./support/programs.ts";
 
 const node = (address: string) => ({ counter: address, servers: [address], workers: [address] });
 const manifest = {
@@ -14,6 +16,20 @@ const manifest = {
   authorities: ["a1", "a2", "a3"].map(node),
   replicas: ["r1", "r2", "r3", "r4"].map(node),
 } as unknown as Manifest;
+
+test("replicas that serve while they await the others' ballots are a quorum", async () => {
+  const java = `${ROOT}client/src/main/java/org/quorate/client/health/ReplicaStatus.java`;
+  const cause = /AWAITS_UNORDERED =[^"]+"(.*)"/.exec(readFileSync(java, "utf8"))?.[1];
+  const canCast = async (said: object) => {
+    const network: Network = async ({ address }) => {
+      const status = { election: "id", state: "ready", ...(address > "r2" && said) };
+      return { status: 200, body: new TextEncoder().encode(JSON.stringify(status)) };
+    };
+    return (await fetchNodes(manifest, network)).canCast;
+  };
+  assert.equal(await canCast({ state: "starting", cause }), true);
+  assert.equal(await canCast({ state: "starting", cause: "it is catching up" }), false);
+});
 
 for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {
   test(`a node whose state is ${JSON.stringify(state)} is faulty, and spoils nothing else`, async () => {

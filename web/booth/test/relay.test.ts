@@ -97,6 +97,8 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
     ...[cluster.election, at(cluster.codes, lastMember++), String(ROUND_TRIP)],
   );
   const page = await newDevice(browser);
+  // The twin takes no time to read, so neither asks for the hours again.
+  await page.clock.setFixedTime(Date.now());
   const devtools = await page.context().newCDPSession(page);
   await devtools.send("Network.enable");
   await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);

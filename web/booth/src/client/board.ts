@@ -97,14 +97,13 @@ export class Board {
   }
 
   /**
-   * Takes at most one answer from each replica, whose next worker is asked if one gives none. At most
-   * f + 1 requests are in flight, since one is then honest.
+   * Takes at most one answer from each replica, whose next worker is asked if one gives none. If f + 1
+   * are silent at once, the board may be switched off, so the rest are asked together.
    */
   private async tryOnce<T>(path: string, judge: (reply: Reply) => Ruling<T>) {
     const left = shuffled(this.manifest.replicas).map(({ workers }) => shuffled(workers));
     const mail = new Mailbox<Reply>();
     const done = new AbortController();
-    const mayAsk = () => left.length > 0 && mail.expected <= this.manifest.faults;
     const ask = async ([address = "", ...siblings]: string[]) => {
       const reply = await this.network({ address, path, timeout: REQUEST, signal: done.signal });
       if (siblings.length > 0 && (reply.status === 0 || reply.status >= 500))
@@ -113,9 +112,9 @@ export class Board {
     };
     try {
       while (left.length > 0 || mail.expected > 0) {
-        const workers = mayAsk() && left.pop();
-        if (workers) mail.expect(ask(workers));
-        const letter = await mail.next(performance.now() + (mayAsk() ? NEXT_REPLICA : REQUEST));
+        const next = left.splice(mail.expected > this.manifest.faults ? 0 : -1);
+        for (const workers of next) mail.expect(ask(workers));
+        const letter = await mail.next(performance.now() + NEXT_REPLICA);
         const ruling = letter && unlessInvalid(() => judge(letter.value));
         if (ruling) return ruling.final;
       }

@@ -16,7 +16,7 @@ import { patienceOn } from "./member/errand.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random } from "./member/turns.ts";
-import type { World } from "./member/world.ts";
+import { FAILED, type World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
@@ -70,7 +70,11 @@ export class Client {
     for (const [i, { signingKey }] of manifest.authorities.entries()) {
       checkSignature(signingKey, "manifest", draft, at(signatures, i));
     }
-    this.board = new Board(manifest, network);
+    // A new connection takes three round trips, and a node that she can vote through is not silent.
+    const least = Math.min(GIVE_UP, 4 * roundTrip);
+    this.board = new Board(manifest, (call) =>
+      network({ ...call, timeout: Math.max(call.timeout, least) }),
+    );
   }
 
   private get maker(): BallotMaker | undefined {
@@ -105,6 +109,8 @@ export class Client {
     this.connected = peer;
     const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
     const answer = new ReplyJudge(board, member).judge("hello", reply);
+    // Any other server costs a new connection.
+    visit?.saidHello(peer === hers ? answer : FAILED, reply);
     if (answer.kind === "greeted") {
       if (hers) visit?.greeted(answer.ticket.time);
       return board.closes > deadline;
@@ -132,8 +138,8 @@ export class Client {
     );
     const hooks: Hooks = {
       delayed: (cause, quote) => visit.delayed(cause, quote),
-      answered: (ask, answer, replied) => {
-        visit.answered(ask, answer, replied);
+      answered: (ask, answer, reply) => {
+        visit.answered(ask, answer, reply);
         if (answer.kind === "greeted" && !visit.hasReviewed) spare.warmUp();
       },
       newSession: () => spare.take(),

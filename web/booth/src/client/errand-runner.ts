@@ -7,6 +7,7 @@ import type { Ask, Peer } from "./member/ask.ts";
 import type { Errand } from "./member/errand.ts";
 import { random } from "./member/turns.ts";
 import type { Answer, Cause, Sizes, World } from "./member/world.ts";
+import type { Reply } from "./network.ts";
 import type { ReplyJudge } from "./reply-judge.ts";
 import type { Exchange, SessionSteps } from "./session-steps.ts";
 import { onSilence } from "./timing.ts";
@@ -21,8 +22,8 @@ export type End = Made | Verdict | { readonly kind: "not-voted" };
 /** What differs from one kind of errand to another. */
 export interface Hooks {
   delayed?(cause: Cause, quote: number): void;
-  /** Hears each answer after the errand has. `replied` is false if the node gave none. */
-  answered?(ask: Ask, answer: Answer, replied: boolean): void;
+  /** Hears each answer after the errand has, with the reply that it was read from. */
+  answered?(ask: Ask, answer: Answer, reply: Reply): void;
   newSession?(): SessionSteps;
   /** Each post waits for this, and a verdict from it ends the errand. */
   beforePost?(): Promise<Verdict | undefined>;
@@ -103,7 +104,7 @@ export class ErrandRunner<E extends Errand> implements World {
     const answer =
       read && reply.status === 200 ? read(reply.body) : this.judge.judge(ask.question.kind, reply);
     this.errand.answered(ask, answer);
-    this.hooks.answered?.(ask, answer, reply.status !== 0);
+    this.hooks.answered?.(ask, answer, reply);
   }
 
   private exchange({ to, question }: Ask): Exchange {

@@ -45,6 +45,18 @@ const HEAD = ` ([^ ]+) (\\d+)${HASH}`;
 /** Mail programs change the dash, and may break the line anywhere in the signature. */
 const SIGNATURE = " [^A-Za-z0-9 ]{1,3} ([^ ]+) ([A-Za-z0-9+/ ]{88,120}=(?: ?=)?)";
 
+const breakable = (word: string) => [...word].join(" ?");
+
+/**
+ * The log's name, or a cosigner's, with a line break anywhere. The length of the signature that
+ * follows tells where a replica's number ends.
+ */
+const NAME = new RegExp(
+  `${breakable("quorate/")}(?: ?[0-9a-f]){64}` +
+    `(?: ?${breakable("/replica/")}(?: ?\\d){1,3}(?= (?:[A-Za-z0-9+/] ?){102}=))?`,
+  "g",
+);
+
 export const hasSeveralReceipts = (pasted: string) => pasted.split(RECEIPT_HEADER).length > 2;
 
 /**
@@ -58,7 +70,8 @@ export function findReceipt(
   const words = pasted
     .slice(0, MAX_PASTED_RECEIPT)
     .replace(/\p{Cf}/gu, "")
-    .replace(/[\s\u0085>]+/g, " ");
+    .replace(/[\s\u0085>]+/g, " ")
+    .replace(NAME, (name) => name.replaceAll(" ", ""));
   if (!words.includes(RECEIPT_HEADER)) return { lacks: "header" };
   let rest = words.slice(words.indexOf(RECEIPT_HEADER) + RECEIPT_HEADER.length);
   const take = (pattern: string) => {

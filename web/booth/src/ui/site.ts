@@ -55,7 +55,10 @@ export class Site {
   async checkHours(): Promise<void> {
     if (this.ended) return;
     const changed = await (await this.client).hoursMayHaveChanged(this.deadline);
-    if (changed === undefined && !this.overdue) return this.askMirror();
+    if (changed === undefined) {
+      await this.askMirror();
+      if (this.ended || !this.overdue) return;
+    }
     if (changed === false) this.silent = false;
     else await Promise.all([this.refreshEnding(), this.refreshDeadline()]);
   }

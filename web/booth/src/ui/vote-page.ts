@@ -4,6 +4,7 @@ import { Casting, type Outcome } from "../device/casting.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
+import { CROWDED_HOURS_GAP, HOURS_GAP } from "../protocol/casting-limits.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
@@ -17,11 +18,8 @@ import type { Screen, View } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
 
-/**
- * Milliseconds between asking whether voting has ended: while she reads, and once she awaits a
- * receipt or the deadline has passed. Most members have finished before either is up.
- */
-const CHECK_GAP = { reading: 120_000, urgent: 20_000 };
+/** Milliseconds between asking whether voting has ended, once she awaits a receipt or it is overdue. */
+const URGENT_HOURS_GAP = 20_000;
 
 /** The share of members who check that another replica shows the same log as their sealer's. */
 const COMPARES_HEADS = 1 / 32;
@@ -122,8 +120,7 @@ export class VotePage {
     if (document.hidden || (this.stage !== "answering" && this.stage !== "posting")) return;
     site.drawLines();
     (posting ?? form)?.draw();
-    const gap = posting || site.overdue ? CHECK_GAP.urgent : CHECK_GAP.reading;
-    if (Math.abs(Date.now() - this.checked) < gap) return;
+    if (Math.abs(Date.now() - this.checked) < this.checkGap()) return;
     this.checked = Date.now();
     // The post itself would hear of a close from any server that is up.
     await (posting && !site.overdue ? site.askMirror() : site.checkHours());
@@ -133,6 +130,12 @@ export class VotePage {
     if (this.stage !== "answering") return;
     if (outcome) this.conclude(outcome);
     else this.form?.delayed("unreachable");
+  }
+
+  private checkGap(): number {
+    const { site, posting, casting } = this;
+    if (!posting && !site.ended && casting?.sealerHasRoom) return HOURS_GAP;
+    return posting || site.overdue ? URGENT_HOURS_GAP : CROWDED_HOURS_GAP;
   }
 
   private followLink(): void {

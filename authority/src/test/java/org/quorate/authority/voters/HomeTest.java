@@ -50,6 +50,16 @@ import org.quorate.protocol.masking.OpenRequest;
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {
   @Test
+  void aReaderSaysHelloAgainAsAnOpenPageDoes() {
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    visit.greeted().join();
+    visit.watchHours();
+    eventually("another hello", () -> paths().size() > 1);
+    assertEquals(List.of("/hello/0/look-up", "/hello/0"), paths().subList(0, 2));
+    assertTrue(hers().allMatch(call -> call.isTo(List.of(1))));
+  }
+
+  @Test
   void sheSendsFiveRequestsToOneServerAndOneFollowsCast() {
     Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
     visit.greeted().join();

@@ -78,6 +78,9 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   private @Nullable CompletableFuture<MemberKey> key;
   private Cancel alarm = () -> {};
 
+  /** The last server that she said hello to, if it greeted her and did not ask for a rest. */
+  private volatile @Nullable Peer withRoom;
+
   /** The credential is for an errand that makes a ballot. */
   ErrandRunner(
       ReplyJudge judge,
@@ -127,6 +130,29 @@ final class ErrandRunner<E extends Errand<?>> implements World {
 
   void hurry() {
     mailbox.put(() -> sessions.values().forEach(SessionSteps::hurry));
+  }
+
+  /** Says hello again at each gap, for as long as the errand runs and her sealer has room. */
+  void watchHours() {
+    parts
+        .network()
+        .after(
+            Duration.ofMillis(CastingLimits.HOURS_GAP),
+            () -> {
+              Peer sealer = withRoom;
+              if (sealer != null && !result.isDone()) {
+                parts.totals().count(Event.HELLOS);
+                Request hello = Request.get("/hello/" + judge.member());
+                Futures.then(
+                    parts.network().send(endpoint(sealer), hello, TIMEOUT),
+                    (reply, _) -> saidHello(sealer, reply == null ? NO_REPLY : reply));
+                watchHours();
+              }
+            });
+  }
+
+  private void saidHello(Peer sealer, Response reply) {
+    withRoom = reply.status() == 200 && reply.retryAfter().isZero() ? sealer : null;
   }
 
   @Override
@@ -192,6 +218,8 @@ final class ErrandRunner<E extends Errand<?>> implements World {
               tell(hers -> hers.landed(ask));
               if (!ask.to.isAuthority()) {
                 heardFromReplica(!reply.equals(NO_REPLY));
+              } else if (ask.question instanceof Ask.Hello && !hold.hasLeft()) {
+                saidHello(ask.to, reply);
               }
               if (reply.equals(NO_REPLY) || hold.hasLeft()) {
                 return completedFuture(new Answer.Failed());

@@ -28,6 +28,14 @@ public final class Visit {
   }
 
   /**
+   * Sends the hellos by which an open page learns of the close, so that a drill's servers bear that
+   * load too. She herself learns of it at her review.
+   */
+  public void watchHours() {
+    runner.watchHours();
+  }
+
+  /**
    * She is shown these answers, so the client has a ballot sealed, and keeps it in memory. She may
    * still change them. The future completes at the first seal.
    */
