@@ -16,7 +16,10 @@ final class Callers {
   /** Room for the longest answer, while something else is under way. */
   private static final long LEAST_FOR_A_PEER = Request.LONGEST_ANSWER + (1 << 20);
 
-  /** Each of an organisation's processes makes one for every two of its cores, to each port. */
+  /**
+   * Each of an organisation's processes makes one for every two of its cores, to each port. Past
+   * half of the limit, they are asked to use only one.
+   */
   private static final long CONNECTIONS_OF_A_PEER =
       Math.max(32, Math.min(ConnectionLimit.FILES / 64, HEAP / (2 << 20)));
 
@@ -25,8 +28,11 @@ final class Callers {
     final MemoryBound memory = MemoryBound.forOne(Math.max(LEAST_FOR_A_PEER, HEAP / 24));
     private final Set<ServerConnection> connections = new HashSet<>();
 
-    /** Past the limit its longest silent connection is closed, which may well be dead. */
-    synchronized void add(ServerConnection connection) {
+    /**
+     * Past the limit its longest silent connection is closed, which may well be dead or unused.
+     * Returns whether it is past half of that.
+     */
+    synchronized boolean add(ServerConnection connection) {
       if (connections.size() >= CONNECTIONS_OF_A_PEER) {
         long now = System.nanoTime();
         ServerConnection oldest =
@@ -37,6 +43,7 @@ final class Callers {
         EventLoops.run(oldest.channel.eventLoop(), oldest::close);
       }
       connections.add(connection);
+      return 2L * connections.size() > CONNECTIONS_OF_A_PEER;
     }
 
     synchronized void remove(ServerConnection connection) {

@@ -83,7 +83,8 @@ final class ClientHello extends AbstractSniHandler<Boolean> {
   protected void onLookupComplete(
       ChannelHandlerContext context, @Nullable String name, Future<Boolean> outcome) {
     if (queue != null && Boolean.TRUE.equals(outcome.getNow())) {
-      SslHandler tls = port.keys.forName(name).newHandler(context.alloc());
+      SslHandler tls =
+          Tls.accepting(port.keys.forName(name), context.alloc(), connection.halfRecord);
       tls.setHandshakeTimeoutMillis(0);
       context.pipeline().addFirst(new Meter(queue, tls)).replace(this, null, tls);
     } else {

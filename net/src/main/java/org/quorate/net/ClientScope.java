@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +24,10 @@ public final class ClientScope implements Network {
   private final boolean oneOfMany;
   private final AtomicInteger made = new AtomicInteger();
   private final Map<Pin, UnfinishedAnswers> unfinished = new ConcurrentHashMap<>();
+
+  /** The servers whose latest connection said that this organisation has too many there. */
+  private final Set<Endpoint> narrowed = ConcurrentHashMap.newKeySet();
+
   private volatile boolean closed;
 
   ClientScope(HttpNetwork network, Dialer dialer, List<EventLoop> loops, boolean oneOfMany) {
@@ -47,6 +52,18 @@ public final class ClientScope implements Network {
     return lanes.get(Math.floorMod(spread + Thread.currentThread().threadId(), lanes.size()));
   }
 
+  private Lane fixed(Endpoint to) {
+    return lanes.get(Math.floorMod(to.address().hashCode(), lanes.size()));
+  }
+
+  void useOneConnection(Endpoint to, boolean asked) {
+    if (asked) {
+      narrowed.add(to);
+    } else {
+      narrowed.remove(to);
+    }
+  }
+
   private Link link(Lane lane, Endpoint to) {
     Link link = lane.links().get(to);
     return link != null
@@ -56,14 +73,15 @@ public final class ClientScope implements Network {
 
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-    return link(nearest(to.address().hashCode()), to).send(request, timeout);
+    Lane lane = narrowed.contains(to) ? fixed(to) : nearest(to.address().hashCode());
+    return link(lane, to).send(request, timeout);
   }
 
   @Override
   public void tell(Endpoint to, Request request) {
     if (dialer.hasKey() && OneWay.fits(request)) {
       // Always by the same connection, which keeps them in order.
-      link(lanes.get(Math.floorMod(to.address().hashCode(), lanes.size())), to).tell(request);
+      link(fixed(to), to).tell(request);
     } else {
       Network.super.tell(to, request);
     }

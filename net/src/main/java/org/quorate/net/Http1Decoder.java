@@ -1,7 +1,5 @@
 package org.quorate.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -35,18 +33,13 @@ final class Http1Decoder extends HttpRequestDecoder {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-    ByteBuf earlier = remainder.giveBack();
-    if (earlier != null) {
-      super.channelRead(context, earlier);
-    }
+    remainder.giveBack(earlier -> super.channelRead(context, earlier));
     super.channelRead(context, bytes);
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    if (remainder.takeFrom(internalBuffer())) {
-      super.channelRead(context, Unpooled.EMPTY_BUFFER);
-    }
+    remainder.takeFrom(internalBuffer(), empty -> super.channelRead(context, empty));
     super.channelReadComplete(context);
   }
 }

@@ -1,7 +1,5 @@
 package org.quorate.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
@@ -34,6 +32,9 @@ final class Http2Codec extends Http2ConnectionHandler {
   /** More, since a client also resets each request that it gives up. */
   private static final int CLIENT_CONTROL_FRAMES = 1024;
 
+  /** A server's setting that asks a peer's process to use one connection to this port. */
+  static final char ONE_CONNECTION = 0xf0f1;
+
   /** Why the connection failed, if it has. */
   @Nullable Throwable failure;
 
@@ -48,15 +49,20 @@ final class Http2Codec extends Http2ConnectionHandler {
   }
 
   static Http2Codec ofClient(Http2FrameListener listener) {
-    return new Builder().create(false, listener, 0);
+    return new Builder().create(false, listener, 0, new Http2Settings().pushEnabled(false));
   }
 
   /**
    * A booth cancels all its voters' streams when this server has been paused, so a stranger may
    * reset that many a second. A peer may reset any number.
    */
-  static Http2Codec ofServer(Http2FrameListener listener, boolean toPeer, Remainder remainder) {
-    Http2Codec codec = new Builder().create(true, listener, toPeer ? 0 : MAX_STREAMS);
+  static Http2Codec ofServer(
+      Http2FrameListener listener, boolean toPeer, boolean oneConnection, Remainder remainder) {
+    Http2Settings own = new Http2Settings().maxConcurrentStreams(MAX_STREAMS);
+    if (oneConnection) {
+      own.put(ONE_CONNECTION, Long.valueOf(1));
+    }
+    Http2Codec codec = new Builder().create(true, listener, toPeer ? 0 : MAX_STREAMS, own);
     codec.remainder = remainder;
     return codec;
   }
@@ -82,7 +88,8 @@ final class Http2Codec extends Http2ConnectionHandler {
 
   private static final class Builder
       extends AbstractHttp2ConnectionHandlerBuilder<Http2Codec, Builder> {
-    Http2Codec create(boolean server, Http2FrameListener listener, int resetsPerSecond) {
+    Http2Codec create(
+        boolean server, Http2FrameListener listener, int resetsPerSecond, Http2Settings own) {
       Http2Connection connection = new DefaultHttp2Connection(server);
       connection
           .remote()
@@ -90,9 +97,9 @@ final class Http2Codec extends Http2ConnectionHandler {
               new DefaultHttp2RemoteFlowController(
                   connection, new UniformStreamByteDistributor(connection)));
       Http2Settings settings = Http2Settings.defaultSettings().initialWindowSize(Tls.WINDOW_BYTES);
+      settings.putAll(own);
       return connection(connection)
-          .initialSettings(
-              server ? settings.maxConcurrentStreams(MAX_STREAMS) : settings.pushEnabled(false))
+          .initialSettings(settings)
           .frameListener(listener)
           .gracefulShutdownTimeoutMillis(0)
           .decoderEnforceMaxRstFramesPerWindow(resetsPerSecond, 1)
@@ -122,18 +129,13 @@ final class Http2Codec extends Http2ConnectionHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
     heardAt = System.nanoTime();
-    ByteBuf earlier = remainder.giveBack();
-    if (earlier != null) {
-      super.channelRead(context, earlier);
-    }
+    remainder.giveBack(earlier -> super.channelRead(context, earlier));
     super.channelRead(context, bytes);
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    if (remainder.takeFrom(internalBuffer())) {
-      super.channelRead(context, Unpooled.EMPTY_BUFFER);
-    }
+    remainder.takeFrom(internalBuffer(), empty -> super.channelRead(context, empty));
     super.channelReadComplete(context);
   }
 

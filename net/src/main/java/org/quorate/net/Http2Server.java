@@ -30,7 +30,12 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
 
   private Http2Server(ChannelHandlerContext last, ServerConnection connection) {
     this.connection = connection;
-    codec = Http2Codec.ofServer(this, connection.isPeer(), new Remainder(connection.account::hold));
+    codec =
+        Http2Codec.ofServer(
+            this,
+            connection.isPeer(),
+            connection.isOneOfTooMany(),
+            new Remainder(connection.account::hold));
     key = codec.connection().newKey();
     codec.connection().addListener(this);
     context = last.pipeline().addBefore(last.name(), "h2", codec).context(codec);

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * Netty's decoder would keep the whole of its grown buffer for them.
  */
 final class Remainder {
-  private final LongConsumer held;
+  /** A decoder's own way of reading. */
+  interface Decoder {
+    void read(ByteBuf bytes) throws Exception;
+  }
+
+  private LongConsumer held;
   private byte @Nullable [] bytes;
 
   /** The listener is told of each change in what is kept. */
@@ -19,25 +24,31 @@ final class Remainder {
     this.held = held;
   }
 
-  /** Empties the decoder's buffer. If it had any bytes, an empty read then frees it. */
-  boolean takeFrom(ByteBuf buffer) {
-    if (!buffer.isReadable()) {
-      return false;
-    }
-    bytes = ByteBufUtil.getBytes(buffer);
-    buffer.skipBytes(bytes.length);
-    held.accept(bytes.length);
-    return true;
+  /** From now on another listener counts what is kept. */
+  void moveTo(LongConsumer other) {
+    int length = bytes == null ? 0 : bytes.length;
+    held.accept(-length);
+    held = other;
+    held.accept(length);
   }
 
-  /** What the decoder must read before anything new, if anything. */
-  @Nullable ByteBuf giveBack() {
-    byte[] kept = bytes;
-    if (kept == null) {
-      return null;
+  /** Empties the decoder's buffer, and has it free that by an empty read. */
+  void takeFrom(ByteBuf buffer, Decoder decoder) throws Exception {
+    if (buffer.isReadable()) {
+      bytes = ByteBufUtil.getBytes(buffer);
+      buffer.skipBytes(bytes.length);
+      held.accept(bytes.length);
+      decoder.read(Unpooled.EMPTY_BUFFER);
     }
-    bytes = null;
-    held.accept(-kept.length);
-    return Unpooled.wrappedBuffer(kept);
+  }
+
+  /** Call it before the decoder reads anything new. */
+  void giveBack(Decoder decoder) throws Exception {
+    byte[] kept = bytes;
+    if (kept != null) {
+      bytes = null;
+      held.accept(-kept.length);
+      decoder.read(Unpooled.wrappedBuffer(kept));
+    }
   }
 }

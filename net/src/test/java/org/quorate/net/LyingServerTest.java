@@ -85,7 +85,7 @@ class LyingServerTest {
                         .pipeline()
                         .addLast(
                             tls.newHandler(channel.alloc()),
-                            Http2Codec.ofServer(answering, true, new Remainder(_ -> {})));
+                            Http2Codec.ofServer(answering, true, false, new Remainder(_ -> {})));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)

@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
@@ -20,7 +21,7 @@ final class RawHttp2 implements AutoCloseable {
   static final int RESET = 3;
   static final int PING = 6;
   static final int GOAWAY = 7;
-  private static final int UNKNOWN = 0xee;
+  static final int UNKNOWN = 0xee;
 
   /** POST, https, / and an authority, from HPACK's static table. */
   static final byte[] POST = {(byte) 0x83, (byte) 0x87, (byte) 0x84, 0x01, 1, 'a'};
@@ -30,7 +31,12 @@ final class RawHttp2 implements AutoCloseable {
   private final DataInputStream in;
 
   RawHttp2(Endpoint to) throws IOException, GeneralSecurityException {
-    socket = connect(to, "h2");
+    this(to, plain(to));
+  }
+
+  /** Over a socket that is connected already. */
+  RawHttp2(Endpoint to, Socket plain) throws IOException, GeneralSecurityException {
+    socket = secure(to, plain, "h2");
     out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     in = new DataInputStream(socket.getInputStream());
     out.writeBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
@@ -43,13 +49,19 @@ final class RawHttp2 implements AutoCloseable {
   /** Asks by no server name, as a browser does for an IP address. */
   static SSLSocket connect(Endpoint to, String protocol)
       throws IOException, GeneralSecurityException {
+    return secure(to, plain(to), protocol);
+  }
+
+  private static Socket plain(Endpoint to) throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), Addresses.parse(to.address()).port());
+  }
+
+  private static SSLSocket secure(Endpoint to, Socket plain, String protocol)
+      throws IOException, GeneralSecurityException {
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(null, new TrustManager[] {Tls.trusting(to.pin()::equals)}, null);
     SSLSocket socket =
-        (SSLSocket)
-            tls.getSocketFactory()
-                .createSocket(
-                    InetAddress.getLoopbackAddress(), Addresses.parse(to.address()).port());
+        (SSLSocket) tls.getSocketFactory().createSocket(plain, "127.0.0.1", plain.getPort(), true);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setApplicationProtocols(new String[] {protocol});
     socket.setSSLParameters(parameters);
@@ -74,6 +86,10 @@ final class RawHttp2 implements AutoCloseable {
       all.putInt(length << 8 | UNKNOWN).put(new byte[5 + length]);
     }
     out.write(all.array(), 0, all.capacity() - 1);
+  }
+
+  void flush() throws IOException {
+    out.flush();
   }
 
   void post(int stream, boolean whole) throws IOException {

@@ -1,17 +1,22 @@
 package org.quorate.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +24,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 
 /** A port's bounds hold in a process with a sixth of a node's least heap. */
@@ -27,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 class SmallHeapTest {
   private static final Duration PATIENT = Duration.ofSeconds(60);
   private static final int STREAMS = 16_000;
+  private static final String JDK_TLS = "jdk-tls";
 
   private final TlsIdentity friend = TlsIdentity.generate();
   private final Network honest = HttpNetwork.client(1);
@@ -41,10 +49,13 @@ class SmallHeapTest {
     static void main(String[] args) {
       TlsIdentity identity = TlsIdentity.generate();
       var buffers = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+      CompletableFuture<Void> release = new CompletableFuture<>();
       Routes routes =
           new Routes()
               .get("/who", request -> Response.text(200, "" + request.caller().connection()).now())
               .get("/direct", _ -> Response.text(200, "" + buffers.usedDirectMemory()).now())
+              .get("/release", _ -> Response.text(200, "" + release.complete(null)).now())
+              .get("/held", _ -> release.thenApply(_ -> Response.text(200, "")))
               .post("/", _ -> new CompletableFuture<>());
       var options =
           ListenOptions.open("127.0.0.1:0", identity, 2000)
@@ -55,12 +66,13 @@ class SmallHeapTest {
   }
 
   @BeforeEach
-  void start() throws IOException {
+  void start(TestInfo test) throws IOException {
     server =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx64m",
                 "-XX:+UseSerialGC",
+                "-Dio.netty.handler.ssl.noOpenSsl=" + test.getTags().contains(JDK_TLS),
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -149,6 +161,77 @@ class SmallHeapTest {
     assertTrue(direct < connections * (48L << 10), direct + " bytes of buffers");
   }
 
+  /** A socket that can keep what is written, to send all of it but the last byte at once. */
+  private static final class Withholding extends Socket {
+    final ByteArrayOutputStream kept = new ByteArrayOutputStream();
+    boolean keeping;
+
+    Withholding(Endpoint to) throws IOException {
+      super(InetAddress.getLoopbackAddress(), Addresses.parse(to.address()).port());
+      setTcpNoDelay(true);
+      setSoTimeout((int) PATIENT.toMillis());
+    }
+
+    @Override
+    public OutputStream getOutputStream() throws IOException {
+      return new FilterOutputStream(super.getOutputStream()) {
+        @Override
+        public void write(byte[] bytes, int at, int length) throws IOException {
+          (keeping ? kept : out).write(bytes, at, length);
+        }
+      };
+    }
+
+    void sendAllButAByte() throws IOException {
+      super.getOutputStream().write(kept.toByteArray(), 0, kept.size() - 1);
+      kept.reset();
+    }
+  }
+
+  /** Returns the socket, once the server has read all before the unfinished record. */
+  private Socket stopInsideARecord(int framesBefore) throws Exception {
+    Withholding socket = new Withholding(to);
+    sockets.add(socket);
+    RawHttp2 connection = new RawHttp2(to, socket);
+    connection.post(1, true);
+    socket.keeping = true;
+    for (int i = 0; i <= framesBefore; i++) {
+      if (i == framesBefore) {
+        connection.write(RawHttp2.PING, 0, 0, new byte[8]);
+        connection.flush();
+      }
+      connection.write(RawHttp2.UNKNOWN, 0, 0, new byte[16_000]);
+    }
+    connection.flush();
+    socket.sendAllButAByte();
+    assertTrue(connection.readUntil(RawHttp2.PING));
+    return socket;
+  }
+
+  @Test
+  @Tag(JDK_TLS)
+  void connectionsThatStopInsideARecordKeepNoBuffer() throws Exception {
+    int connections = 200;
+    for (int i = 0; i < connections; i++) {
+      var _ = stopInsideARecord(20);
+    }
+    long direct = Long.parseLong(ask(honest, "/direct"));
+    assertTrue(direct < connections * (48L << 10), direct + " bytes of buffers");
+  }
+
+  /** They come to more than an eighth of the heap. */
+  @Test
+  @Tag(JDK_TLS)
+  void unfinishedRecordsCountTowardsTheBound() throws Exception {
+    String before = ask(honest, "/who");
+    Socket first = stopInsideARecord(0);
+    for (int i = 0; i < 600; i++) {
+      var _ = stopInsideARecord(0);
+    }
+    assertDoesNotThrow(() -> first.getInputStream().readAllBytes(), "the oldest is kept");
+    assertEquals(before, ask(honest, "/who"));
+  }
+
   @Test
   void unfinishedHeadsOfManyHeaders() throws Exception {
     String before = ask(honest, "/who");
@@ -179,5 +262,29 @@ class SmallHeapTest {
                         .join())
             .count();
     assertEquals(32, kept);
+  }
+
+  /** With one for each thread they would have 64 connections, where 32 are allowed. */
+  @Test
+  void anOrganisationWithManyThreadsLosesNoRequestToItsLimit() throws Exception {
+    int threads = 8;
+    List<HttpNetwork> processes =
+        Stream.generate(() -> HttpNetwork.node(friend, 2 * threads)).limit(8).toList();
+    sockets.addAll(processes);
+    CompletableFuture<Response> held = peer.send(to, Request.get("/held"), PATIENT);
+    ask(peer, "/who");
+    List<Set<String>> rounds = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    for (Set<String> connections : rounds) {
+      for (HttpNetwork process : processes) {
+        for (int thread = 0; thread < 4 * threads; thread++) {
+          connections.add(
+              CompletableFuture.supplyAsync(() -> ask(process, "/who"), Thread::startVirtualThread)
+                  .join());
+        }
+      }
+    }
+    ask(honest, "/release");
+    assertEquals(200, held.join().status());
+    assertTrue(rounds.getFirst().containsAll(rounds.getLast()), "they go on dialling");
   }
 }

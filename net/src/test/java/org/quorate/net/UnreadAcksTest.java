@@ -43,7 +43,8 @@ class UnreadAcksTest {
   void atAServer() {
     channel
         .pipeline()
-        .addLast(Http2Codec.ofServer(new Http2FrameAdapter(), false, new Remainder(_ -> {})));
+        .addLast(
+            Http2Codec.ofServer(new Http2FrameAdapter(), false, false, new Remainder(_ -> {})));
     channel.writeInbound(Http2CodecUtil.connectionPrefaceBuf());
     isClosedWithin(200);
   }
