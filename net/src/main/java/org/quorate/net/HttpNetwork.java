@@ -45,7 +45,7 @@ public final class HttpNetwork implements Network {
   public static HttpNetwork knocking() {
     Dialer dialer =
         new Dialer(
-            null, InetAddress::getAllByName, ConnectionLimit.forCrowd(), Duration.ofMillis(25));
+            null, InetAddress::getAllByName, ConnectionLimit.forCrowd(), Dialer.Manner.OPERATOR);
     return new HttpNetwork(dialer, 1, 0);
   }
 

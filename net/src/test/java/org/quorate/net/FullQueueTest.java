@@ -19,16 +19,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.net.Dialer.Manner;
 
 /** Dialling a port whose queue is full, so that the kernel drops each attempt without a word. */
 @EnabledOnOs(OS.LINUX)
-@Timeout(120)
+@Timeout(30)
 class FullQueueTest {
   private static final int TLS_HANDSHAKE = 0x16;
 
@@ -52,9 +56,16 @@ class FullQueueTest {
     }
   }
 
+  /** It dials in that manner, but never gives up, so that the test need not keep up with it. */
+  private static HttpNetwork tireless(@Nullable TlsIdentity identity, Manner manner) {
+    Manner endless = new Manner(manner.gap(), Duration.ofHours(1));
+    var crowd = ConnectionLimit.forCrowd();
+    return new HttpNetwork(new Dialer(identity, InetAddress::getAllByName, crowd, endless), 1, 0);
+  }
+
   @Test
   void aNodeDialsSideBySideAndShakesHandsOnTheOneThatGetsIn() throws Exception {
-    try (HttpNetwork node = HttpNetwork.node(TlsIdentity.generate(), 1)) {
+    try (HttpNetwork node = tireless(TlsIdentity.generate(), Manner.NODE)) {
       CompletableFuture<Response> reply = ask(node);
       while (dialling().size() < 2) {
         assertFalse(reply.isDone(), "it never had two attempts at once");
@@ -62,7 +73,6 @@ class FullQueueTest {
       }
       port.accept().close();
       port.accept().close();
-      var _ = reply.exceptionallyCompose(_ -> ask(node));
       int first = -1;
       while (first == -1) {
         try (Socket caller = port.accept()) {
@@ -76,20 +86,35 @@ class FullQueueTest {
   }
 
   @Test
-  void anOperatorKnocksManyTimesAndAMemberOnce() throws Exception {
-    try (HttpNetwork operator = HttpNetwork.knocking();
-        HttpNetwork members = HttpNetwork.client(1)) {
+  void aNodeGivesUpAnAddressThatIgnoresIt() throws Exception {
+    try (HttpNetwork node = HttpNetwork.node(TlsIdentity.generate(), 1)) {
+      assertTrue(attemptsUntilItFails(node) <= 7, "it dialled for longer, or more often");
+    }
+  }
+
+  @Test
+  void anOperatorKnocksManyTimes() throws Exception {
+    try (HttpNetwork operator = HttpNetwork.knocking()) {
       int knocks = attemptsUntilItFails(operator);
-      assertTrue(knocks > 8, knocks + " attempts");
-      assertEquals(1, attemptsUntilItFails(members));
-      assertEquals(1, attemptsUntilItFails(members.withOwnConnections()));
+      // A node's pace would make 32 in that time.
+      assertTrue(knocks > 43, knocks + " attempts");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberKnocksOnce(boolean inCrowd) throws Exception {
+    try (HttpNetwork members = HttpNetwork.client(1)) {
+      assertEquals(1, attemptsUntilItFails(inCrowd ? members.withOwnConnections() : members));
     }
   }
 
   /** To her, a queue that is full for two seconds is a round trip of that length. */
-  @Test
-  void aMemberWaitsLongerForAConnectionThanANodeDoes() throws Exception {
-    try (HttpNetwork member = HttpNetwork.client(1)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberOrAnOperatorWaitsLongerForAConnectionThanANodeDoes(boolean operator)
+      throws Exception {
+    try (HttpNetwork member = operator ? HttpNetwork.knocking() : HttpNetwork.client(1)) {
       CompletableFuture<Response> reply = ask(member);
       Thread.sleep(2_000);
       assertFalse(reply.isDone(), "she has given up");

@@ -243,7 +243,7 @@ public final class AddressBook {
   }
 
   /** Names this set of notices. */
-  String tag() {
+  public String tag() {
     return tag;
   }
 

@@ -30,8 +30,6 @@ import org.quorate.protocol.definition.Definition;
 
 /** The part of the status that tells who has signed which deadline, and whom the end waits for. */
 public final class ClosingStatus {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   /** What counters may take, after the grace period, to agree on the close and have it logged. */
   private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(15);
 
@@ -57,12 +55,15 @@ public final class ClosingStatus {
       replies.put(
           j,
           network
-              .send(Endpoints.counter(definition, j), Request.get(ClosingState.PATH), TIMEOUT)
+              .send(
+                  Endpoints.counter(definition, j),
+                  Request.get(ClosingState.PATH),
+                  Knocking.TIMEOUT)
               .thenApply(reply -> Json.read(reply.body(), ClosingState.class))
               .handle((state, _) -> state));
       outcomes.add(
           network
-              .send(Endpoints.counter(definition, j), Request.get("/result"), TIMEOUT)
+              .send(Endpoints.counter(definition, j), Request.get("/result"), Knocking.TIMEOUT)
               .thenApply(reply -> Json.read(reply.body(), Outcome.class))
               .handle((outcome, _) -> Optional.ofNullable(outcome)));
     }

@@ -13,8 +13,8 @@ import org.quorate.net.Unreachable;
 
 /** Asks a node again while it ignores connections or closes them, as an overloaded one does. */
 record Knocking(Network network) {
-  /** Room for a first TLS handshake across an ocean, from a JVM that has just started. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  /** As long as a member waits for an answer, so that no node that she can reach is too far. */
+  static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final Duration PAUSE = Duration.ofMillis(150);

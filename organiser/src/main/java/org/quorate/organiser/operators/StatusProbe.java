@@ -63,8 +63,15 @@ public final class StatusProbe {
     this.knocking = new Knocking(this.network);
   }
 
+  /** Over a long round trip the notices come only with the answers, so it then asks again. */
   public ClusterStatus ask(Instant now) {
     network.askBoard();
+    String notices = network.book().tag();
+    ClusterStatus status = askListed(now);
+    return network.book().tag().equals(notices) ? status : askListed(now);
+  }
+
+  private ClusterStatus askListed(Instant now) {
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
     ClosingStatus closing = new ClosingStatus(definition, network);

@@ -16,11 +16,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.LineStatus;
 import org.quorate.lab.fixture.LocalElection;
@@ -34,11 +37,13 @@ import org.quorate.net.TlsIdentity;
 import org.quorate.net.Unreachable;
 import org.quorate.organiser.operators.ClusterStatus.State;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Notice;
 
 /** What status makes of members who wait, and of nodes that are too busy to answer. */
 class StatusLinesTest {
   private static final LineStatus EMPTY =
       new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of());
+  private static LocalElection election;
   private static Manifest manifest;
 
   private final ScriptedNetwork nodes = new ScriptedNetwork();
@@ -49,7 +54,8 @@ class StatusLinesTest {
 
   @BeforeAll
   static void create(@TempDir Path dir) throws IOException {
-    manifest = LocalElection.offline(3, 4).members(20).create(dir).folder().manifest();
+    election = LocalElection.offline(3, 4).members(20).create(dir);
+    manifest = election.folder().manifest();
   }
 
   private static String address(int authority) {
@@ -58,6 +64,9 @@ class StatusLinesTest {
 
   /** Addresses whose requests go to a real port. */
   private final Map<String, Supplier<CompletableFuture<Response>>> real = new ConcurrentHashMap<>();
+
+  /** A request with a shorter time-out than this gets no answer. */
+  private Duration needed = Duration.ZERO;
 
   private ClusterStatus ask(Duration beforeDeadline, LineStatus... each) {
     for (int j = 1; j <= each.length; j++) {
@@ -71,6 +80,9 @@ class StatusLinesTest {
         new ForwardingNetwork(nodes) {
           @Override
           public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            if (timeout.compareTo(needed) < 0) {
+              return CompletableFuture.failedFuture(new Unreachable("no answer", true));
+            }
             if (real.containsKey(to.address())) {
               return real.get(to.address()).get();
             }
@@ -186,6 +198,44 @@ class StatusLinesTest {
       assertEquals("UNKNOWN", status.replicas().getFirst().parts().getFirst().state().name());
       assertTrue(table(status).contains("it may be overloaded or down"), table(status));
     }
+  }
+
+  /** A connection, a handshake and a request take three round trips, here of 2.5 s each. */
+  @Test
+  void aNodeThatAMemberCanReachIsNotTooFarForStatus() {
+    real.put(address(1), () -> CompletableFuture.failedFuture(new Unreachable("refused", false)));
+    needed = Duration.ofMillis(7500);
+    ClusterStatus status = ask(Duration.ofMinutes(10), EMPTY, EMPTY, EMPTY);
+    assertEquals(List.of(State.DOWN, State.UP, State.UP), states(status));
+  }
+
+  @Test
+  void aMoveThatComesOnlyWithTheAnswersIsFollowed() {
+    Notice move =
+        Notice.sign(
+            manifest,
+            1,
+            List.of(new Notice.Move(address(1), "moved.example:443")),
+            election.authorityKeys(1).secrets());
+    AddressBook book = new AddressBook(manifest.definition()).with(move);
+    AtomicBoolean connected = new AtomicBoolean();
+    var far =
+        new ForwardingNetwork(nodes) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            boolean forNotices = request.path().equals(Directory.PATH);
+            if (to.address().equals(address(1)) || (forNotices && !connected.get())) {
+              return CompletableFuture.failedFuture(new Unreachable("no answer", false));
+            }
+            connected.set(true);
+            var status = new AuthorityStatus(manifest.idHex(), 1, Health.READY, 1, 0, false, false);
+            return (forNotices ? Response.ok(book.encode()) : Response.json(status))
+                .withHeader("notices", book.tag())
+                .now();
+          }
+        };
+    ClusterStatus status = new StatusProbe(manifest, far).ask(manifest.definition().opens());
+    assertEquals(State.UP, states(status).getFirst());
   }
 
   private static Throwable failure(HttpNetwork network, Endpoint node) {
