@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** a download had 2 minutes for each MiB, meant as 70 kbit/s. But two downloads share the link, so the real floor was twice that.
 - **Fix:** the time is multiplied by the smallest window of downloads, so it is 4 minutes. The reader still sets it.
 - **Test:** `SourcesTest.downloadsThatShareAThinLinkEachHaveTimeForAMib` checks the sum only, and failed with "70 kbit/s needs PT3M59S". The first reproduction was rerun: both mirrors at 128 kbit/s exited 0, after 224 s at most, and 0.4.0 after 221 s.
-- **Cost:** a lone source that trickles is waited for 4 minutes, where it was 2. A replica has that time for a whole bundle, so bundles above a MiB need a faster link in proportion.
+- **Cost:** a lone source that trickles is waited for 4 minutes, where it was 2. A replica's bundles are B149.

@@ -70,10 +70,7 @@ public final class CertifiedLog {
       throw new IllegalArgumentException(
           "entries " + from + " to " + to + " are not within a log of " + size());
     }
-    long end = Math.min(to, endOfBundle(from));
-    return from % Tile.WIDTH == 0
-        ? tree.bundle(from / Tile.WIDTH).slice(from, end)
-        : tree.part(from, end);
+    return tree.entries(from, Math.min(to, endOfBundle(from)));
   }
 
   /** As {@link #entries} for a whole bundle, but from {@code copy} alone: tests a stored copy. */

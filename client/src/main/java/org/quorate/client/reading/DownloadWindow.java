@@ -37,16 +37,9 @@ public final class DownloadWindow {
 
     private Slot() {}
 
-    /** Says that the download has ended now, so that its time counts. */
+    /** Says that a long download, which had this place to itself, has ended now. */
     public void measure() {
-      Duration took = Duration.ofNanos(System.nanoTime() - began);
-      lock.lock();
-      try {
-        latestNanos.add(took.toNanos());
-        size = Math.clamp(size + (took.compareTo(AIM) < 0 ? 1L : -1L), LEAST, MOST);
-      } finally {
-        lock.unlock();
-      }
+      DownloadWindow.this.measure(Duration.ofNanos(System.nanoTime() - began), true);
     }
 
     @Override
@@ -58,6 +51,21 @@ public final class DownloadWindow {
       } finally {
         lock.unlock();
       }
+    }
+  }
+
+  /** Notes how long a download took. That a short one was quick says nothing of the link. */
+  public void measure(Duration took, boolean wasLong) {
+    boolean quick = took.compareTo(AIM) < 0;
+    if (quick && !wasLong) {
+      return;
+    }
+    lock.lock();
+    try {
+      latestNanos.add(took.toNanos());
+      size = Math.clamp(size + (quick ? 1L : -1L), LEAST, MOST);
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -21,8 +21,8 @@ public final class NodeSource implements RecordSource {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   /**
-   * Time for a range on a link of 70 kbit/s, which the smallest window of downloads shares. It ends
-   * a wait for a node that only trickles.
+   * Time for a MiB on a link of 70 kbit/s, which the smallest window of downloads shares. It ends a
+   * wait for a node that only trickles.
    */
   static final Duration LONGEST = Duration.ofMinutes(2).multipliedBy(DownloadWindow.LEAST);
 
@@ -31,8 +31,10 @@ public final class NodeSource implements RecordSource {
 
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
-  /** A reply is held whole in memory, so long files come in ranges of this many bytes. */
-  private static final int RANGE_BYTES = 1 << 20;
+  /** A reply is held whole in memory, so long files come in ranges of at most this. */
+  private static final int MIB = 1 << 20;
+
+  private static final int FIRST_RANGE_BYTES = 16 << 10;
 
   private final String name;
   private final Endpoint endpoint;
@@ -82,7 +84,8 @@ public final class NodeSource implements RecordSource {
   public byte[] read(String path, int maxBytes) throws IOException {
     Request request = Request.get("/" + path).allowingAnswerOf(maxBytes + 1L);
     // Heads and evidence are polled in rounds, which a busy node must not hold up.
-    Response reply = maxBytes > Request.USUAL_ANSWER ? send(request) : sendOnce(request, longest);
+    Response reply =
+        maxBytes > Request.USUAL_ANSWER ? send(request, longest) : sendOnce(request, longest);
     return RecordSource.bounded(path, body(path, reply, 200), maxBytes);
   }
 
@@ -95,13 +98,19 @@ public final class NodeSource implements RecordSource {
   public Optional<byte[]> readEntries(long from, long to) throws IOException {
     String path = "entries/" + from + "/" + to;
     long most = (to - from) * (Short.BYTES + EntryBundle.MAX_ENTRY_BYTES);
-    Response reply = send(Request.get("/" + path).allowingAnswerOf(most));
+    Response reply = send(Request.get("/" + path).allowingAnswerOf(most), longest);
     return reply.status() == 404 ? Optional.empty() : Optional.of(body(path, reply, 200));
   }
 
   @Override
+  public boolean servesEntries() {
+    return true;
+  }
+
+  @Override
   public byte[] readRange(String path, long offset, int length) throws IOException {
-    return RecordSource.bounded(path, body(path, send(range(path, offset, length)), 206), length);
+    return RecordSource.bounded(
+        path, body(path, send(range(path, offset, length), longest), 206), length);
   }
 
   private static Request range(String path, long offset, int length) {
@@ -113,13 +122,13 @@ public final class NodeSource implements RecordSource {
    * This reader's other downloads may be what fills the node, so one that has no room is asked
    * again. That may take half of the request's time, which leaves the rest for the answer.
    */
-  private Response send(Request request) throws IOException {
+  private Response send(Request request, Duration limit) throws IOException {
     long began = System.nanoTime();
-    Response reply = sendOnce(request, longest);
+    Response reply = sendOnce(request, limit);
     long pause = FIRST_PAUSE_MILLIS;
     while (reply.saysNoRoom()) {
-      Duration left = longest.minusNanos(System.nanoTime() - began).minusMillis(pause);
-      if (left.compareTo(longest.dividedBy(2)) < 0) {
+      Duration left = limit.minusNanos(System.nanoTime() - began).minusMillis(pause);
+      if (left.compareTo(limit.dividedBy(2)) < 0) {
         break;
       }
       try {
@@ -159,10 +168,19 @@ public final class NodeSource implements RecordSource {
     return name + " at " + endpoint.address();
   }
 
-  /** A file fetched one range at a time. */
+  /**
+   * A file fetched one range at a time. A node that is too slow is left between two ranges, so that
+   * the reader keeps all that it has sent.
+   */
   private final class Ranges extends InputStream {
     private final String path;
+    private final Portion portion = new Portion(FIRST_RANGE_BYTES, MIB);
     private long offset;
+    private long fetched;
+
+    /** Of the time for this MiB. */
+    private Duration left = longest;
+
     private byte[] range = {};
     private int used;
     private boolean last;
@@ -190,12 +208,23 @@ public final class NodeSource implements RecordSource {
 
     private boolean fill() throws IOException {
       if (used == range.length && !last) {
+        if (!left.isPositive()) {
+          throw new IOException(path + " comes too slowly from " + NodeSource.this);
+        }
+        int length = portion.size();
+        long began = System.nanoTime();
         // A bundle that is not yet a file comes whole.
         Response reply =
-            send(range(path, offset, RANGE_BYTES).allowingAnswerOf(EntryBundle.MAX_BYTES));
+            send(
+                range(path, offset, length).allowingAnswerOf(EntryBundle.MAX_BYTES),
+                left.compareTo(SILENCE) > 0 ? left : SILENCE);
+        long took = System.nanoTime() - began;
         last = reply.status() == 416 || (reply.status() == 200 && offset == 0);
         range = reply.status() == 416 ? new byte[0] : body(path, reply, last ? 200 : 206);
-        last |= range.length < RANGE_BYTES;
+        last |= range.length < length;
+        portion.came(range.length, took);
+        left = (fetched + range.length) / MIB > fetched / MIB ? longest : left.minusNanos(took);
+        fetched += range.length;
         offset += range.length;
         used = 0;
       }

@@ -32,6 +32,7 @@ import org.quorate.base.Futures;
 import org.quorate.base.RecentMedian;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.Tile;
 
 /**
@@ -73,6 +74,7 @@ public final class PublicRecord implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final DownloadWindow window = new DownloadWindow();
+  private final Portion portion = new Portion(FEW_ENTRIES / 2, Tile.WIDTH);
   private final RecentMedian usualNanos = new RecentMedian(15, 0);
 
   /** The list may grow. */
@@ -147,29 +149,58 @@ public final class PublicRecord implements AutoCloseable {
         new ArrayList<>());
   }
 
+  /** Makes the question for some entries of one bundle. Its answer may go on past them. */
+  interface ForEntries {
+    Question<Entries> of(long from, long to) throws IOException;
+  }
+
   /**
-   * As {@link #ask}, for a bundle, which may take seconds on a slow link. A second copy would only
-   * halve the speed there, so a source is late only if it falls silent or takes far longer than the
-   * others, and the first right answer stops the rest.
+   * Entries of one bundle, which may take minutes on a thin link. So they come from nodes in parts,
+   * until those have shown that the link carries a whole bundle quickly.
    */
-  <T> T askForBundle(long bundle, int entries, Question<T> question) throws IOException {
-    if (localFolder().isPresent() || entries <= FEW_ENTRIES) {
-      return ask(question);
+  Entries askForEntries(long from, long to, ForEntries questions) throws IOException {
+    if (localFolder().isPresent() || to - from <= FEW_ENTRIES) {
+      return ask(questions.of(from, to)).slice(from, to);
+    }
+    long bundle = from / Tile.WIDTH;
+    boolean inParts = sources().stream().allMatch(RecordSource::servesEntries);
+    List<byte[]> entries = new ArrayList<>();
+    List<Hash> leaves = new ArrayList<>();
+    try (DownloadWindow.Slot _ = window.enter(bundle)) {
+      for (long next = from; next < to; next = from + entries.size()) {
+        Question<Entries> question =
+            questions.of(next, inParts ? Math.min(to, next + portion.size()) : to);
+        long began = System.nanoTime();
+        Entries part = download(bundle, question);
+        long took = System.nanoTime() - began;
+        portion.came(part.entries().size(), took);
+        window.measure(Duration.ofNanos(took), part.entries().size() >= Tile.WIDTH / 2);
+        entries.addAll(part.entries());
+        leaves.addAll(part.leaves());
+      }
+    } catch (InterruptedException e) {
+      throw Futures.interrupted();
+    } catch (IOException e) {
+      portion.startAgain();
+      throw e;
+    }
+    return new Entries(from, entries, leaves).slice(from, to);
+  }
+
+  /**
+   * As {@link #ask}, for what may take seconds on a slow link. A second copy would only halve the
+   * speed there, so a source is late only if it falls silent or takes far longer than the others,
+   * and the first right answer stops the rest.
+   */
+  private <T> T download(long bundle, Question<T> question) throws IOException {
+    if (hasOneSource()) {
+      return askInTurn(question);
     }
     List<SourceHealth> order = inTurn();
     order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
     List<Future<T>> asked = new ArrayList<>();
-    try (DownloadWindow.Slot slot = window.enter(bundle)) {
-      T answer =
-          hasOneSource()
-              ? askInTurn(question)
-              : hedged(order, source -> judged(source, question), this::whileArriving, asked);
-      if (entries >= Tile.WIDTH / 2) {
-        slot.measure();
-      }
-      return answer;
-    } catch (InterruptedException e) {
-      throw Futures.interrupted();
+    try {
+      return hedged(order, source -> judged(source, question), this::whileArriving, asked);
     } finally {
       asked.forEach(loser -> loser.cancel(true));
     }

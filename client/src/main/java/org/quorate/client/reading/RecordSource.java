@@ -45,6 +45,11 @@ public interface RecordSource {
     return Optional.empty();
   }
 
+  /** Whether it is the kind of source that has {@link #readEntries}. */
+  default boolean servesEntries() {
+    return false;
+  }
+
   /** The same source, which gives up a read, or one MiB of a long file, after so long. */
   default RecordSource within(Duration time) {
     return this;

@@ -2,6 +2,8 @@ package org.quorate.client.reading;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import org.quorate.tlog.EntryBundle;
 
 /**
  * A replica's record under the last certified head that it saved. A replica that restarted without
@@ -31,6 +33,16 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
   @Override
   public byte[] read(String path, int maxBytes) throws IOException {
     return replica.read(path.equals("checkpoint") ? CHECKPOINT : path, maxBytes);
+  }
+
+  @Override
+  public Optional<byte[]> readEntries(long from, long to) throws IOException {
+    return Optional.of(replica.read(ENTRIES + from + "/" + to, EntryBundle.MAX_BYTES));
+  }
+
+  @Override
+  public boolean servesEntries() {
+    return replica.servesEntries();
   }
 
   @Override

@@ -113,37 +113,40 @@ final class TiledTree implements Tree {
     return hashes;
   }
 
-  /** One bundle, at its width in this tree. */
-  Entries bundle(long index) throws IOException {
-    Tile tile = Tile.at(Tile.ENTRIES, index, size);
-    Hash _ = rootOf(tile); // Fetched now, so that its failure is not blamed on a bundle.
-    return record.askForBundle(index, tile.width(), source -> bundle(index, source));
+  /** Entries of one bundle. */
+  Entries entries(long from, long to) throws IOException {
+    return record.askForEntries(from, to, this::question);
   }
 
   /**
-   * Part of one bundle. A reader that follows a quiet log wants a few new entries each time, and
-   * would otherwise fetch half a bundle for them, again and again.
+   * A reader that follows a quiet log wants a few new entries each time, and would otherwise fetch
+   * half a bundle for them, again and again. The hashes are fetched now, so that their failure is
+   * not blamed on a source of entries.
    */
-  Entries part(long from, long to) throws IOException {
+  private PublicRecord.Question<Entries> question(long from, long to) throws IOException {
     long index = from / Tile.WIDTH;
+    Tile tile = Tile.at(Tile.ENTRIES, index, size);
+    long end = tile.start() + tile.width();
+    boolean servesEntries = record.sources().stream().anyMatch(RecordSource::servesEntries);
+    if (from == tile.start() && (to == end || !servesEntries)) {
+      Hash _ = rootOf(tile);
+      return source -> bundle(index, source);
+    }
     int first = (int) (from % Tile.WIDTH);
     List<Hash> leaves = hashes(0, index).subList(first, first + (int) (to - from));
-    return record.askForBundle(
-        index,
-        leaves.size(),
-        source -> {
-          Optional<byte[]> bytes = source.readEntries(from, to);
-          if (bytes.isEmpty()) {
-            return bundle(index, source).slice(from, to);
-          }
-          List<byte[]> entries = EntryBundle.decode(bytes.get(), leaves.size());
-          for (int at = 0; at < entries.size(); at++) {
-            if (!Merkle.leaf(entries.get(at)).equals(leaves.get(at))) {
-              throw new BadRecordException(from + at, "its bytes do not match the signed root");
-            }
-          }
-          return new Entries(from, entries, leaves);
-        });
+    return source -> {
+      Optional<byte[]> bytes = source.readEntries(from, to);
+      if (bytes.isEmpty()) {
+        return bundle(index, source).slice(from, end);
+      }
+      List<byte[]> entries = EntryBundle.decode(bytes.get(), leaves.size());
+      for (int at = 0; at < entries.size(); at++) {
+        if (!Merkle.leaf(entries.get(at)).equals(leaves.get(at))) {
+          throw new BadRecordException(from + at, "its bytes do not match the signed root");
+        }
+      }
+      return new Entries(from, entries, leaves);
+    };
   }
 
   /** One bundle from one source. */

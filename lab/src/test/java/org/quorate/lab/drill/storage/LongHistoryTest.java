@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.lab.fixture.SlowLink;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 

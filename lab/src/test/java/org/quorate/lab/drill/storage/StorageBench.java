@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.ElectionFolder;
+import org.quorate.lab.fixture.SlowLink;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 
