@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.BadRecordException;
@@ -33,6 +34,7 @@ public final class Audit {
   private final PublicRecord record;
   private Optional<String> id = Optional.empty();
   private Progress progress = Progress.NONE;
+  private Consumer<Entries> listener = _ -> {};
 
   public Audit(PublicRecord record) {
     this.record = record;
@@ -41,6 +43,12 @@ public final class Audit {
   /** Requires this election id. Without it, any self-consistent election passes. */
   public Audit election(String idHex) {
     this.id = Optional.of(idHex);
+    return this;
+  }
+
+  /** It is shown the entries that have passed, in order. */
+  Audit showing(Consumer<Entries> to) {
+    listener = to;
     return this;
   }
 
@@ -142,6 +150,7 @@ public final class Audit {
           },
           bundle -> {
             walk.accept(bundle);
+            listener.accept(bundle.entries());
             task.advance(bundle.entries().entries().size());
           });
     }

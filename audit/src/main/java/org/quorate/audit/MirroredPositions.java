@@ -3,19 +3,17 @@ package org.quorate.audit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.stream.Stream;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.CertifiedLog;
-import org.quorate.client.reading.RecordSource;
+import org.quorate.client.reading.Entries;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
-import org.quorate.tlog.Tile;
 
 /**
  * A mirror's folder {@code positions}, which says where each member's ballot is in the log. With it
  * the voting page makes her receipt again after the nodes are gone. The page proves what it finds
- * there, and no audit reads it.
+ * there, so a wrong file can only withhold a receipt.
  */
 final class MirroredPositions {
   static final String NAME = "positions";
@@ -23,31 +21,53 @@ final class MirroredPositions {
   private static final int VERSION = 1;
   private static final int MEMBERS_IN_A_FILE = 4096;
 
-  private MirroredPositions() {}
+  private final int[] positions;
 
-  /** Writes the files once the copy has a result, and so an audited log that takes no ballot. */
-  static void writeIfDue(Manifest manifest, CertifiedLog log, Path folder) throws IOException {
-    Path files = folder.resolve(NAME);
-    if (!Files.isRegularFile(folder.resolve(MirroredResult.NAME))) {
-      return;
+  MirroredPositions(Manifest manifest) {
+    positions = new int[manifest.parameters().members()];
+  }
+
+  /** Takes entries that an audit has passed. */
+  void add(Entries passed) {
+    int position = Math.toIntExact(passed.start());
+    for (byte[] entry : passed.entries()) {
+      if (Entry.kind(entry) == Entry.Kind.BALLOT) {
+        positions[Entry.member(entry)] = position;
+      }
+      position++;
     }
-    int[] positions = new int[manifest.parameters().members()];
-    RecordSource stored = RecordSource.folder(folder);
-    for (long bundle = 0; bundle < Tile.count(0, log.size()); bundle++) {
-      List<byte[]> entries = log.bundleIn(stored, bundle).entries();
-      for (int i = 0; i < entries.size(); i++) {
-        if (Entry.kind(entries.get(i)) == Entry.Kind.BALLOT) {
-          positions[Entry.member(entries.get(i))] = Math.toIntExact(bundle * Tile.WIDTH + i);
+  }
+
+  int files() {
+    return Math.ceilDiv(positions.length, MEMBERS_IN_A_FILE);
+  }
+
+  static String path(int file) {
+    return NAME + "/" + file;
+  }
+
+  byte[] bytes(int file) {
+    ByteWriter out = new ByteWriter().u8(VERSION);
+    int first = file * MEMBERS_IN_A_FILE;
+    for (int i = 0; i < Math.min(MEMBERS_IN_A_FILE, positions.length - first); i++) {
+      out.u32(positions[first + i]);
+    }
+    return out.bytes();
+  }
+
+  static void remove(Path folder) throws IOException {
+    if (Files.isDirectory(folder.resolve(NAME))) {
+      try (Stream<Path> files = Files.list(folder.resolve(NAME))) {
+        for (Path file : files.toList()) {
+          PendingFile.delete(file);
         }
       }
     }
-    for (int file = 0; file <= (positions.length - 1) / MEMBERS_IN_A_FILE; file++) {
-      ByteWriter out = new ByteWriter().u8(VERSION);
-      int first = file * MEMBERS_IN_A_FILE;
-      for (int i = 0; i < Math.min(MEMBERS_IN_A_FILE, positions.length - first); i++) {
-        out.u32(positions[first + i]);
-      }
-      PendingFile.replace(files.resolve(Integer.toString(file)), out.bytes());
+  }
+
+  void writeTo(Path folder) throws IOException {
+    for (int file = 0; file < files(); file++) {
+      PendingFile.replace(folder.resolve(path(file)), bytes(file));
     }
   }
 }

@@ -34,20 +34,31 @@ public final class MirroredResult {
 
   private MirroredResult() {}
 
-  /** Audits the copy if it has enough openings, and leaves the file only if a result stands. */
+  /**
+   * Audits the copy if it has enough openings, and leaves the file only if a result stands. The
+   * positions are written before it.
+   */
   static void write(Manifest manifest, CertifiedLog log, Path folder, Progress progress)
       throws IOException {
     long firstOpening = log.size() - manifest.definition().threshold();
     if (firstOpening > 0 && isOpening(log, firstOpening, folder)) {
       try (PublicRecord copy = PublicRecord.folder(folder)) {
-        AuditReport report = new Audit(copy).election(manifest.idHex()).progress(progress).run();
+        MirroredPositions positions = new MirroredPositions(manifest);
+        AuditReport report =
+            new Audit(copy)
+                .election(manifest.idHex())
+                .progress(progress)
+                .showing(positions::add)
+                .run();
         if (report.ok() && report.outcome().state() == Outcome.State.FINAL) {
+          positions.writeTo(folder);
           PendingFile.replace(folder.resolve(NAME), bytesOf(report));
           return;
         }
       }
     }
     remove(folder);
+    MirroredPositions.remove(folder);
   }
 
   static void remove(Path folder) throws IOException {
@@ -57,7 +68,7 @@ public final class MirroredResult {
   }
 
   /**
-   * Whether a record that has just been audited has this file, with anything but that count.
+   * Whether a record that has just passed an audit has this file, with anything but that count.
    *
    * @throws IOException if that cannot be told
    */
@@ -76,9 +87,6 @@ public final class MirroredResult {
 
   /** The same, for bytes that were read after the audit. */
   static boolean isWrong(byte[] file, AuditReport report, PublicRecord record) throws IOException {
-    if (!report.ok()) {
-      return true;
-    }
     if (says(file, report)) {
       return false;
     }

@@ -22,11 +22,9 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.quorate.audit.BrowserFetch.Fetched;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.WebPage;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
@@ -55,7 +53,7 @@ public final class PageWatch implements AutoCloseable {
   private final URI site;
   private final Map<String, byte[]> expected;
   private final String edition;
-  private final Manifest manifest;
+  private final HostedCount count;
 
   /** What members' links add to a page's address. */
   private final Set<String> queries = new TreeSet<>(Set.of(""));
@@ -64,9 +62,6 @@ public final class PageWatch implements AutoCloseable {
   private final Consumer<String> log;
   private final Set<Path> kept = new LinkedHashSet<>();
   private List<String> reported = List.of();
-
-  /** The last audit of the site's copy that passed. It holds for as long as the head does. */
-  private @Nullable AuditReport audited;
 
   /**
    * Watches the site at the address that members are sent to.
@@ -87,7 +82,8 @@ public final class PageWatch implements AutoCloseable {
     this.site = site.getRawPath().isEmpty() ? site.resolve("/") : site;
     this.expected = new TreeMap<>(expected);
     this.edition = named.group(1);
-    this.manifest = Manifest.decode(Objects.requireNonNull(expected.get("manifest")));
+    Manifest manifest = Manifest.decode(Objects.requireNonNull(expected.get("manifest")));
+    count = new HostedCount(manifest, browser);
     Stream.concat(
             LANGUAGES.matcher(page).results().flatMap(all -> Stream.of(all.group(1).split(" "))),
             manifest.definition().wordings().stream().map(Wording::language))
@@ -125,7 +121,7 @@ public final class PageWatch implements AutoCloseable {
           var _ = round.check(name, place.resolve(name + "?" + edition));
         }
       }
-      round.checkResult(place.resolve("record/"));
+      round.checkMirrorsFiles(place.resolve("record/"));
     }
     if (round.verdict == Verdict.SAME) {
       round.lines.add("all %d files at %s are as they should be".formatted(expected.size(), site));
@@ -188,56 +184,26 @@ public final class PageWatch implements AutoCloseable {
       return false;
     }
 
-    /** The pages show this file when the authorities are off, so it must be the record's count. */
-    void checkResult(URI record) throws IOException, InterruptedException {
-      URI address = record.resolve(MirroredResult.NAME);
-      Optional<Fetched> wrong;
+    /** The pages use these files when the authorities are off, so they must fit the record. */
+    void checkMirrorsFiles(URI record) throws IOException, InterruptedException {
+      Optional<HostedCount.Wrong> wrong;
       try (PublicRecord copy = PublicRecord.at(record.toString())) {
-        wrong = wrongResult(address, copy);
+        wrong = count.wrongFile(record, copy);
       } catch (IOException e) {
-        found(Verdict.UNREACHABLE, "cannot check " + address + ": " + e.getMessage());
+        found(
+            Verdict.UNREACHABLE,
+            "cannot check " + record.resolve(MirroredResult.NAME) + ": " + e.getMessage());
         return;
       }
       if (wrong.isPresent()) {
+        String name = wrong.get().name();
         found(
             Verdict.DIFFERENT,
             "%s DIFFERS from what `quorate audit` finds in %s.%s"
-                .formatted(address, record, keep(MirroredResult.NAME, wrong.get())));
+                .formatted(
+                    record.resolve(name), record, keep(name.replace('/', '-'), wrong.get().got())));
       }
     }
-  }
-
-  private Optional<Fetched> wrongResult(URI address, PublicRecord copy)
-      throws IOException, InterruptedException {
-    for (String encodings : BrowserFetch.ENCODINGS) {
-      if (result(address, encodings).isPresent()) {
-        AuditReport report = auditOf(copy);
-        Optional<Fetched> afterwards = result(address, encodings);
-        if (afterwards.isPresent()
-            && MirroredResult.isWrong(afterwards.get().body(), report, copy)) {
-          return afterwards;
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Optional<Fetched> result(URI address, String encodings)
-      throws IOException, InterruptedException {
-    Fetched got = browser.get(MirroredResult.NAME, address, encodings);
-    if (got.status() >= 500 || got.status() == 429) {
-      throw new IOException("it answers with HTTP " + got.status());
-    }
-    return Optional.of(got).filter(_ -> got.status() == 200 && !WebPage.is(got.body()));
-  }
-
-  private AuditReport auditOf(PublicRecord copy) throws IOException {
-    if (audited != null && MirroredResult.isCurrent(audited, copy)) {
-      return audited;
-    }
-    AuditReport report = new Audit(copy).election(manifest.idHex()).run();
-    audited = report.ok() ? report : null;
-    return report;
   }
 
   /** The copy's name ends in .txt, so that opening it runs nothing. Returns words for the log. */

@@ -13,7 +13,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
@@ -86,28 +88,49 @@ class FinishedSiteTest {
     TestElection.flip(result, Files.readString(result).indexOf("\"yes\":[") + 7);
   }
 
-  /**
-   * The page proves what it finds under positions/, so a change there makes it say nothing false.
-   */
   @Test
   void aChangeToAnyFileIsReported() throws Exception {
     assertEquals(Verdict.SAME, watch.round(), said::toString);
+    List<String> unnoticed = new ArrayList<>();
     try (Stream<Path> files = Files.walk(site)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         byte[] right = Files.readAllBytes(file);
-        TestElection.flip(file, file.endsWith("checkpoint") ? 3 : right.length / 2);
-        if (file.getParent().endsWith(MirroredPositions.NAME)) {
-          mirrorOf(log).update();
-          assertArrayEquals(right, Files.readAllBytes(file));
-          continue;
+        Map<String, byte[]> changes =
+            Map.of(
+                "first bit", TestElection.flipped(right, 0),
+                "middle bit", TestElection.flipped(right, right.length / 2),
+                "last bit", TestElection.flipped(right, -1),
+                "shorter", Arrays.copyOf(right, right.length - 1),
+                "longer", Arrays.copyOf(right, right.length + 1));
+        for (var change : changes.entrySet()) {
+          Files.write(file, change.getValue());
+          if (auditPasses() && watch.round() != Verdict.DIFFERENT) {
+            unnoticed.add(site.relativize(file) + ": " + change.getKey());
+          }
         }
-        try (PublicRecord copy = PublicRecord.folder(site.resolve("record"))) {
-          assertTrue(
-              !new Audit(copy).run().ok() || watch.round() == Verdict.DIFFERENT, file::toString);
+        Files.delete(file);
+        if (auditPasses() && watch.round() == Verdict.SAME) {
+          unnoticed.add(site.relativize(file) + ": gone");
         }
         Files.write(file, right);
       }
     }
+    assertEquals(List.of(), unnoticed);
+  }
+
+  private boolean auditPasses() throws IOException {
+    try (PublicRecord copy = PublicRecord.folder(site.resolve("record"))) {
+      return new Audit(copy).run().ok();
+    }
+  }
+
+  @Test
+  void aMirrorMendsThePositions() throws Exception {
+    Path file = site.resolve("record/positions/0");
+    byte[] right = Files.readAllBytes(file);
+    TestElection.flip(file, right.length / 2);
+    mirrorOf(log).update();
+    assertArrayEquals(right, Files.readAllBytes(file));
   }
 
   @Test
@@ -149,6 +172,29 @@ class FinishedSiteTest {
     mirrorOf(waiting).update();
     assertFalse(Files.exists(result));
     assertEquals(Verdict.SAME, watch.round(), said::toString);
+  }
+
+  /** Files arrive in any order, and one that is written in place is short for a while. */
+  @Test
+  void aRecordThatIsBeingUploadedIsNeitherPassedNorCondemned() throws Exception {
+    for (String name :
+        List.of("manifest", "checkpoint", "roll", "tile/entries/000.p/" + log.size())) {
+      Path file = site.resolve("record").resolve(name);
+      byte[] right = Files.readAllBytes(file);
+      Files.delete(file);
+      assertEquals(Verdict.UNREACHABLE, firstRound(), said::toString);
+      Files.write(file, Arrays.copyOf(right, right.length / 2));
+      assertEquals(Verdict.UNREACHABLE, firstRound(), said::toString);
+      Files.write(file, right);
+    }
+    assertFalse(Files.exists(dir.resolve("kept")));
+    assertEquals(Verdict.SAME, firstRound(), said::toString);
+  }
+
+  private Verdict firstRound() throws Exception {
+    watch.close();
+    watch = new PageWatch(host.address(), pages.files(), dir.resolve("kept"), said::add);
+    return watch.round();
   }
 
   @Test
