@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +38,16 @@ final class CurrentAnswers implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final SharedCall<Poll> polls;
   private final Supplier<Response> makeLarge;
+  private final Duration limit;
 
   /**
+   * @param limit how long any answer may take, before the caller is told to ask again
    * @param catchUp completes once the worker holds all that a quorum reports afresh
    * @param makeLarge makes the answer that {@link #large} gives
    */
-  CurrentAnswers(Supplier<CompletableFuture<?>> catchUp, Supplier<Response> makeLarge) {
+  CurrentAnswers(
+      Duration limit, Supplier<CompletableFuture<?>> catchUp, Supplier<Response> makeLarge) {
+    this.limit = limit;
     this.makeLarge = makeLarge;
     polls =
         new SharedCall<>(
@@ -61,10 +66,16 @@ final class CurrentAnswers implements AutoCloseable {
 
   private CompletableFuture<Response> whenCurrent(
       Function<Poll, CompletableFuture<Response>> answer) {
-    return polls
-        .call()
-        .exceptionally(_ -> new Poll(false))
-        .thenCompose(poll -> poll.current ? answer.apply(poll) : NOT_CURRENT.now());
+    return inTime(
+        polls
+            .call()
+            .exceptionally(_ -> new Poll(false))
+            .thenCompose(poll -> poll.current ? answer.apply(poll) : NOT_CURRENT.now()));
+  }
+
+  /** The same limit, for an answer that needs no poll. */
+  CompletableFuture<Response> inTime(CompletableFuture<Response> answer) {
+    return answer.completeOnTimeout(NOT_CURRENT, limit.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -29,6 +29,9 @@ final class Intake implements AutoCloseable {
   private static final Duration SLOW_PERIOD = Duration.ofMillis(100);
   private static final Duration RETRY = Duration.ofMillis(200);
 
+  /** Whoever looks something up can ask another replica, so she is not kept as a post is. */
+  private static final Duration LOOK_UP = Duration.ofSeconds(2);
+
   private final Replica replica;
   private final LogIndex log;
 
@@ -64,6 +67,7 @@ final class Intake implements AutoCloseable {
             replica.peers().self(), replica.peers().count(), replica.committee().faults());
     current =
         new CurrentAnswers(
+            LOOK_UP,
             () -> ordering.confirmedSize().thenCompose(size -> waiters.await(() -> size - 1)),
             () -> Response.ok(log.states().encode(replica.election().definition())));
     slow =
@@ -134,7 +138,7 @@ final class Intake implements AutoCloseable {
   CompletableFuture<Response> member(int member) {
     return log.decidedAt(member) == LogIndex.UNDECIDED
         ? whenCurrent(() -> hint(member))
-        : hint(member);
+        : current.inTime(hint(member));
   }
 
   /** Which of the listed members have a ballot or a revocation here. It may be stale. */
@@ -158,7 +162,7 @@ final class Intake implements AutoCloseable {
   CompletableFuture<Response> closeEntry() {
     return log.closePosition() == LogIndex.UNDECIDED
         ? whenCurrent(this::ownCloseEntry)
-        : ownCloseEntry();
+        : current.inTime(ownCloseEntry());
   }
 
   private CompletableFuture<Response> ownCloseEntry() {
@@ -187,7 +191,7 @@ final class Intake implements AutoCloseable {
   CompletableFuture<Response> latestExtension() {
     return log.extensionPosition() == LogIndex.UNDECIDED
         ? whenCurrent(this::ownExtension)
-        : ownExtension();
+        : current.inTime(ownExtension());
   }
 
   private CompletableFuture<Response> ownExtension() {

@@ -1,9 +1,11 @@
 package org.quorate.replica.worker;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ class CredentialsPollTest {
     Queue<Thread> makers = new ConcurrentLinkedQueue<>();
     try (CurrentAnswers answers =
         new CurrentAnswers(
+            TestBoard.PATIENCE,
             () -> {
               polls.incrementAndGet();
               return peersAnswer;
@@ -41,6 +44,16 @@ class CredentialsPollTest {
       asked.forEach(answer -> assertEquals(200, answer.resultNow().status()));
       assertTrue(makers.size() <= polls.get(), makers.size() + " for " + polls + " polls");
       assertFalse(makers.contains(Thread.currentThread()));
+    }
+  }
+
+  @Test
+  void aWorkerThatDoesNotCatchUpRefusesInItsOwnTime() throws Exception {
+    Response never = Response.text(404, "");
+    try (CurrentAnswers answers =
+        new CurrentAnswers(Duration.ofMillis(50), CompletableFuture::new, () -> never)) {
+      assertEquals(503, answers.small(never::now).get(30, SECONDS).status());
+      assertEquals(503, answers.large().get(30, SECONDS).status());
     }
   }
 }
