@@ -9,24 +9,17 @@ import static org.quorate.authority.Fixture.eventually;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Outcome;
-import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Hold;
 import org.quorate.net.HttpNetwork;
@@ -38,29 +31,8 @@ import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.masking.RelayFrame;
 
 /** Authorities on real TLS sockets, one of them split into two servers, a counter and a shard. */
-class SocketsTest {
+class SocketsTest extends OnSockets {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-  @TempDir Path folder;
-  private final TestClock clock = new TestClock(Fixture.OPENS);
-  private final Deque<AutoCloseable> running = new ArrayDeque<>();
-  private PortBlock ports;
-  private Fixture fixture;
-  private HttpNetwork client;
-
-  @BeforeEach
-  void setUp() throws IOException {
-    ports = keep(PortBlock.reserve());
-    fixture = new Fixture(folder.resolve("election"), 20, ports::nextAddress);
-    client = keep(HttpNetwork.client(1));
-  }
-
-  @AfterEach
-  void stopAll() throws Exception {
-    while (!running.isEmpty()) {
-      running.pop().close();
-    }
-  }
 
   @Test
   void aPortThatTakesOnlyShortBodiesReadsANoticeOfTheLongestLength() {
@@ -198,9 +170,7 @@ class SocketsTest {
   private MockBoard serveBoard() {
     MockBoard board = new MockBoard(fixture.election);
     for (int replica = 1; replica <= 4; replica++) {
-      String address = new AddressBook(fixture.definition).publicPort(replica, 0).address();
-      var tls = fixture.election.replicaKeys(replica).tls();
-      keep(client.listen(ListenOptions.open(address, tls, 4096), board));
+      serveReplica(replica, board);
     }
     return board;
   }
@@ -225,20 +195,5 @@ class SocketsTest {
 
   private Response send(Endpoint to, Request request) {
     return client.send(to, request, TIMEOUT).join();
-  }
-
-  private AuthorityNode.Config config(int authority, String name) {
-    return fixture.config(authority, folder.resolve(name + "-" + authority), clock);
-  }
-
-  private Network start(AuthorityNode.Config config) throws IOException {
-    Network network = keep(HttpNetwork.node(config.keys().tls(), 1));
-    keep(AuthorityNode.start(config, network));
-    return network;
-  }
-
-  private <T extends AutoCloseable> T keep(T resource) {
-    running.push(resource);
-    return resource;
   }
 }

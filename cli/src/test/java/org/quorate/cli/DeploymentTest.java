@@ -8,6 +8,7 @@ import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,8 @@ import tools.jackson.databind.JsonNode;
 class DeploymentTest {
   private static final Path DEPLOY = Path.of("../deploy").toAbsolutePath();
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int STEADY_LOOKS = 35;
+  private static final String READY = "quorate_state{state=\"ready\"} 1";
   private static final Pattern SERIES =
       Pattern.compile("\\b((?:quorate|process|jvm)_[a-z_]+)(?:\\{([^}]*)})?");
   private static final Pattern LABEL = Pattern.compile("(\\w+)=~?\"([^\"]*)\"");
@@ -130,8 +133,7 @@ class DeploymentTest {
         Response answer = network.send(open, Request.get("/metrics"), PATIENCE).join();
         assertEquals(404, answer.status());
       }
-      assertEquals("ok\n", r1.get("/health"));
-      assertHolds("quorate_state{state=\"ready\"} 1", r1.get("/metrics"));
+      r1.awaitSteadyHealth();
       assertHolds("quorate_log_size", r1.get("/metrics?address=" + worker.address()));
       List<String> served =
           (a1.get("/metrics") + a2.get("/metrics") + r1.get("/metrics")).lines().toList();
@@ -147,6 +149,30 @@ class DeploymentTest {
     String get(String path) throws IOException {
       try (InputStream in = URI.create("http://" + metrics + path).toURL().openStream()) {
         return new String(in.readAllBytes(), UTF_8);
+      }
+    }
+
+    /**
+     * With no replica to spare, a stall of any makes this one unready, and rightly. So it must come
+     * to be ready at every look for longer than its own checks take to turn, as one that flaps is
+     * not.
+     */
+    void awaitSteadyHealth() throws IOException, InterruptedException {
+      long until = System.nanoTime() + PATIENCE.toNanos();
+      for (int inARow = 0; inARow < STEADY_LOOKS; Thread.sleep(100)) {
+        var health =
+            (HttpURLConnection)
+                URI.create("http://" + metrics + "/health").toURL().openConnection();
+        if (health.getResponseCode() != 503 && get("/metrics").contains(READY)) {
+          try (InputStream in = health.getInputStream()) {
+            assertEquals("ok\n", new String(in.readAllBytes(), UTF_8));
+          }
+          inARow++;
+        } else {
+          assertTrue(System.nanoTime() - until < 0, "it does not stay ready");
+          inARow = 0;
+        }
+        health.disconnect();
       }
     }
   }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Who gets a handshake, a socket and a thread when there are too few. */
-@Timeout(180)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StormTest {
   private static final Duration PATIENT = Duration.ofSeconds(50);
   private static final Request GET = Request.get("/");
@@ -68,43 +68,45 @@ class StormTest {
   }
 
   @Test
-  void aBurstWaitsAndNobodyIsShed() {
-    Endpoint to = listen(new ConnectionLimit(1000));
-    warmUp(to);
-    assertEquals(200, burst(to));
-  }
-
-  /** In a cold JVM a handshake costs many times what it does in a node that has served a few. */
-  private void warmUp(Endpoint to) {
-    for (int i = 0; i < 200; i++) {
-      try (ClientScope member = client.withOwnConnections()) {
-        member.send(to, GET, PATIENT).join();
-      }
-    }
+  void aBurstAtAColdServerWaitsAndNobodyIsShedBeforeHerTime() {
+    burst(listen(new ConnectionLimit(1000)));
   }
 
   /** A busy machine only lowers the share, so it cannot fail this. */
   @Test
   void aCrowdedServersHandshakesLeaveMostOfItsThreadFree() {
     Endpoint to = listen(new ConnectionLimit(10_000));
-    warmUp(to);
+    burst(to);
     long start = System.nanoTime();
     long before = cpuOf(to);
-    assertEquals(200, burst(to), "handshakes that were shed cost nothing");
+    burst(to);
     double share = (cpuOf(to) - before) / (double) (System.nanoTime() - start);
     assertTrue(share < 0.5, "the thread was busy for " + share + " of the time");
   }
 
-  /** Returns how many of 200 members were served. */
-  private long burst(Endpoint to) {
+  /** Returns once 200 members who came at once have all been served. */
+  private void burst(Endpoint to) {
     try (HttpNetwork crowd = HttpNetwork.client(4)) {
-      return Stream.generate(() -> crowd.withOwnConnections().send(to, GET, PATIENT))
+      Stream.generate(() -> visit(crowd, to))
           .limit(200)
           .toList()
-          .stream()
-          .filter(call -> call.handle((reply, _) -> reply != null && reply.status() == 200).join())
-          .count();
+          .forEach(call -> assertEquals(200, call.join().status()));
     }
+  }
+
+  /** How many handshakes fit in a hello's 3 s is up to the machine, so she may have to return. */
+  private static CompletableFuture<Response> visit(HttpNetwork crowd, Endpoint to) {
+    long came = System.nanoTime();
+    return crowd
+        .withOwnConnections()
+        .send(to, GET, PATIENT)
+        .exceptionallyCompose(
+            failure -> {
+              // The kernel tells a hello's age in steps of up to 10 ms.
+              long waited = Duration.ofNanos(System.nanoTime() - came).toMillis();
+              assertTrue(waited >= 2990, "after " + waited + " ms: " + failure);
+              return visit(crowd, to);
+            });
   }
 
   private long cpuOf(Endpoint to) {

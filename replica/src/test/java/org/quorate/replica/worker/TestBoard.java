@@ -303,7 +303,11 @@ final class TestBoard implements AutoCloseable {
   }
 
   CompletableFuture<Response> send(int replica, int worker, Request request) {
-    return client.send(
+    return send(client, replica, worker, request);
+  }
+
+  private CompletableFuture<Response> send(Network from, int replica, int worker, Request request) {
+    return from.send(
         book.publicPorts(replica).get(worker - 1),
         request.allowingAnswerOf(Request.LONGEST_ANSWER),
         PATIENCE);
@@ -311,12 +315,16 @@ final class TestBoard implements AutoCloseable {
 
   /** The first answer that is not "try again". */
   CompletableFuture<Response> insist(int replica, int worker, Request request) {
+    return insist(client, replica, worker, request);
+  }
+
+  CompletableFuture<Response> insist(Network from, int replica, int worker, Request request) {
     CompletableFuture<Response> answer = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           while (!answer.isDone()) {
             Response response =
-                send(replica, worker, request)
+                send(from, replica, worker, request)
                     .exceptionally(_ -> Response.busy(Duration.ZERO))
                     .join();
             if (response.status() != 503) {
