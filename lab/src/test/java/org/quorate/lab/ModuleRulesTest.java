@@ -17,6 +17,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.GeneralCodingRules;
+import java.net.HttpURLConnection;
+import java.net.Socket;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.time.Clock;
 import java.time.Instant;
@@ -180,6 +183,20 @@ class ModuleRulesTest {
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe("a wait with no limit", ModuleRulesTest::isUntimedWait))
+        .check(CLASSES);
+  }
+
+  /** The JDK's own clients wait for ever by default. Those named here set a limit, or open none. */
+  @Test
+  void nothingElseCallsOutPastTheNetwork() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.quorate.lab..")
+        .and()
+        .haveNameNotMatching(".*\\.(WebSource|BrowserFetch|MailServer|Tls)(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Socket.class, HttpURLConnection.class, HttpClient.class)
         .check(CLASSES);
   }
 
