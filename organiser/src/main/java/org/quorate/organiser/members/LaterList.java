@@ -146,10 +146,12 @@ public final class LaterList {
     }
   }
 
-  /** Beside a vague heading, such as ID, the columns that could as well hold the ids. */
+  /**
+   * Beside a heading that does not name members, such as ID or No, the columns that could as well
+   * hold the ids.
+   */
   private List<Integer> rivalsOfVagueIds() {
     if (!isGuess(list.idHeading(), header.id)
-        || !Headings.means(Headings.ID, header.idHeading())
         || Headings.means(Headings.MEMBER_ID, header.idHeading())) {
       return List.of();
     }
