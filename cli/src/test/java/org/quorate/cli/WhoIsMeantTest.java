@@ -86,6 +86,13 @@ class WhoIsMeantTest extends DeskFixture {
   }
 
   @Test
+  void aListOfSurnamesDoesNotShortenHerName() throws Exception {
+    open(1, 10, "id,name\n1,Ada Ng\n2,Bo\n3,Cy\n4,Di\n5,Ed\n");
+    roll(0, 1, replace("Member No,Surname\n1,Ng\n"));
+    assertHolds("Ada Ng", roll(0, 1, "lookup", "1"));
+  }
+
+  @Test
   void aFormsRowNumbersAreNotAddedAsMembers() throws Exception {
     open(1, 10, "");
     for (String form :

@@ -37,7 +37,7 @@ final class LostRows {
       Member row = new Member(header, cells);
       boolean hasId = !row.id().isEmpty() && cells.filledFrom(0) >= Math.min(2, header.width());
       String what = "is above the header on line " + header.row.line();
-      if ((hasId && isLikeAMember(row)) || isOfAnotherList(cells)) {
+      if ((hasId && isLikeAMember(row)) || isBareId(row) || isOfAnotherList(cells)) {
         findings.problems.add(
             "line %d: %s %s. Put one header at the top, use one separator, and delete any title like this"
                 .formatted(
@@ -57,19 +57,31 @@ final class LostRows {
           || header.idShapes().contains(MemberIds.shape(row.id()));
     }
     return (row.cells.texts().size() >= fewestCells || row.cells.filledFrom(0) + 1 >= fewestFilled)
-        && members.stream()
-            .anyMatch(below -> MemberIds.haveOneFormat(below.get(header.id), row.id()));
+        && hasIdsFormat(row.id());
   }
 
-  /** A header, or a row with an address that another separator parts. */
-  private static boolean isOfAnotherList(Cells cells) {
+  private boolean isBareId(Member row) {
+    return row.cells.filledFrom(0) == 1
+        && DisplayText.has(row.id(), Character::isDigit)
+        && hasIdsFormat(row.id());
+  }
+
+  private boolean hasIdsFormat(String cell) {
+    return members.stream().anyMatch(below -> MemberIds.haveOneFormat(below.get(header.id), cell));
+  }
+
+  /** A header, or a member's row that another separator parts. */
+  private boolean isOfAnotherList(Cells cells) {
     List<String> pieces =
         ANY_SEPARATOR
             .splitAsStream(String.join("\n", cells.texts()))
             .map(String::strip)
             .filter(piece -> !piece.isEmpty())
             .toList();
-    return Headings.known(pieces) > 1 || (hasAddress(pieces) && !hasAddress(cells.texts()));
+    boolean parted = pieces.size() > cells.filledFrom(0) && pieces.size() > header.id;
+    return Headings.known(pieces) > 1
+        || (hasAddress(pieces) && !hasAddress(cells.texts()))
+        || (parted && pieces.size() >= fewestFilled && hasIdsFormat(pieces.get(header.id)));
   }
 
   private static boolean hasAddress(List<String> cells) {

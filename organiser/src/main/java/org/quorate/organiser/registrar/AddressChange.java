@@ -88,9 +88,7 @@ final class AddressChange {
   }
 
   private boolean isGuessed(int column) {
-    String heading = given.headings().get(column);
-    return earlier.indexOf(heading) < 0
-        && !PostalColumns.placesFor(heading, earlier.headings()).isEmpty();
+    return earlier.indexOf(given.headings().get(column)) < 0;
   }
 
   private boolean isUnchanged(int column) {

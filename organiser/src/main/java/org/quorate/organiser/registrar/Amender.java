@@ -17,6 +17,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.ChangePlan.Requests;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Manifest;
@@ -139,8 +140,18 @@ public final class Amender {
       if (action != Action.REVOKE) {
         later.requireSureAddresses();
       }
-      return run(register, members, delivery);
+      return run(
+          register, members.stream().map(row -> withFullName(row, register)).toList(), delivery);
     }
+  }
+
+  /** A list may have only surnames, which correct nothing. */
+  private static Holder withFullName(Holder row, Register register) {
+    String hers = register.find(row.id()).map(Holder::name).orElse("");
+    List<String> words = TypedWords.of(row.name());
+    return words.size() < TypedWords.of(hers).size() && TypedWords.of(hers).containsAll(words)
+        ? new Holder(row.index(), row.id(), hers, row.email(), row.language(), row.details())
+        : row;
   }
 
   private Report run(Register register, List<Holder> members, Delivery delivery)

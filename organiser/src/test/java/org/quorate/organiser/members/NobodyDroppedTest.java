@@ -154,6 +154,14 @@ class NobodyDroppedTest {
     assertEquals(2, read(text).size());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"101\n", "101;Al;Ely\n", "101|Al|Ely\n"})
+  void aMemberAboveTheHeaderIsRefusedInAnyForm(String above) {
+    String text = above + "Member No,Name,Town\n102,Bo,Ely\n103,Cy,York\n";
+    String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
+    assertTrue(refusal.contains("above the header"), refusal);
+  }
+
   @Test
   void aLongListReadsWhereverItsSampleEnds() throws IOException {
     String rows =

@@ -49,6 +49,7 @@ class DetailsTest {
           Street                         | flat/s
           Street,City,Postal code        | flat/s,,
           Address line 2                 | f
+          State                          | open
           Address 3,Town,Postcode        | f,t,p
           Address 1,Address line 2       | s,f
           Home street,Mailing street,Zip,City | s,m,p,t
