@@ -7,6 +7,7 @@ import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -90,6 +91,33 @@ class OwnNoticesTest extends OneAuthority {
         fixture.election.electionDir().resolve(Directory.FILE), book(notice(1, ADD_B)).encode());
     start();
     assertEquals(Set.of(ADD_A, ADD_B), Set.copyOf(served()));
+  }
+
+  /** The second branch goes on from its move. The operator later makes that same move herself. */
+  @Test
+  void aMoveThatLostStaysLostWhereverTheServerGoesAfterwards() {
+    String first = counterAddress(1);
+    Notice.Change toC = new Notice.Move(first, "c:1");
+    Notice lost = notice(1, toC, new Notice.Move("c:1", "d:1"));
+    List<Notice.Change> changes =
+        new ArrayList<>(List.of(new Notice.Move(first, "e:1"), ADD_A, ADD_B));
+    post(notice(1, changes.toArray(Notice.Change[]::new)));
+    for (Notice.Change next : List.of(new Notice.Move("e:1", first), toC)) {
+      post(lost);
+      changes.add(next);
+      post(notice(1, changes.toArray(Notice.Change[]::new)));
+      post(lost);
+      assertEquals(changes, served());
+    }
+  }
+
+  @Test
+  void aBranchThatGoesOnAfterItWasJoinedIsJoinedAgain() {
+    Notice.Change move = new Notice.Move("a:1", "c:1");
+    post(notice(1, ADD_B, new Notice.AddServer("e:1")));
+    post(notice(1, ADD_A));
+    post(notice(1, ADD_A, move));
+    assertEquals(List.of(ADD_A, move), served().subList(2, 4));
   }
 
   @Test

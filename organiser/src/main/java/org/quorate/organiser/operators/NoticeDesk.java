@@ -98,16 +98,7 @@ public final class NoticeDesk {
     int at = changes.lastIndexOf(change);
     return at >= 0
         && changes.subList(at + 1, changes.size()).stream()
-            .allMatch(later -> Collections.disjoint(addresses(later), addresses(change)));
-  }
-
-  private static List<String> addresses(Notice.Change change) {
-    return switch (change) {
-      case Notice.AddServer add -> List.of(add.address());
-      case Notice.AddWorker add -> List.of(add.address(), add.peerAddress());
-      case Notice.Move move -> List.of(move.from(), move.to());
-      case Notice.RemoveServer remove -> List.of(remove.address());
-    };
+            .allMatch(later -> Collections.disjoint(later.addresses(), change.addresses()));
   }
 
   private void requireUsable(AddressBook book, Notice.Change change) {

@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -55,7 +57,17 @@ public final class Notice {
     }
   }
 
-  public sealed interface Change {}
+  public sealed interface Change {
+    /** Those that it names. */
+    default List<String> addresses() {
+      return switch (this) {
+        case AddServer add -> List.of(add.address());
+        case AddWorker add -> List.of(add.address(), add.peerAddress());
+        case Move move -> List.of(move.from(), move.to());
+        case RemoveServer remove -> List.of(remove.address());
+      };
+    }
+  }
 
   public record AddServer(String address) implements Change {}
 
@@ -253,21 +265,49 @@ public final class Notice {
         > 0;
   }
 
-  /** Its changes, and then each of the other's that it lacks and that is still possible. */
+  /**
+   * Its changes, and then each of the other's that goes on from them. Once the two have done
+   * different things with an address, they always will have. So a change that is left out now is
+   * left out of every later notice too.
+   */
   public List<Change> changesWith(Notice other) {
     List<Change> all = new ArrayList<>(changes);
-    List<Change> unmatched = new ArrayList<>(changes);
-    for (Change change : other.changes) {
-      if (!unmatched.remove(change)) {
+    Set<String> disputed = new HashSet<>();
+    for (int i = 0; i < other.changes.size(); i++) {
+      Change change = other.changes.get(i);
+      List<Change> theirs = other.changes.subList(0, i + 1);
+      if (!Collections.disjoint(disputed, change.addresses())) {
+        disputed.addAll(change.addresses());
+      } else if (!isWithin(all, theirs)) {
         all.add(change);
-        try {
-          var _ = new Notice(definition, party, all, new byte[0]);
-        } catch (IllegalArgumentException impossible) {
+        if (!isWithin(all, theirs) || !isPossible(all)) {
           all.removeLast();
+          disputed.addAll(change.addresses());
         }
       }
     }
     return all;
+  }
+
+  /** Whether ours begin as theirs do, for each address that their last change names. */
+  private static boolean isWithin(List<Change> ours, List<Change> theirs) {
+    return theirs.getLast().addresses().stream()
+        .allMatch(
+            address ->
+                Collections.indexOfSubList(naming(ours, address), naming(theirs, address)) == 0);
+  }
+
+  private static List<Change> naming(List<Change> changes, String address) {
+    return changes.stream().filter(change -> change.addresses().contains(address)).toList();
+  }
+
+  private boolean isPossible(List<Change> all) {
+    try {
+      var _ = new Notice(definition, party, all, new byte[0]);
+      return true;
+    } catch (IllegalArgumentException impossible) {
+      return false;
+    }
   }
 
   public byte[] encode() {
