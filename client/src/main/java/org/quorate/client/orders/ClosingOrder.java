@@ -38,6 +38,11 @@ public final class ClosingOrder {
     this.board = new BoardQuery(manifest, network);
   }
 
+  /** Whether a close entry is an order past its life. */
+  public static boolean hasLapsed(byte[] close, Instant now) {
+    return Close.timeOfOrder(close).filter(time -> now.isAfter(time.plus(LIFE))).isPresent();
+  }
+
   /**
    * Signs an order that names the board's highest head, and posts it until the log has a close
    * entry, this one or an earlier one. Returns that entry's position.
@@ -73,8 +78,8 @@ public final class ClosingOrder {
     }
     throw new IOException(
         ("no replica proved the close within %d s%s. The order may still take effect. Replicas"
-                + " take it until %s by their own clocks, and if enough have taken it, it is logged"
-                + " as soon as the board runs. See `quorate status`, and run this again.")
+                + " take it until %s by their own clocks, and if enough have voted for it by then, it"
+                + " is logged as soon as the board runs. See `quorate status`, and run this again.")
             .formatted(
                 patience.toSeconds(),
                 delay.get(),

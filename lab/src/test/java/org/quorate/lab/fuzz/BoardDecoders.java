@@ -3,6 +3,7 @@ package org.quorate.lab.fuzz;
 import static org.quorate.lab.fuzz.Decoders.text;
 import static org.quorate.lab.fuzz.Decoders.utf8;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -149,6 +150,14 @@ final class BoardDecoders extends Samples {
         PeerProtocol::decodeDigests);
     canonical("header", batch.header(), BatchHeader::encode, BatchHeader::decode);
     add("certificate", certificate.encode(), Certificate::decode);
+    byte[] order =
+        new Close.Ordered(Instant.EPOCH, new TreeHead(1, Merkle.leaf(ballot)), noise(64))
+            .encode(manifest);
+    add(
+        "certificate of an order",
+        new Certificate(Batch.of(1, 2, List.of(order)).header(), certificate.acks(), order)
+            .encode(),
+        Certificate::decode);
     add("payload", Payload.encode(List.of(certificate)), Payload::decode);
     add(
         "envelope",

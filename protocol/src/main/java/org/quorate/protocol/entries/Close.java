@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -110,6 +111,15 @@ public sealed interface Close {
                 head,
                 officer.sign(Label.ORDER.text(), CloseSignature.statement(manifest, time, head)));
     return decode(manifest, close.encode(manifest));
+  }
+
+  /** The time in an entry that claims to be a version 2 order. No signature is checked. */
+  static Optional<Instant> timeOfOrder(byte[] entry) {
+    if (!Format.SIGNED_CLOSE.begins(entry)) {
+      return Optional.empty();
+    }
+    ByteReader in = Format.SIGNED_CLOSE.reader(entry);
+    return in.flag() ? Optional.of(FieldCodec.instant(in)) : Optional.empty();
   }
 
   /** Reads a close entry of this election, and checks its signatures but not its heads. */

@@ -75,6 +75,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             keys.signing(),
             Merkle.leaf(replica.manifest().encode()).bytes(),
             LogRule.Limits.of(replica.election().definition()),
+            replica.clock(),
             permit,
             witnesses,
             new TlogHeads(

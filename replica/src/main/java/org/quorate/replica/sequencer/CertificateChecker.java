@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,12 +52,17 @@ final class CertificateChecker {
   private final Membership members;
   private final Timing timing;
   private final Predicate<List<Certificate>> checker;
+  private final InstantSource clock;
   private final Ledger ledger;
   private final Pool pool;
   private final Map<Certificate, Integer> unchecked = new LinkedHashMap<>();
   private final List<Certificate> own = new ArrayList<>();
   private final Set<Certificate> ownChecked = new LinkedHashSet<>();
   private final List<Certificate> unspread = new ArrayList<>();
+
+  /** Those in the pool that hold an order, and so will lapse. */
+  private final Set<Certificate> orders = new LinkedHashSet<>();
+
   private final int[] uncheckedBytes;
   private final long[] distrustedUntil;
 
@@ -76,6 +82,7 @@ final class CertificateChecker {
     others = members.others(self);
     timing = setup.consensus().timing();
     checker = setup.checker();
+    clock = setup.clock();
     this.ledger = ledger;
     this.pool = pool;
     uncheckedBytes = new int[members.size() + 1];
@@ -89,6 +96,7 @@ final class CertificateChecker {
         && uncheckedBytes[from] < MAX_UNCHECKED_BYTES
         && members.contains(certificate.header().origin())
         && ledger.wants(certificate.header())
+        && certificate.isLive(clock)
         && pool.wants(certificate)
         && (from == self
             ? own.add(certificate)
@@ -111,6 +119,7 @@ final class CertificateChecker {
 
   /** Checks the certificates of this replica's workers, and the others if their burst has ended. */
   void checkIfDue(long now) {
+    dropLapsed();
     if (!own.isEmpty()) {
       if (!checker.test(own)) {
         own.removeIf(certificate -> !checker.test(List.of(certificate)));
@@ -124,6 +133,15 @@ final class CertificateChecker {
     }
   }
 
+  private void dropLapsed() {
+    orders.removeIf(order -> !pool.holds(order));
+    for (Certificate order : orders) {
+      if (!order.isLive(clock)) {
+        pool.retain(header -> !header.equals(order.header()));
+      }
+    }
+  }
+
   private long checkAt() {
     if (firstArrival == Timing.NEVER || burstIsWhole || firstArrival - checkedAt >= LONE_MS) {
       return firstArrival;
@@ -134,7 +152,8 @@ final class CertificateChecker {
 
   /** Tells whether all of a leader's certificates are valid. Checks those not seen before. */
   boolean checkProposed(List<Certificate> proposed, long now) {
-    if (!proposed.stream().allMatch(one -> members.contains(one.header().origin()))) {
+    if (!proposed.stream()
+        .allMatch(one -> members.contains(one.header().origin()) && one.isLive(clock))) {
       return false;
     }
     List<Certificate> unknown =
@@ -198,6 +217,9 @@ final class CertificateChecker {
   private void keep(Certificate certificate, long now) {
     if (ledger.wants(certificate.header())) {
       pool.add(certificate, now);
+      if (certificate.order().length > 0) {
+        orders.add(certificate);
+      }
     }
   }
 

@@ -77,6 +77,11 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
     };
   }
 
+  /** Whether it is an officer's order that states its time. */
+  public boolean isOrder() {
+    return kind == Kind.CLOSE && key == BY_ORDER;
+  }
+
   int encodedBytes() {
     return 5 + Digest.BYTES + (value == 0 ? 0 : Long.BYTES);
   }

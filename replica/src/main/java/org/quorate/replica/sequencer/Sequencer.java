@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class Sequencer implements AutoCloseable {
       SigningKey key,
       byte[] manifestLeafHash,
       LogRule.Limits limits,
+      InstantSource clock,
       StartPermit permit,
       Witnesses witnesses,
       Heads heads,
@@ -66,6 +68,7 @@ public final class Sequencer implements AutoCloseable {
           new Simplex.Config(self, committee.members(), committee.votes(key), timing, incarnation),
           Hash.of(manifestLeafHash),
           limits,
+          clock,
           permit,
           witnesses,
           committee::verifiesAll,

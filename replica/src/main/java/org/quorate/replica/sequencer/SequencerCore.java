@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -34,6 +35,7 @@ final class SequencerCore implements AutoCloseable {
   /**
    * Who this replica is, and its cryptography.
    *
+   * @param clock tells whether an officer's order has lapsed, and nothing else
    * @param checker tells whether certificates are all valid
    * @param onRestore told the round of each restore that the log has been through
    * @param journalBytes how far the journal or the chain grows before it is compacted
@@ -42,6 +44,7 @@ final class SequencerCore implements AutoCloseable {
       Simplex.Config consensus,
       Hash manifestLeaf,
       LogRule.Limits limits,
+      InstantSource clock,
       StartPermit permit,
       Witnesses witnesses,
       Predicate<List<Certificate>> checker,

@@ -72,6 +72,11 @@ class CodecTest {
     assertStrict(HEADER.encode(), bytes -> BatchHeader.decode(bytes).encode());
     assertStrict(CERTIFICATE.encode(), bytes -> Certificate.decode(bytes).encode());
     assertEquals(CERTIFICATE.encode().length, CERTIFICATE.encodedBytes());
+    BatchHeader close =
+        new BatchHeader(1, 0, List.of(new Item(Item.Kind.CLOSE, 2, 1, new byte[32])));
+    Certificate ordered = new Certificate(close, CERTIFICATE.acks(), new byte[] {1, 2, 3});
+    assertStrict(ordered.encode(), bytes -> Certificate.decode(bytes).encode());
+    assertEquals(ordered.encode().length, ordered.encodedBytes());
     List<Feed.Entry> entries = List.of(new Feed.Entry(LocalBoard.ballot(1), 511));
     Feed.Batch batch = new Feed.Batch(HEADER.digest(), 2, 300, entries);
     Feed feed = new Feed(5, List.of(batch), 9, 8, new byte[3], true);

@@ -109,6 +109,7 @@ final class LocalBoard implements AutoCloseable {
         keys.get(replica - 1),
         MANIFEST.bytes(),
         LIMITS,
+        Clock.systemUTC(),
         permits.get(),
         witnesses.get(),
         heads,

@@ -2,6 +2,8 @@ package org.quorate.replica.sequencer;
 
 import static org.quorate.replica.sequencer.SimChecker.check;
 
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -102,6 +104,7 @@ final class SimNode {
             new Simplex.Config(replica, world.members, keys, world.timing, incarnation),
             LocalBoard.MANIFEST,
             LocalBoard.LIMITS,
+            InstantSource.fixed(Instant.EPOCH),
             LocalBoard.beforeOpening(),
             LocalBoard.noWitnesses(),
             all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
