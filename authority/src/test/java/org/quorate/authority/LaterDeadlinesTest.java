@@ -266,6 +266,21 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(withdraws ? LATER : null, holdsUntil());
   }
 
+  /** The second word came from another copy of the election folder. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostDataFolderDoesNotBringAnEarlierWordBack(boolean withdraws) throws IOException {
+    writesBesideKeys = true;
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
+        .write(hold(1, withdraws ? LATER : CloseHold.NONE));
+    restart();
+    assertEquals(200, post(hold(2, withdraws ? CloseHold.NONE : LATER)));
+    node.close();
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+    start();
+    assertEquals(withdraws ? null : LATER, holdsUntil());
+  }
+
   private Instant holdsUntil() {
     return Json.read(ask(Request.get(ClosingState.PATH)).body(), ClosingState.class).holdsUntil();
   }

@@ -31,6 +31,7 @@ abstract class OneAuthority {
   MockBoard board;
   AuthorityNode node;
   Duration patience = Duration.ZERO;
+  boolean writesBesideKeys;
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
   @BeforeEach
@@ -49,11 +50,10 @@ abstract class OneAuthority {
 
   void start() throws IOException {
     var config = fixture.config(1, folder.resolve("data"), clock).withPatience(patience);
-    node = AuthorityNode.start(adjusted(config), network, fatal::add);
-  }
-
-  AuthorityNode.Config adjusted(AuthorityNode.Config config) {
-    return config;
+    Path keys = fixture.election.authorityKeyFile(1);
+    node =
+        AuthorityNode.start(
+            writesBesideKeys ? config.withKeyFile(keys) : config, network, fatal::add);
   }
 
   void restart() throws IOException {

@@ -20,9 +20,8 @@ import org.quorate.net.Response;
 
 /** The board is back at two ballots and closes. Authority 2 remembers five, and is slow to say. */
 class WitnessesTest extends OneAuthority {
-  @Override
-  AuthorityNode.Config adjusted(AuthorityNode.Config config) {
-    return config.withKeyFile(fixture.election.authorityKeyFile(1));
+  WitnessesTest() {
+    writesBesideKeys = true;
   }
 
   /** Its first start, on an empty log. */

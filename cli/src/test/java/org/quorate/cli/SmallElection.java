@@ -163,7 +163,7 @@ final class SmallElection {
         Network network = HttpNetwork.node(keys.tls(), 1);
         parts.add(network);
         var config = AuthorityNode.Config.of(folder, keys, data).withClock(clock).withThreads(1);
-        parts.addFirst(AuthorityNode.start(config, network));
+        parts.addFirst(AuthorityNode.start(config.withPatience(Duration.ofSeconds(3)), network));
       } else {
         ReplicaKeyring keys = ReplicaKeyring.read(keyFile);
         Network network = HttpNetwork.node(keys.tls(), 1);

@@ -201,27 +201,39 @@ public final class CounterFiles {
   void saveOpening(byte[] entry) {
     write(openingFile(), entry);
     write(openingCopy(), entry);
-    saveBesideKeys(entry);
+    saveBesideKeys("opening", entry);
   }
 
-  /** The result must not wait for this copy, since keys may well be on a read-only disk. */
-  private void saveBesideKeys(byte[] entry) {
-    if (besideKeys != null) {
-      try {
-        PendingFile.replaceSecret(
-            PendingFile.createFolder(besideKeys).resolve(name("opening")), entry);
-      } catch (IOException e) {
-        LOG.warn(
-            "if its data folder is lost, it will not know that it has opened: {}", e.toString());
+  /** Nothing waits for this copy, since keys may well be on a read-only disk. */
+  private void saveBesideKeys(String kind, byte[] bytes) {
+    try {
+      for (Path file : besideKeys(kind).toList()) {
+        PendingFile.replaceSecret(file, bytes);
       }
+    } catch (IOException e) {
+      LOG.warn("if its data folder is lost, it will forget its {}: {}", kind, e.toString());
     }
+  }
+
+  private Stream<Path> besideKeys(String kind) {
+    return Stream.ofNullable(besideKeys).map(keys -> keys.resolve(name(kind)));
+  }
+
+  void saveLastingHold(CloseHold hold) {
+    saveBesideKeys("hold", hold.encode());
+  }
+
+  /** The hold that outlasts the data folder, if it is whole. */
+  Optional<CloseHold> loadLastingHold() {
+    return besideKeys("hold")
+        .flatMap(file -> read(file, bytes -> CloseHold.decode(self.manifest(), bytes)).stream())
+        .filter(hold -> hold.authority() == self.number())
+        .findFirst();
   }
 
   /** Every place that may hold the opening. */
   private Stream<Path> openingFiles() {
-    return Stream.concat(
-        Stream.of(openingFile(), openingCopy()),
-        Stream.ofNullable(besideKeys).map(keys -> keys.resolve(name("opening"))));
+    return Stream.concat(Stream.of(openingFile(), openingCopy()), besideKeys("opening"));
   }
 
   /** The log cannot show an opening that never reached it, so this one fact is kept twice. */
@@ -241,7 +253,7 @@ public final class CounterFiles {
     for (Path file : List.of(openingFile(), openingCopy())) {
       opening.ifPresent(entry -> folder.guard(file.getFileName().toString(), entry));
     }
-    opening.ifPresent(this::saveBesideKeys);
+    opening.ifPresent(entry -> saveBesideKeys("opening", entry));
     return opening;
   }
 
@@ -306,7 +318,9 @@ public final class CounterFiles {
       }
       byte[] bytes = Files.readAllBytes(file);
       T decoded = decode.apply(bytes);
-      folder.guard(file.getFileName().toString(), bytes);
+      if (file.startsWith(folder.path())) {
+        folder.guard(file.getFileName().toString(), bytes);
+      }
       return Optional.of(decoded);
     } catch (NoSuchFileException e) {
       return Optional.empty();

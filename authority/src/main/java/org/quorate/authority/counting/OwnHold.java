@@ -52,6 +52,9 @@ final class OwnHold {
       storedDamage = e.toString();
       doubted = written();
     }
+    if (storedDamage == null) {
+      files.loadLastingHold().ifPresent(this::takeFromElsewhere);
+    }
   }
 
   /** Takes in what the command has written, which it can do while the counter is down. */
@@ -93,10 +96,14 @@ final class OwnHold {
     CloseHold hold = CloseHold.decode(self.manifest(), body);
     Require.that(hold.authority() == self.number(), "the hold is another authority's");
     load();
-    CloseHold written = written();
-    take(hold, written == null ? Instant.EPOCH : written.givenAt());
+    takeFromElsewhere(hold);
     return damage().isEmpty()
         && latest().filter(word -> word.until().equals(hold.until())).isPresent();
+  }
+
+  private void takeFromElsewhere(CloseHold hold) {
+    CloseHold written = written();
+    take(hold, written == null ? Instant.EPOCH : written.givenAt());
   }
 
   /** Its arrival is dated no earlier than {@code written}, even if this clock is slow. */
@@ -109,6 +116,7 @@ final class OwnHold {
       Instant now = written.isAfter(clock.instant()) ? written : clock.instant();
       files.saveHold(arrival, sign(now, hold.until()));
       arrivedAt = now;
+      files.saveLastingHold(hold);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class ClosingStatus {
   /** What counters may take, after the grace period, to agree on the close and have it logged. */
   private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(15);
 
+  /** The same while one is silent, for which the others wait 30 s. */
+  private static final Duration TIME_TO_CLOSE_WITHOUT_ONE = TIME_TO_CLOSE.plusSeconds(30);
+
   /** A time after the log's deadline, and the authorities that hold the close back for it. */
   public record LaterDeadline(Instant deadline, List<Integer> authorities) {
     String text(Definition definition) {
@@ -46,12 +50,14 @@ public final class ClosingStatus {
 
   private final Definition definition;
   private final Map<Integer, CompletableFuture<@Nullable ClosingState>> replies = new TreeMap<>();
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private final List<CompletableFuture<Optional<Outcome>>> outcomes = new ArrayList<>();
 
   /** Asks every counter, and does not wait. */
   ClosingStatus(Definition definition, Network network) {
     this.definition = definition;
     for (int j = 1; j <= definition.authorities().size(); j++) {
+      int authority = j;
       replies.put(
           j,
           network
@@ -59,6 +65,12 @@ public final class ClosingStatus {
                   Endpoints.counter(definition, j),
                   Request.get(ClosingState.PATH),
                   Knocking.TIMEOUT)
+              .whenComplete(
+                  (reply, _) -> {
+                    if (reply == null) {
+                      silent.add(authority);
+                    }
+                  })
               .thenApply(reply -> Json.read(reply.body(), ClosingState.class))
               .handle((state, _) -> state));
       outcomes.add(
@@ -97,6 +109,10 @@ public final class ClosingStatus {
     return said;
   }
 
+  private Duration timeToClose() {
+    return silent.isEmpty() ? TIME_TO_CLOSE : TIME_TO_CLOSE_WITHOUT_ONE;
+  }
+
   List<LaterDeadline> laterDeadlines(Instant deadline) {
     SortedMap<Instant, List<Integer>> signers = new TreeMap<>();
     said(ClosingState::holdsUntil)
@@ -128,7 +144,7 @@ public final class ClosingStatus {
                     + " authorities sign that time, or its signers run `quorate election extend"
                     + " --withdraw`.")
                 .formatted(named(holding), definition.threshold()));
-      } else if (graceBegan.isAfter(deadline.plus(TIME_TO_CLOSE))) {
+      } else if (graceBegan.isAfter(deadline.plus(timeToClose()))) {
         problems.add(
             "The close is overdue by %d s on this machine's clock. Check the nodes' clocks, and the counters' logs."
                 .formatted(Duration.between(deadline, graceBegan).toSeconds()));

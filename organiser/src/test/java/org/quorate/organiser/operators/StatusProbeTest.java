@@ -136,6 +136,16 @@ class StatusProbeTest {
   }
 
   @Test
+  void aCloseIsNotOverdueWhileCountersWaitForASilentOne() {
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    IntStream.rangeClosed(1, 2).forEach(j -> authority(j, 11));
+    Instant due = manifest.definition().closes().plus(manifest.definition().grace());
+    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(40)).problems());
+    List<String> problems = new StatusProbe(manifest, network).ask(due.plusSeconds(50)).problems();
+    assertTrue(problems.toString().contains("The close is overdue"), problems::toString);
+  }
+
+  @Test
   void tooFewCountersAreAProblemWhileVotingIsOpen() {
     List<Node> replicas = List.of(node(1, "worker"), node(2, "worker"), node(3, "worker"));
     List<Node> authorities =
