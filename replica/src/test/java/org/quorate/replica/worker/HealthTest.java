@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,25 @@ class HealthTest {
           });
       board.lost = _ -> false;
       assertEquals(200, board.ask(1, 1, Request.get("/health")).status());
+    }
+  }
+
+  /** The same fault keeps it from the others' unordered ballots, which alone would not stop it. */
+  @Test
+  void aRestartedWorkerWhoseBallotsCannotBeOrderedDoesNotSayThatItServes() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.lost =
+          request ->
+              request.path().startsWith("/peer/1/spread/")
+                  || request.path().equals(PeerProtocol.UNDECIDED);
+      board.stop(1, 1);
+      board.start(1, 1, Clock.systemUTC());
+      Supplier<Health> health = () -> Health.of(board.send(1, 1, Request.get("/health")).join());
+      TestBoard.eventually("it serves", () -> health.get().equals(ReplicaStatus.AWAITS_UNORDERED));
+      var posted = board.insist(1, 1, Request.post("/ballots", board.ballot(0)));
+      TestBoard.eventually("it notices", () -> health.get().cause().contains("gone unordered"));
+      board.lost = _ -> false;
+      assertEquals(200, posted.join().status());
     }
   }
 
