@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.net.Endpoint;
@@ -31,8 +32,9 @@ import org.quorate.replica.worker.PeerProtocol;
 /**
  * One seed's run: voting under random faults, then a healed board that must answer every voter, and
  * then a power cut that costs one disk and one bit, after which each replica alone must serve the
- * whole log. In a third of the runs each replica adds a worker for the voting, and gives it back
- * afterwards. Last, a bundle is emptied, and one worker of each replica is switched off.
+ * whole log. In a third of the runs each replica adds a worker for the voting, and gives it back at
+ * the last receipt. In another third a quorum is put back from snapshots. Last, a bundle is
+ * emptied, and one worker of each replica is switched off.
  */
 public final class BoardRun {
   private static final int FAULTS_MS = 5000;
@@ -42,6 +44,9 @@ public final class BoardRun {
 
   /** The last member never votes, so her spoiled ballot is never decided. */
   private static final int ABSTAINER = MEMBERS - 1;
+
+  /** The members from here on vote once the board has healed. */
+  private static final int LATECOMERS = ABSTAINER - 12;
 
   private final SimElection election;
   private final Random random;
@@ -55,6 +60,7 @@ public final class BoardRun {
   /** The one replica that may lie and lose its disks. */
   private final int faulty;
 
+  private final boolean goesBack;
   private boolean healed;
 
   private BoardRun(SimElection election, Path folder, long seed)
@@ -71,6 +77,7 @@ public final class BoardRun {
     processes.stream().filter(process -> process.worker > 0).forEach(workers::add);
     voters = new SimVoters(election, links.new Host(SimLinks.VOTERS, null), workers);
     faulty = 1 + random.nextInt(REPLICAS);
+    goesBack = seed % 3 == 0;
     threads.files.onStep = this::crashIfDue;
   }
 
@@ -107,9 +114,16 @@ public final class BoardRun {
     await("a voter has no answer after healing", () -> voters.waiting == 0);
     awaitHealth();
 
+    processes.forEach(SimProcess::takeSnapshot);
+    IntStream.range(LATECOMERS, ABSTAINER).forEach(member -> vote(0, member, election.ballots()));
+    threads.pause(1);
+    await("a latecomer has no answer", () -> voters.waiting == 0);
     processes.stream().filter(SimProcess::isAdded).forEach(one -> closing.add(one.wipe()));
     processes.removeIf(SimProcess::isAdded);
     workers.removeIf(SimProcess::isAdded);
+    if (goesBack) {
+      putBackAQuorum();
+    }
 
     SimProcess wiped = anyWorker();
     wiped.promised = 0;
@@ -125,6 +139,23 @@ public final class BoardRun {
     IntStream.rangeClosed(1, REPLICAS)
         .forEach(replica -> closing.add(firstOwner(replica).crash(false)));
     workers.stream().filter(SimProcess::isUp).forEach(voters::checkLog);
+  }
+
+  /** Only one replica's workers remember the latecomers, until its sequencer is back too. */
+  private void putBackAQuorum() {
+    awaitHealth();
+    int intact = faulty % REPLICAS + 1;
+    for (SimProcess process : processes) {
+      process.promised = process.replica == intact ? process.promised : 0;
+      closing.add(process.replica == intact ? process.crash(true) : process.goBack());
+    }
+    processes.stream()
+        .filter(one -> one.replica != intact || one.worker > 0)
+        .forEach(this::restart);
+    threads.pause(4000);
+    workers.forEach(worker -> voters.checkNotDenied(worker, LATECOMERS));
+    processes.forEach(this::restart);
+    awaitHealth();
   }
 
   private SimProcess firstOwner(int replica) {
@@ -150,7 +181,7 @@ public final class BoardRun {
   /** Members come in groups, so that a run has few batches to sign. */
   private void scheduleVoters() {
     int time = 0;
-    for (int member = 0; member < ABSTAINER; member++) {
+    for (int member = 0; member < LATECOMERS; member++) {
       time = member % 12 == 0 ? random.nextInt(FAULTS_MS) : time;
       vote(time, member, election.ballots());
       if (random.nextInt(8) == 0) {
@@ -167,7 +198,7 @@ public final class BoardRun {
 
   private void fault() {
     SimProcess any = processes.get(random.nextInt(processes.size()));
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(14)) {
       case 0 -> {
         links.jitterMs = random.nextBoolean() ? 2 : 60;
         links.loss = random.nextInt(3) == 0 ? 0.05 : 0;
@@ -179,8 +210,13 @@ public final class BoardRun {
       case 3, 4 -> bounce(any, random.nextBoolean());
       case 5, 6 -> any.stepsToCrash = random.nextInt(8);
       case 7 -> processes.forEach(process -> bounce(process, true));
-      case 8 -> wipeFaulty();
+      case 8 -> harmFaulty(SimProcess::wipe);
       case 9, 10 -> rot(anyWorker());
+      case 11 -> {
+        processes.stream().filter(one -> one.replica == faulty).forEach(SimProcess::takeSnapshot);
+        after(random.nextInt(2000), () -> harmFaulty(SimProcess::goBack));
+      }
+      case 12 -> harmFaulty(this::emptyAFile);
       default -> spreadSpoiled(anyWorker());
     }
   }
@@ -204,11 +240,22 @@ public final class BoardRun {
     restartSoon(process);
   }
 
-  private void wipeFaulty() {
+  private Thread emptyAFile(SimProcess process) {
+    Thread closes = process.crash(true);
+    try {
+      process.emptyAFile(random);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return closes;
+  }
+
+  /** {@code harm} stops a process, and returns the thread that closes it. */
+  private void harmFaulty(Function<SimProcess, Thread> harm) {
     boolean whole = random.nextBoolean();
     for (SimProcess process : processes) {
-      if (process.replica == faulty && (whole || random.nextBoolean())) {
-        closing.add(process.wipe());
+      if (!healed && process.replica == faulty && (whole || random.nextBoolean())) {
+        closing.add(harm.apply(process));
         restartSoon(process);
       }
     }

@@ -143,6 +143,11 @@ public final class SimJdk {
     return future;
   }
 
+  /** For the steps of futures that name no executor. */
+  public static Executor commonPool() {
+    return SimThreads.current()::start;
+  }
+
   public static Executor delayedExecutor(long time, TimeUnit unit, Executor executor) {
     return task -> SimThreads.current().after(unit.toNanos(time), () -> executor.execute(task));
   }

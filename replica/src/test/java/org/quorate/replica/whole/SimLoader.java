@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 
 /**
@@ -39,6 +40,7 @@ final class SimLoader extends ClassLoader {
               + "|base(?!\\.(ByteReader|ByteWriter|Content|Overloaded|AwaitingRepair)))\\..*");
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());
+  private static final ClassDesc EXECUTOR = ClassDesc.of(Executor.class.getName());
   private static final Set<String> REPLACED =
       Arrays.stream(SimJdk.class.getMethods())
           .filter(method -> method.getDeclaringClass() == SimJdk.class)
@@ -99,6 +101,15 @@ final class SimLoader extends ClassLoader {
       case InvokeInstruction call
           when isReplaced(call.owner().asSymbol(), call.name().stringValue(), typeOf(call)) ->
           out.invokestatic(JDK, call.name().stringValue(), typeOf(call));
+      case InvokeInstruction call when usesCommonPool(call) ->
+          out.invokestatic(JDK, "commonPool", MethodTypeDesc.of(EXECUTOR))
+              .invoke(
+                  call.opcode(),
+                  call.owner().asSymbol(),
+                  call.name().stringValue(),
+                  call.typeSymbol()
+                      .insertParameterTypes(call.typeSymbol().parameterCount(), EXECUTOR),
+                  call.isInterface());
       case InvokeDynamicInstruction lambda ->
           out.invokedynamic(
               DynamicCallSiteDesc.of(
@@ -110,6 +121,13 @@ final class SimLoader extends ClassLoader {
                       .toArray(ConstantDesc[]::new)));
       default -> out.with(element);
     }
+  }
+
+  /** Each such method has a twin that takes an executor last. */
+  private static boolean usesCommonPool(InvokeInstruction call) {
+    return call.owner().asInternalName().startsWith("java/util/concurrent/Complet")
+        && call.name().stringValue().endsWith("Async")
+        && !call.typeSymbol().parameterList().contains(EXECUTOR);
   }
 
   private static ConstantDesc rewriteReference(ConstantDesc constant) {

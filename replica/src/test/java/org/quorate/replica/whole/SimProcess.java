@@ -41,6 +41,7 @@ final class SimProcess {
   private SimLinks.Host host;
   private CompletableFuture<ReplicaNode> node;
   private int folders;
+  private Path snapshot;
 
   SimProcess(
       SimThreads threads,
@@ -111,14 +112,18 @@ final class SimProcess {
   Thread crash(boolean losePower) {
     Path old = folder;
     Thread closing = wipe();
+    copy(old, folder, losePower);
+    return closing;
+  }
+
+  private void copy(Path from, Path to, boolean losePower) {
     try {
-      if (Files.exists(old)) {
-        threads.files.survive(old, folder, losePower);
+      if (Files.exists(from)) {
+        threads.files.survive(from, to, losePower);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return closing;
   }
 
   /** As {@link #crash}, but the next run has an empty disk. */
@@ -134,6 +139,35 @@ final class SimProcess {
     return threads.start(() -> old.join().close());
   }
 
+  /** Keeps its disk as a power cut would leave it now, while it runs on. */
+  void takeSnapshot() {
+    snapshot = folder.resolveSibling("snapshot-" + ++folders);
+    copy(folder, snapshot, true);
+  }
+
+  /** As {@link #crash}, but the next run has the latest snapshot, or an empty disk if none. */
+  Thread goBack() {
+    Thread closing = wipe();
+    if (snapshot != null) {
+      copy(snapshot, folder, true);
+    }
+    return closing;
+  }
+
+  /** Cuts any one file of a process that is down to no bytes. */
+  void emptyAFile(Random random) throws IOException {
+    List<Path> files = files().filter(Files::isRegularFile).toList();
+    if (!files.isEmpty()) {
+      Files.write(files.get(random.nextInt(files.size())), new byte[0]);
+    }
+  }
+
+  private Stream<Path> files() throws IOException {
+    try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+      return all.sorted().toList().stream();
+    }
+  }
+
   /** The file of the first bundle, which may not exist. */
   Path firstBundle() {
     return folder.resolve("worker-" + worker + "/record/tile/entries/000");
@@ -144,11 +178,10 @@ final class SimProcess {
    * by an offset, since the order of batches in a file depends on their digests.
    */
   void rot(Random random) throws IOException {
-    try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+    try (Stream<Path> all = files()) {
       List<Path> files =
           all.filter(file -> file.toString().matches(".*/(segment-|entries/)\\d+"))
               .filter(file -> file.toFile().length() > 1000)
-              .sorted()
               .toList();
       if (!files.isEmpty()) {
         Path file = files.get(random.nextInt(files.size()));

@@ -63,10 +63,7 @@ final class SimVoters {
       default -> assertTrue(answer.status() == 422 && !valid, "a post gets " + answer);
     }
     if (positions.containsKey(member) && random.nextInt(4) == 0) {
-      worker = workers.get(random.nextInt(workers.size()));
-      answer = ask(worker.publicPort(), Request.get("/members/" + member));
-      assertNotEquals(
-          404, answer.status(), "a member with a receipt is told that she has not voted");
+      checkNotDenied(workers.get(random.nextInt(workers.size())), member);
     }
     waiting--;
   }
@@ -95,6 +92,14 @@ final class SimVoters {
     long size =
         saved.status() == 200 ? election.manifest().policy().verify(saved.body()).size() : 0;
     assertTrue(saved.status() == 503 || size >= promised, "a worker forgot a head that it served");
+  }
+
+  /** For a member who has a receipt. */
+  void checkNotDenied(SimProcess worker, int member) {
+    assertNotEquals(
+        404,
+        ask(worker.publicPort(), Request.get("/members/" + member)).status(),
+        "a member with a receipt is told that she has not voted");
   }
 
   boolean isHealthy(SimProcess worker) {

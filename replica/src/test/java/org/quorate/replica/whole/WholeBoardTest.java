@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.quorate.replica.SourceEdit;
 
 /** The quick fixed set of seeds, and the proof that this simulator can fail. */
 class WholeBoardTest {
@@ -54,6 +55,12 @@ class WholeBoardTest {
   void aSeedGivesTheSameRunWhateverTheKeys() throws Throwable {
     SimElection other = SimElection.create(folder.resolve("other"));
     assertEquals(run(product, election, 1), run(product, other, 1));
+  }
+
+  @Test
+  void workForTheCommonPoolIsSimulatedToo() throws Throwable {
+    new SourceEdit("replica/worker", "ReadPool", "(task, pool)", "(task)").compileInto(folder);
+    run(new SimLoader(folder), election, 1);
   }
 
   @ParameterizedTest
