@@ -302,7 +302,7 @@ public final class AuthorityNode implements AutoCloseable {
         servers().contains(address) ? startCasting(address, routes, metrics) : null;
     Supplier<Health> outside =
         HealthChecks.of(
-            network.place(address, self.keys().tls()), config.certificate(), board, metrics);
+            () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
     Supplier<Health> around = () -> outside.get().and(files.health());
     Supplier<Health> counting;
     if (elsewhere == null) {

@@ -358,6 +358,9 @@ class CounterTest extends CounterHarness {
     AuthorityKeyring erased = AuthorityKeyring.read(keys);
     assertTrue(erased.secrets().isErased());
     assertFalse(Files.exists(file(1, "sums")));
+    stop(2);
+    assertThrows(IOException.class, () -> Erasure.erase(election, keys, data(2), true, List.of()));
+    assertTrue(Files.exists(file(2, "sums")));
     var config = AuthorityNode.Config.of(election, erased, data(1));
     assertThrows(IllegalArgumentException.class, () -> AuthorityNode.start(config, network));
   }

@@ -2,6 +2,7 @@ package org.quorate.authority;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
+import org.quorate.net.Health;
+import org.quorate.net.PublicCertificate;
 import org.quorate.net.Request;
 import org.quorate.protocol.entries.Notice;
 
@@ -118,6 +121,35 @@ class OwnNoticesTest extends OneAuthority {
     post(notice(1, ADD_A));
     post(notice(1, ADD_A, move));
     assertEquals(List.of(ADD_A, move), served().subList(2, 4));
+  }
+
+  @Test
+  void itsCertificateIsCheckedAgainstTheAddressThatItHasMovedTo() throws Exception {
+    node.close();
+    String make =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=new -addext subjectAltName=DNS:new -keyout key.pem -out chain.pem";
+    assertEquals(
+        0, new ProcessBuilder(make.split(" ")).directory(folder.toFile()).start().waitFor());
+    var certificate = new PublicCertificate(folder.resolve("chain.pem"), folder.resolve("key.pem"));
+    var config = fixture.config(1, folder.resolve("data"), clock);
+    node =
+        AuthorityNode.start(
+            new AuthorityNode.Config(
+                config.election(),
+                config.keys(),
+                config.data(),
+                clock,
+                config.part(),
+                1,
+                List.of(),
+                certificate,
+                patience,
+                null),
+            network,
+            fatal::add);
+    assertEquals(Health.State.BAD_CERTIFICATE, status().state());
+    post(notice(1, new Notice.Move(counterAddress(1), "new:1")));
+    assertNotEquals(Health.State.BAD_CERTIFICATE, status().state());
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.subethamail.smtp.server.SMTPServer;
@@ -19,7 +20,7 @@ import org.subethamail.smtp.server.SMTPServer;
 class CorrectedAddressTest extends DeskFixture {
   private static final String DOUBT = "last mailed to another address";
 
-  private void mail(Path codes) {
+  private void mail(Path codes, Object... more) {
     SMTPServer relay =
         SMTPServer.port(0)
             .bindAddress(InetAddress.getLoopbackAddress())
@@ -28,7 +29,8 @@ class CorrectedAddressTest extends DeskFixture {
     relay.start();
     try {
       String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
-      small.command(0, "mail", "send", codes, smtp, "--from=vote@example.org", "--rate=1000");
+      small.command(
+          0, with(more, "mail", "send", codes, smtp, "--from=vote@example.org", "--rate=1000"));
     } finally {
       relay.stop();
     }
@@ -81,5 +83,43 @@ class CorrectedAddressTest extends DeskFixture {
     refused(DOUBT, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
     Files.writeString(noted, "x" + Files.readString(noted));
     refused("is damaged", "replace", "02", SITE, "--out", dir.resolve("new.csv"));
+  }
+
+  @Test
+  void noOtherChangeBringsTheOldOneBack() throws Exception {
+    open(1, 10, "");
+    Path codes = dir.resolve("codes-1");
+    Files.writeString(
+        codes, Files.readString(codes).replace("bo@example.org", "").replace(".org\"", ".net\""));
+    mail(codes);
+    Object[] out = {SITE, "--out", dir.resolve("new.csv")};
+    refused(DOUBT, with(out, "replace", "02"));
+    refused(DOUBT, with(out, "replace", "--list", file("Member No,Email\n03,cy@example.org\n")));
+
+    roll(0, 1, "replace", "01", SITE);
+    roll(0, 1, "revoke", "04");
+    roll(0, 1, "add", "04", SITE);
+    Files.move(secret(1), Files.createDirectory(dir.resolve("safe")).resolve("secret"));
+    String waiting = small.command(0, "roll", "waiting", "--secret", dir.resolve("safe/secret"));
+    assertFalse(waiting.contains("@"), waiting);
+  }
+
+  @Test
+  void likeIdsAndNewerAddressesAreNotTakenForCorrections() throws Exception {
+    open(1, 10, "id,name,email\n1-23,Al,a@x.org\n12-3,Bo,b@x.org\n3,Cy,c@x.org\n4,Di,\n5,Ed,\n");
+    mail(dir.resolve("codes-1"));
+    roll(0, 1, "replace", "3", SITE, "--out", dir.resolve("new.csv"));
+    mail(dir.resolve("new.csv"));
+    roll(0, 1, "replace", "3", SITE, "--email=c@y.org");
+    String waiting = roll(0, 1, "waiting");
+    List.of("a@x.org", "b@x.org", "c@y.org").forEach(address -> assertHolds(address, waiting));
+  }
+
+  @Test
+  void withALogElsewhereNothingIsWrittenBesideTheCodes() throws Exception {
+    open(1, 10, "");
+    Path log = Files.createDirectory(dir.resolve("logs")).resolve("sent");
+    mail(dir.resolve("codes-1"), "--log", log);
+    assertFalse(Files.exists(dir.resolve("mail.addresses")));
   }
 }

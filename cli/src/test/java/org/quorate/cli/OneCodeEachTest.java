@@ -21,6 +21,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -47,11 +48,17 @@ class OneCodeEachTest extends DeskFixture {
 
   private Amender.Report amend(Action action, Amender.Delivery delivery, Holder... members)
       throws IOException {
+    return amend(action, null, delivery, members);
+  }
+
+  private Amender.Report amend(
+      Action action, @Nullable Path request, Amender.Delivery delivery, Holder... members)
+      throws IOException {
     try (Network network = HttpNetwork.client(1)) {
       HelpDesk desk =
           HelpDesk.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {})
               .withClock(clock);
-      return new Amender(desk, action, false, null).run(List.of(members), delivery);
+      return new Amender(desk, action, false, request).run(List.of(members), delivery);
     }
   }
 
@@ -160,9 +167,24 @@ class OneCodeEachTest extends DeskFixture {
     Object[] rest = {"02", SITE, "--request=" + dir.resolve("request")};
     roll(3, 1, with(rest, "replace"));
     Files.move(Files.copy(secret(1), dir.resolve("moved")), secret(1), REPLACE_EXISTING);
+    roll(0, 1, "lookup", "02");
     String theirs = codesIn(roll(0, 2, with(rest, "replace"))).getFirst();
+    roll(0, 1, "lookup", "02");
     assertHolds("`quorate roll add` prints it", roll(1, 1, with(rest, "replace")));
     small.vote(0, theirs + "\n" + codesIn(roll(0, 1, with(rest, "add"))).getFirst());
+  }
+
+  @Test
+  void aChangeThatWasBegunInTimeIsNotPostedAfterTheDeadline() throws Exception {
+    open(2, 10, "");
+    Path request = dir.resolve("request");
+    roll(3, 1, "replace", "02", SITE, "--request", request);
+    clock = InstantSource.offset(clock, Duration.ofMinutes(61));
+    Holder bo = Holder.named("02", "", "");
+    assertHolds(
+        "has passed",
+        assertThrows(IllegalStateException.class, () -> amend(Action.REPLACE, request, _ -> {}, bo))
+            .getMessage());
   }
 
   @Test

@@ -42,6 +42,7 @@ public final class Erasure {
     Authority self =
         new Authority(election, keys, keys.numberEvenIfErasedIn(election.definition()));
     try (DataFolder folder = DataFolder.open(data)) {
+      folder.claim("authority", self.manifest().idHex(), self.number());
       CounterFiles counterFiles = new CounterFiles(self, folder, null, Fatal::stop);
       if (!self.secrets().isErased()) {
         requireOver(otherElections(self, keyFile, data), over);

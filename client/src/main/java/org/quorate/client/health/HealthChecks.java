@@ -12,9 +12,12 @@ import org.slf4j.LoggerFactory;
 public final class HealthChecks {
   private HealthChecks() {}
 
-  /** The health of a public address. It also exports the certificate's expiry. */
+  /** The health of a public address, which may move. It also exports the certificate's expiry. */
   public static Supplier<Health> of(
-      String address, @Nullable PublicCertificate certificate, BoardWatch board, Metrics metrics) {
+      Supplier<String> address,
+      @Nullable PublicCertificate certificate,
+      BoardWatch board,
+      Metrics metrics) {
     metrics.gauge(
         "quorate.certificate.expiry.seconds",
         "When the public certificate expires, in Unix time; +Inf if there is none",
@@ -25,11 +28,11 @@ public final class HealthChecks {
     if (certificate == null) {
       return board::health;
     }
-    Health atStart = certificate.health(address, Instant.now());
+    Health atStart = certificate.health(address.get(), Instant.now());
     if (!atStart.ready()) {
       LoggerFactory.getLogger(HealthChecks.class)
-          .error("{} is not ready: {}", address, atStart.cause());
+          .error("{} is not ready: {}", address.get(), atStart.cause());
     }
-    return () -> board.health().and(certificate.health(address, Instant.now()));
+    return () -> board.health().and(certificate.health(address.get(), Instant.now()));
   }
 }

@@ -112,6 +112,7 @@ public final class Mailing {
         Connections connections = new Connections(server, settings.connections())) {
       MailReport report = new MailReport(FailureList.read(failures), log.hasAnySent());
       MessageKeys keys = new MessageKeys(merge, settings.round(), log);
+      noteAddresses(logFile);
       long[] due = {0};
       merge.forEach(
           "Counting the messages", progress, member -> due[0] += isDue(member, keys) ? 1 : 0);
@@ -120,7 +121,6 @@ public final class Mailing {
         first.connect();
         connections.giveBack(first);
         log.noteSite(merge.site());
-        noteAddresses(keys);
         say.accept(
             Forecast.of(
                 due[0], settings.perSecond(), Instant.now(), merge.state(), merge.definition()));
@@ -137,17 +137,10 @@ public final class Mailing {
     }
   }
 
-  private void noteAddresses(MessageKeys keys) throws IOException {
+  private void noteAddresses(Path logFile) throws IOException {
     if (merge.kind() == Kind.CODE) {
-      try (var notes = MailedAddresses.Notes.beside(merge.list.file(), merge.manifest)) {
-        merge.forEach(
-            "",
-            Progress.NONE,
-            member -> {
-              if (isDue(member, keys)) {
-                notes.add(member.id(), merge.index(member), member.email());
-              }
-            });
+      try (var notes = MailedAddresses.Notes.beside(logFile, merge.manifest)) {
+        merge.forEach("", Progress.NONE, member -> notes.add(merge.index(member), member.email()));
       }
     }
   }

@@ -3,6 +3,7 @@ package org.quorate.organiser.members;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RowSource.Cells;
 
@@ -13,6 +14,8 @@ import org.quorate.organiser.members.RowSource.Cells;
 final class LostRows {
   private static final Pattern ANY_SEPARATOR =
       Pattern.compile("[\\r\\n" + CsvRows.SEPARATORS + "]");
+
+  private static final Pattern LINE_BREAK = Pattern.compile("[\\r\\n]");
 
   private final Header header;
   private final Findings findings;
@@ -117,11 +120,20 @@ final class LostRows {
     if (separator.isEmpty()) {
       return false;
     }
-    List<String> cells = new ArrayList<>(row.cells.texts());
-    cells.replaceAll(cell -> ANY_SEPARATOR.matcher(cell).replaceAll(" "));
+    // Other cells may hold separators of their own, or those that further stray quotes swallowed.
+    return Stream.of(ANY_SEPARATOR, LINE_BREAK)
+        .anyMatch(dropped -> hasTwoRows(unfolded(row, column, dropped, separator), row, separator));
+  }
+
+  private static String unfolded(Member row, int column, Pattern dropped, String separator) {
+    List<String> cells = new ArrayList<>(row.cells.untrimmed());
+    cells.replaceAll(cell -> dropped.matcher(cell).replaceAll(" "));
     cells.set(column, row.cells.untrimmed().get(column));
-    return String.join(separator, cells)
-            .lines()
+    return String.join(separator, cells);
+  }
+
+  private boolean hasTwoRows(String text, Member row, String separator) {
+    return text.lines()
             .map(line -> new Cells(0, List.of(line.split(Pattern.quote(separator), -1)), false))
             .filter(line -> line.texts().size() >= Math.max(2, fewestCells))
             .filter(line -> MemberIds.shape(line.get(header.id)).equals(MemberIds.shape(row.id())))

@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.PostalColumns;
 
@@ -25,7 +26,8 @@ final class AddressChange {
     this.earlier = earlier;
     places = new ArrayList<>(given.headings().stream().map(earlier::indexOf).toList());
     List<Integer> postal = PostalColumns.forLetters(given.headings(), earlier.headings());
-    for (int i : postal) {
+    filled = postal.stream().filter(i -> !given.cells().get(i).isEmpty()).toList();
+    for (int i : Stream.concat(filled.stream(), postal.stream()).toList()) {
       if (places.get(i) < 0) {
         places.set(
             i,
@@ -35,7 +37,6 @@ final class AddressChange {
                 .orElse(-1));
       }
     }
-    filled = postal.stream().filter(i -> !given.cells().get(i).isEmpty()).toList();
     address =
         new Details(
             filled.stream().map(given.headings()::get).toList(),
@@ -51,16 +52,22 @@ final class AddressChange {
   boolean isWhole() {
     Set<String> parts = PostalColumns.placeParts(address.headings(), address.cells());
     Set<String> had = PostalColumns.placeParts(earlier.headings(), earlier.cells());
-    boolean guessed = filled.stream().anyMatch(this::isGuessed);
+    // A plain town beside a street for work is that street's.
+    boolean guessed =
+        filled.stream().anyMatch(this::isGuessed)
+            || (address.streetColumn() < 0 && given.streetColumn() >= 0);
     boolean single = !guessed || PostalColumns.areOneAddress(address.headings());
     boolean meantAsWhole = hasFirstLine() && !parts.isEmpty();
-    if (meantAsWhole && parts.containsAll(had) && single) {
+    if (meantAsWhole
+        && parts.containsAll(had)
+        && single
+        && !(guessed && had.isEmpty() && parts.size() < 2)) {
       return true;
     }
     if (filled.stream().allMatch(this::isUnchanged)) {
       return false;
     }
-    if (guessed && !(single && coversAllThatSheHad())) {
+    if (guessed && !(single && hadNone())) {
       throw new IllegalArgumentException(
           "%s may be only part of an address, or parts of two. Give a street with a town and a postcode, or use the roll's headings, %s."
               .formatted(
@@ -96,9 +103,8 @@ final class AddressChange {
         && earlier.cells().get(placeOf(column)).equals(given.cells().get(column));
   }
 
-  private boolean coversAllThatSheHad() {
-    List<Integer> covered = filled.stream().map(this::placeOf).toList();
+  private boolean hadNone() {
     return PostalColumns.all(earlier.headings()).stream()
-        .allMatch(place -> covered.contains(place) || earlier.cells().get(place).isEmpty());
+        .allMatch(place -> earlier.cells().get(place).isEmpty());
   }
 }

@@ -122,7 +122,7 @@ public final class Amender {
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
     try (Register register = desk.openFor(members)) {
-      return run(register, members, delivery);
+      return run(register, members, true, delivery);
     }
   }
 
@@ -141,7 +141,10 @@ public final class Amender {
         later.requireSureAddresses();
       }
       return run(
-          register, members.stream().map(row -> withFullName(row, register)).toList(), delivery);
+          register,
+          members.stream().map(row -> withFullName(row, register)).toList(),
+          false,
+          delivery);
     }
   }
 
@@ -154,7 +157,7 @@ public final class Amender {
         : row;
   }
 
-  private Report run(Register register, List<Holder> members, Delivery delivery)
+  private Report run(Register register, List<Holder> members, boolean typed, Delivery delivery)
       throws IOException {
     CredentialStates states = desk.catchUp(register);
     Optional<Delivery.Earlier> earlier = delivery.earlier();
@@ -170,7 +173,8 @@ public final class Amender {
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
-    List<String> refusals = plan.begin(members, delivery.file().isPresent());
+    List<String> refusals =
+        plan.begin(members, new ChangePlan.Addresses(typed, delivery.file().isPresent()));
     Map<String, Change> pending = register.pending();
     List<Change> changes =
         members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();

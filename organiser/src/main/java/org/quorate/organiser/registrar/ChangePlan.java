@@ -23,6 +23,14 @@ final class ChangePlan {
   /** What the first of two registrars asks of the second, by member id. */
   record Requests(Path file, Map<String, AmendmentRequest> byId) {}
 
+  /**
+   * Where this run's addresses come from and go.
+   *
+   * @param typed one by one, and so meant. A list may be an old one
+   * @param forMail into a file of codes
+   */
+  record Addresses(boolean typed, boolean forMail) {}
+
   private final HelpDesk desk;
   private final Register register;
   private final CredentialStates states;
@@ -32,6 +40,9 @@ final class ChangePlan {
   private final Map<String, Change> pending;
   private final List<Holder> corrected = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+
+  /** Those whose new codes count as handed out, once this run has said that they may have been. */
+  private final List<Holder> warned = new ArrayList<>();
 
   /** Only the second of two registrars has {@code requests}. */
   ChangePlan(
@@ -51,8 +62,8 @@ final class ChangePlan {
   }
 
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
-  List<String> begin(List<Holder> members, boolean forMail) throws IOException {
-    MailedAddresses mailed = forMail ? register.mailed() : null;
+  List<String> begin(List<Holder> members, Addresses addresses) throws IOException {
+    MailedAddresses mailed = register.mailed();
     Likeness like = likenessFor(members);
     NavigableSet<Integer> spares =
         new TreeSet<>(
@@ -73,26 +84,24 @@ final class ChangePlan {
           throw new IllegalStateException(
               "the election has closed, so its roll cannot be amended.");
         } else {
-          if (mailed != null && asked.email().isEmpty()) {
-            requireLatestAddress(holder.get(), mailed);
-          }
-          changes.add(new Change(holder.get(), takeSpare(holder.get(), spares)));
-          register
-              .find(asked.id())
-              .ifPresent(earlier -> notes.addAll(holder.get().changesFrom(earlier)));
+          Holder now = withoutOutdatedAddress(holder.get(), asked, mailed, addresses);
+          changes.add(new Change(now, takeSpare(now, spares)));
+          register.find(asked.id()).ifPresent(earlier -> notes.addAll(now.changesFrom(earlier)));
         }
       } catch (IllegalArgumentException e) {
         mistakes.add(String.valueOf(e.getMessage()));
       }
     }
     if (!mistakes.isEmpty()) {
+      register.handing(warned);
       throw new IllegalArgumentException(
           String.join("\n", mistakes.lines()) + "\nNothing was changed.");
     }
     if (action == Action.REVOKE && !changes.isEmpty()) {
       requireRoomFor(changes.size());
     }
-    if (action != Action.REVOKE && !changes.isEmpty()) {
+    boolean resumes = members.stream().anyMatch(asked -> pending.containsKey(asked.id()));
+    if (action != Action.REVOKE && (resumes || !changes.isEmpty())) {
       desk.requireTimeToVote();
     }
     if (action == Action.ADD && !anotherPerson && !changes.isEmpty()) {
@@ -104,12 +113,23 @@ final class ChangePlan {
     return refusals;
   }
 
-  private static void requireLatestAddress(Holder holder, MailedAddresses mailed) {
-    if (!holder.email().isEmpty() && mailed.outdates(holder)) {
+  /** An address that a file of codes has corrected does not pass on to her next code. */
+  private Holder withoutOutdatedAddress(
+      Holder holder, Holder asked, MailedAddresses mailed, Addresses addresses) {
+    Holder earlier = register.find(holder.id()).orElse(null);
+    if (earlier == null
+        || !mailed.outdates(earlier)
+        || !holder.email().equalsIgnoreCase(earlier.email())
+        || (addresses.typed() && !asked.email().isEmpty())) {
+      return holder;
+    }
+    if (addresses.forMail()) {
       throw new IllegalArgumentException(
-          "the code of %s was last mailed to another address than %s, which this file has for her. Give the right one, with --email or in the list."
+          "the code of %s was last mailed to another address than %s, which this file has for her. Give the right one with --email."
               .formatted(DisplayText.quoted(holder.id()), DisplayText.quoted(holder.email())));
     }
+    return new Holder(
+        holder.index(), holder.id(), holder.name(), "", holder.language(), holder.details());
   }
 
   /** What was typed found her twins. The details that the register has of her may find more. */
@@ -172,8 +192,9 @@ final class ChangePlan {
       return Optional.empty();
     }
     if (action == Action.REPLACE
-        && register.isNewlyDoubted(holder.index())
+        && register.isHeldInCopy(holder.index())
         && ChangePoster.bar(holder, states).isEmpty()) {
+      warned.add(earlier);
       throw new IllegalArgumentException(
           "this file seems to have been put back or moved while the code of %s was being changed, so her new code may have been printed already. If nobody has seen it, `quorate roll add` prints it. To revoke it for another, run this again."
               .formatted(who));
@@ -309,6 +330,12 @@ final class ChangePlan {
     return action == Action.ADD
         || (request != null
             ? request.amendment().activate() == holder.index()
-            : register.isHeld(holder.index()));
+            : register.isHeld(holder.index()) || wasPending(holder));
+  }
+
+  /** The log lacked her change when this run began, so no copy had handed out its code. */
+  private boolean wasPending(Holder holder) {
+    Change begun = pending.get(holder.id());
+    return begun != null && begun.activate() == holder.index();
   }
 }

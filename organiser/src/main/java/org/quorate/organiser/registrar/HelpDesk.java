@@ -179,8 +179,8 @@ public record HelpDesk(
     // The states name no election, and a rehearsal's replicas may have these keys. A head does.
     var _ = board.highestHead(patience);
     CredentialStates states = CredentialStates.ask(board, patience);
+    register.noteIfCopy();
     new ChangePoster(this).settle(register, states);
-    register.doubtIfCopy();
     long missed = missedCodes(register, states);
     if (missed > 0) {
       warn.accept(

@@ -80,11 +80,11 @@ final class Register implements AutoCloseable {
   /** The spares that the log has activated, and that no command has begun to hand out. */
   private final Set<Integer> held = new HashSet<>();
 
-  /** The spares that were held until this command found the file to be a copy. */
-  private final Set<Integer> doubted = new HashSet<>();
+  /** The spares that the file from which this one was copied may have handed out. */
+  private final Set<Integer> copied = new HashSet<>();
 
-  /** The folders into which files of codes were written, the latest last. */
-  private final SequencedSet<Path> codesFolders = new LinkedHashSet<>(List.of(Path.of("")));
+  /** The folders into which files of codes were written. */
+  private final SequencedSet<Path> codesFolders = new LinkedHashSet<>();
 
   /** The members that were asked for, and all that the journal names. */
   private final Map<String, Holder> known = new LinkedHashMap<>();
@@ -138,18 +138,13 @@ final class Register implements AutoCloseable {
     return stored.encode("member", holder.fields(false));
   }
 
-  /** Says in which folder a file of codes is, as seen from the register's. */
-  static byte[] codesLine(RegisterLines stored, Path register, Path codes) throws IOException {
-    return stored.encode(
-        "codes", List.of(CheckedLines.escape(folderOf(codes, register).toString())));
+  /** Says in which folder a file of codes is. */
+  static byte[] codesLine(RegisterLines stored, Path codes) throws IOException {
+    return stored.encode("codes", List.of(CheckedLines.escape(folderOf(codes).toString())));
   }
 
-  static Path folderOf(Path codes, Path register) throws IOException {
-    return home(register).relativize(codes.resolveSibling(".").toRealPath());
-  }
-
-  private static Path home(Path register) throws IOException {
-    return requireNonNull(register.toRealPath().getParent());
+  private static Path folderOf(Path file) throws IOException {
+    return file.resolveSibling(".").toRealPath();
   }
 
   private static byte[] spareLine(RegisterLines stored, int index, String secret) {
@@ -213,7 +208,7 @@ final class Register implements AutoCloseable {
           known.put(holder.id(), holder);
         }
       }
-      case "codes" -> codesFolders.addLast(Path.of(CheckedLines.unescape(fields).getFirst()));
+      case "codes" -> codesFolders.add(Path.of(CheckedLines.unescape(fields).getFirst()));
       case String later when lines == 1 ->
           throw new IllegalArgumentException(
               "%s has the format %s. Use a newer Quorate."
@@ -250,10 +245,12 @@ final class Register implements AutoCloseable {
           held.add(change.activate());
         }
       }
+      case "copied" -> copied.add(change.activate());
       case "handing" -> held.remove(change.activate());
       case "refused" -> {
         pending.remove(id);
         promised.remove(change.activate());
+        copied.remove(change.activate());
       }
       default -> throw damaged();
     }
@@ -366,43 +363,42 @@ final class Register implements AutoCloseable {
     append("handing", members.stream().map(m -> new Change(m, m.index())).toList());
   }
 
-  /**
-   * Call it once the changes that the log shows are recorded. If this is a copy, the file that it
-   * was made from may have handed out every code that it holds. It cannot have handed out any
-   * other.
-   */
-  void doubtIfCopy() throws IOException {
+  /** If this is a copy, notes that the original may finish every change that is under way. */
+  void noteIfCopy() throws IOException {
     if (mayBeCopy) {
-      doubted.addAll(held);
-      handing(known.values().stream().filter(holder -> isHeld(holder.index())).toList());
+      Stream<Change> logged =
+          known.values().stream().filter(m -> isHeld(m.index())).map(m -> new Change(m, m.index()));
+      append("copied", Stream.concat(pending.values().stream(), logged).toList());
       mayBeCopy = false;
       sync();
     }
   }
 
-  /** Whether this command was the first to doubt that this new code has never left. */
-  boolean isNewlyDoubted(int index) {
-    return doubted.contains(index);
+  /** Whether this new code has never left this file, but may have left its original. */
+  boolean isHeldInCopy(int index) {
+    return held.contains(index) && copied.contains(index);
   }
 
   /** Call it before a file of codes is written. */
   void writing(Path codes) throws IOException {
-    Path folder = folderOf(codes, path);
-    if (!folder.equals(codesFolders.getLast())) {
-      file.truncate(end);
-      end += write(end, codesLine(stored, path, codes));
-      codesFolders.addLast(folder);
+    if (!codesFolders.contains(folderOf(codes))) {
+      beginWriting();
+      end += write(end, codesLine(stored, codes));
+      codesFolders.add(folderOf(codes));
       sync();
     }
   }
 
+  /** From wherever it has written codes, and from its own folder. */
   MailedAddresses mailed() throws IOException {
-    return MailedAddresses.in(codesFolders.stream().map(home(path)::resolve).toList(), manifest);
+    SequencedSet<Path> folders = new LinkedHashSet<>(codesFolders);
+    folders.add(folderOf(path.toRealPath()));
+    return MailedAddresses.in(folders, manifest);
   }
 
   /** Whether this is a new code that is certain never to have left the file. */
   boolean isHeld(int index) {
-    return held.contains(index);
+    return held.contains(index) && !copied.contains(index);
   }
 
   /** The revocations without a new code that it has begun or seen logged. */
@@ -419,7 +415,7 @@ final class Register implements AutoCloseable {
     if (changes.isEmpty()) {
       return;
     }
-    file.truncate(end);
+    beginWriting();
     for (Change change : changes) {
       List<String> fields = new ArrayList<>(change.holder().fields(true));
       fields.add(String.valueOf(change.activate()));
@@ -431,6 +427,7 @@ final class Register implements AutoCloseable {
 
   /** Overwrites the secrets of whichever of these are unsent spares. */
   void erase(Collection<Integer> indexes) throws IOException {
+    beginWriting();
     for (int index : indexes) {
       Spare spare = unsent.remove(index);
       if (spare != null) {
@@ -438,6 +435,13 @@ final class Register implements AutoCloseable {
       }
     }
     sync();
+  }
+
+  private void beginWriting() throws IOException {
+    if (!mayBeCopy) {
+      stamp.announce(end);
+    }
+    file.truncate(end);
   }
 
   /** Only a file with a change under way needs a stamp. */

@@ -5,7 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SmallFile;
 
@@ -15,14 +16,25 @@ import org.quorate.election.SmallFile;
  * can set. It cannot see a snapshot of a whole disk.
  */
 record RegisterStamp(Path register) {
-  /** Whether the register is just as the last command left it. */
+  private static final String KIND = "quorate-register-stamp/1 ";
+  private static final Pattern WRITING = Pattern.compile(KIND + "writing from (\\d{1,18})\n");
+
+  /** Whether the register is as the last command left it, even by being killed. */
   boolean isCurrent() throws IOException {
-    byte[] now = text();
-    return Files.exists(file()) && Arrays.equals(SmallFile.read(file(), now.length), now);
+    String found = Files.exists(file()) ? new String(SmallFile.read(file(), 100), US_ASCII) : "";
+    Matcher writing = WRITING.matcher(found);
+    return writing.matches()
+        ? Files.size(register) >= Long.parseLong(writing.group(1))
+        : found.equals(text());
+  }
+
+  /** Call it before a write, with the register's length. Every older copy is shorter. */
+  void announce(long length) throws IOException {
+    PendingFile.replaceSecret(file(), (KIND + "writing from " + length + "\n").getBytes(US_ASCII));
   }
 
   void renew() throws IOException {
-    PendingFile.replaceSecret(file(), text());
+    PendingFile.replaceSecret(file(), text().getBytes(US_ASCII));
   }
 
   void remove() throws IOException {
@@ -33,8 +45,7 @@ record RegisterStamp(Path register) {
     return Path.of(register.toRealPath() + ".stamp");
   }
 
-  private byte[] text() throws IOException {
-    return ("quorate-register-stamp/1 " + Files.getAttribute(register, "unix:ctime") + "\n")
-        .getBytes(US_ASCII);
+  private String text() throws IOException {
+    return KIND + Files.getAttribute(register, "unix:ctime") + "\n";
   }
 }

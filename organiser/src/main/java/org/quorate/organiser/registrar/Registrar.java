@@ -153,9 +153,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               });
       steady.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
       issue.finish(checked.digest());
-      if (!Register.folderOf(out, real).toString().isEmpty()) {
-        register.write(Register.codesLine(stored, real, out));
-      }
+      register.write(Register.codesLine(stored, out));
       codes.flush();
       register.flush();
       // A run that died after this step left the very same file, and the seed.

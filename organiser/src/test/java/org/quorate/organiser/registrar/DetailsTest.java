@@ -50,6 +50,7 @@ class DetailsTest {
           Street,City,Postal code        | flat/s,,
           Address line 2                 | f
           State                          | open
+          Work address,Town,Postcode     | w,t,p
           Address 3,Town,Postcode        | f,t,p
           Address 1,Address line 2       | s,f
           Home street,Mailing street,Zip,City | s,m,p,t
@@ -62,14 +63,29 @@ class DetailsTest {
   }
 
   @Test
-  void anyFormServesWhereItCoversAllThatSheHad() {
+  void anyFormServesWhereSheHadNoAddress() {
     Details lines = details("Address line 1,Address line 2", "s,t");
     Details both = lines.over(Details.blank(EARLIER.headings()));
     assertEquals(details(KNOWN, "s,t,,,,"), both);
     assertEquals(both, lines.over(both));
     assertEquals(
-        details("Address", "s/t"),
-        details("Postal address", "s/t").over(details("Address", "old")));
+        details(KNOWN, "s,,t,p,,").cells(),
+        details("Mailing street,Mailing city,Home street,Home city,Home zip", ",,s,t,p")
+            .over(Details.blank(EARLIER.headings()))
+            .cells()
+            .subList(0, 6));
+  }
+
+  @Test
+  void anAddressInOneCellGivesWayOnlyToAWholeOne() {
+    Details old = details("Address", "s/t/p");
+    for (Details part :
+        List.of(
+            details("Street", "f/s"), details("Street,Town", "s,t"), details("Town,Zip", "t,p"))) {
+      assertThrows(IllegalArgumentException.class, () -> part.over(old));
+    }
+    assertEquals(
+        details("Address,Town,Zip", "a,b,c"), details("Street,Town,Zip", "a,b,c").over(old));
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -62,7 +64,8 @@ class FrozenRegistrarTest {
   private static void assertFrozen(String sample, Path written) throws IOException {
     assertEquals(
         Files.readString(FROZEN.resolve(sample), ISO_8859_1),
-        Files.readString(written, ISO_8859_1),
+        // The folder of the codes is another in each run.
+        Files.readString(written, ISO_8859_1).replaceAll("(?m)^codes\t/.*\n", ""),
         sample);
   }
 
@@ -134,6 +137,18 @@ class FrozenRegistrarTest {
       assertArrayEquals(
           requests.get("007").signature(), register.signature(register.pending().get("007")));
     }
+  }
+
+  @Test
+  void aStampOutlastsAKillAndNoOlderCopy() throws IOException {
+    Path file = Files.writeString(folder.resolve("file"), "one\n");
+    RegisterStamp stamp = new RegisterStamp(file);
+    stamp.announce(4);
+    Files.writeString(file, "one\ntwo\n");
+    assertTrue(stamp.isCurrent());
+    stamp.announce(8);
+    Files.writeString(file, "one\n");
+    assertFalse(stamp.isCurrent());
   }
 
   private int indexOf(String id, String file, Manifest manifest) throws IOException {

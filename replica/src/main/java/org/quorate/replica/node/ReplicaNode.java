@@ -159,7 +159,7 @@ public final class ReplicaNode implements AutoCloseable {
     }
     for (int index : workers) {
       Definition.Worker addresses = all.get(index);
-      String published = network.place(addresses.address(), config.keys().tls());
+      Supplier<String> published = () -> network.place(addresses.address(), config.keys().tls());
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
       Routes peerRoutes = peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes());
@@ -195,7 +195,7 @@ public final class ReplicaNode implements AutoCloseable {
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
           index + 1,
-          published);
+          published.get());
     }
     peerPorts.forEach(
         (address, routes) ->
