@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
@@ -15,10 +14,10 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.net.Unreachable;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.Witnesses;
+import org.quorate.replica.worker.HeadSurvey;
 
 /**
  * Asks every counter and worker for its saved head, for a sequencer that has just started. It waits
@@ -100,14 +99,15 @@ final class WitnessPoll implements AutoCloseable {
     }
     Request request = Request.get(PATH);
     Handler here = local.get(process);
+    var sent = here == null ? network.send(process, request, PATIENCE) : here.handle(request);
     Futures.then(
-        here == null ? network.send(process, request, PATIENCE) : here.handle(request),
-        (reply, failure) -> {
+        sent,
+        (reply, _) -> {
           boolean answered =
               reply != null
                   && take(node, reply)
                   && !Directory.lacksNotices(network, process, reply);
-          if (answered || isRefusal(failure)) {
+          if (answered || HeadSurvey.wasRefused(sent)) {
             // Its answer may have added workers, which must be awaited first.
             askTheUnasked();
             stopAwaiting(process);
@@ -129,12 +129,6 @@ final class WitnessPoll implements AutoCloseable {
     } catch (IllegalArgumentException notCertified) {
       return false;
     }
-  }
-
-  private static boolean isRefusal(@Nullable Throwable failure) {
-    return failure != null
-        && Futures.cause(failure) instanceof Unreachable why
-        && !(why.ignored() || why.dropped() || why.local());
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.quorate.base.Futures;
@@ -22,6 +23,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.SignedHead;
@@ -59,7 +61,7 @@ public final class HeadSurvey {
    *
    * @param without nodes that need not answer, such as {@code replica-2} or {@code authority-1}.
    *     One that does is still heeded
-   * @param patience how long the others get
+   * @param patience how long each process gets, unless it is named and refuses the connection
    */
   public HeadSurvey(
       Manifest manifest, Network network, Collection<String> without, Duration patience) {
@@ -146,14 +148,23 @@ public final class HeadSurvey {
       if (!replies.keySet().containsAll(silent.keySet())) {
         continue;
       }
-      if (without.containsAll(silent.values())) {
+      boolean late = System.nanoTime() - giveUpAt > 0;
+      boolean gone = silent.keySet().stream().map(replies::get).allMatch(HeadSurvey::wasRefused);
+      if (without.containsAll(silent.values()) && (gone || late)) {
         return;
       }
-      if (System.nanoTime() - giveUpAt > 0) {
+      if (late) {
         throw missing(silent.values().stream().distinct().toList());
       }
       LockSupport.parkNanos(RETRY.toNanos());
     }
+  }
+
+  /** Whether a request has failed because no such process runs, and not because one is slow. */
+  public static boolean wasRefused(CompletableFuture<Response> reply) {
+    return reply.state() == Future.State.FAILED
+        && Futures.cause(reply.exceptionNow()) instanceof Unreachable why
+        && !(why.ignored() || why.dropped() || why.local());
   }
 
   /** Whether the reply is a certified head, or says that the process has saved none. */
