@@ -27,7 +27,7 @@ import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
 import org.quorate.tlog.EntryBundle;
 
-/** A mirror of four honest replicas, on real sockets behind one link of 400 kbit/s. */
+/** A mirror of ten honest sources, on real sockets behind one link of 400 kbit/s. */
 @Timeout(300)
 class ThinLinkTest {
   @TempDir Path dir;
@@ -58,7 +58,7 @@ class ThinLinkTest {
         PublicRecord replicas =
             PublicRecord.of(
                 Stream.generate(() -> new NodeSource("replica", serve(servers), link))
-                    .limit(4)
+                    .limit(10)
                     .toList())) {
       assertEquals(
           log.size(),

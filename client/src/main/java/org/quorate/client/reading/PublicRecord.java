@@ -59,6 +59,15 @@ public final class PublicRecord implements AutoCloseable {
   /** So few entries come as quickly as a head does. */
   private static final int FEW_ENTRIES = 16;
 
+  /** A reader's first part of a bundle, which any link carries before its source seems silent. */
+  private static final int FIRST_ENTRIES = 2;
+
+  /**
+   * Copies of an answer slow each other on a thin link, so each that is under way doubles the wait
+   * before the next is asked for, this often at most.
+   */
+  private static final int MAX_DOUBLINGS = 3;
+
   /** A source is late once it has taken this many times the usual answer. */
   private static final int LATE_FACTOR = 4;
 
@@ -74,7 +83,7 @@ public final class PublicRecord implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final DownloadWindow window = new DownloadWindow();
-  private final Portion portion = new Portion(FEW_ENTRIES / 2, Tile.WIDTH);
+  private final Portion portion = new Portion(FIRST_ENTRIES, Tile.WIDTH);
   private final RecentMedian usualNanos = new RecentMedian(15, 0);
 
   /** The list may grow. */
@@ -145,7 +154,9 @@ public final class PublicRecord implements AutoCloseable {
     return hedged(
         inTurn(),
         source -> timed(source, question),
-        (_, answers) -> answers.poll(patienceNanos(), TimeUnit.NANOSECONDS),
+        (_, answers, factor) ->
+            answers.poll(
+                Math.min(factor * patienceNanos(), MOST_SILENCE.toNanos()), TimeUnit.NANOSECONDS),
         new ArrayList<>());
   }
 
@@ -162,29 +173,41 @@ public final class PublicRecord implements AutoCloseable {
     if (localFolder().isPresent() || to - from <= FEW_ENTRIES) {
       return ask(questions.of(from, to)).slice(from, to);
     }
-    long bundle = from / Tile.WIDTH;
     boolean inParts = sources().stream().allMatch(RecordSource::servesEntries);
     List<byte[]> entries = new ArrayList<>();
     List<Hash> leaves = new ArrayList<>();
-    try (DownloadWindow.Slot _ = window.enter(bundle)) {
+    try (DownloadWindow.Slot _ = window.enter(from / Tile.WIDTH)) {
       for (long next = from; next < to; next = from + entries.size()) {
-        Question<Entries> question =
-            questions.of(next, inParts ? Math.min(to, next + portion.size()) : to);
-        long began = System.nanoTime();
-        Entries part = download(bundle, question);
-        long took = System.nanoTime() - began;
-        portion.came(part.entries().size(), took);
-        window.measure(Duration.ofNanos(took), part.entries().size() >= Tile.WIDTH / 2);
+        Entries part = inParts ? nextPart(next, to, questions) : measured(next, to, questions);
         entries.addAll(part.entries());
         leaves.addAll(part.leaves());
       }
     } catch (InterruptedException e) {
       throw Futures.interrupted();
-    } catch (IOException e) {
-      portion.startAgain();
-      throw e;
     }
     return new Entries(from, entries, leaves).slice(from, to);
+  }
+
+  /** A part that no source delivers may be too much for the link, so the least is tried too. */
+  private Entries nextPart(long from, long to, ForEntries questions) throws IOException {
+    try {
+      return measured(from, Math.min(to, from + portion.size()), questions);
+    } catch (BadRecordException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      portion.startAgain();
+      return measured(from, Math.min(to, from + FIRST_ENTRIES), questions);
+    }
+  }
+
+  private Entries measured(long from, long to, ForEntries questions) throws IOException {
+    Question<Entries> question = questions.of(from, to);
+    long began = System.nanoTime();
+    Entries part = download(from / Tile.WIDTH, question);
+    long took = System.nanoTime() - began;
+    portion.came(part.entries().size(), took);
+    window.measure(Duration.ofNanos(took), part.entries().size() >= Tile.WIDTH / 2);
+    return part;
   }
 
   /**
@@ -206,14 +229,15 @@ public final class PublicRecord implements AutoCloseable {
     }
   }
 
-  private <T> @Nullable Future<T> whileArriving(RecordSource source, CompletionService<T> answers)
-      throws InterruptedException {
+  private <T> @Nullable Future<T> whileArriving(
+      RecordSource source, CompletionService<T> answers, int factor) throws InterruptedException {
     Optional<Duration> usual = window.usual();
     long limit =
-        usual.map(one -> one.multipliedBy(LATE_FACTOR)).orElseGet(window::patience).toNanos();
+        factor
+            * usual.map(one -> one.multipliedBy(LATE_FACTOR)).orElseGet(window::patience).toNanos();
     long silence =
         Math.clamp(
-            usual.map(one -> one.multipliedBy(2)).orElse(FIRST_SILENCE).toNanos(),
+            factor * usual.map(one -> one.multipliedBy(2)).orElse(FIRST_SILENCE).toNanos(),
             patienceNanos(),
             MOST_SILENCE.toNanos());
     long began = System.nanoTime();
@@ -232,7 +256,7 @@ public final class PublicRecord implements AutoCloseable {
 
   /** Waits for any answer, and gives null once the source that was asked last is late. */
   private interface Wait<T> {
-    @Nullable Future<T> on(RecordSource last, CompletionService<T> answers)
+    @Nullable Future<T> on(RecordSource last, CompletionService<T> answers, int factor)
         throws InterruptedException;
   }
 
@@ -249,8 +273,7 @@ public final class PublicRecord implements AutoCloseable {
         } else {
           SourceHealth next = takeBest(untried);
           asked.add(answers.submit(() -> attempt.at(next)));
-          pending++;
-          done = wait.on(next.source, answers);
+          done = wait.on(next.source, answers, 1 << Math.min(pending++, MAX_DOUBLINGS));
           if (done == null) {
             next.failed();
             continue;

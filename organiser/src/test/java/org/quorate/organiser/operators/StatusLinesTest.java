@@ -218,13 +218,14 @@ class StatusLinesTest {
             List.of(new Notice.Move(address(1), "moved.example:443")),
             election.authorityKeys(1).secrets());
     AddressBook book = new AddressBook(manifest.definition()).with(move);
+    List<String> answering = List.of("moved.example:443", address(2));
     AtomicBoolean connected = new AtomicBoolean();
     var far =
         new ForwardingNetwork(nodes) {
           @Override
           public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
             boolean forNotices = request.path().equals(Directory.PATH);
-            if (to.address().equals(address(1)) || (forNotices && !connected.get())) {
+            if (!answering.contains(to.address()) || (forNotices && !connected.get())) {
               return CompletableFuture.failedFuture(new Unreachable("no answer", false));
             }
             connected.set(true);
