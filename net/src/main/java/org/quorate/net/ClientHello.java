@@ -4,18 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a client's TLS hello, and waits for its turn before any cryptography is done. */
-final class ClientHello extends AbstractSniHandler<Boolean> {
+final class ClientHello extends AbstractSniHandler<Boolean> implements HandshakeQueue.Hello {
   /** Chromium's hello is under 2 KiB, with its ML-KEM key. */
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
-  final Channel channel;
+  private final Channel channel;
   private final ServerConnection connection;
   private final PortLoop port;
   private final Promise<Boolean> admitted;
@@ -55,7 +57,8 @@ final class ClientHello extends AbstractSniHandler<Boolean> {
   }
 
   /** Its turn has come. The server's half of the handshake is done before this returns. */
-  void shakeHands() {
+  @Override
+  public void shakeHands() {
     if (channel.isActive() && (node || port.admit(connection))) {
       HandshakeQueue.STARTED.increment();
       admitted.trySuccess(true);
@@ -64,7 +67,15 @@ final class ClientHello extends AbstractSniHandler<Boolean> {
     }
   }
 
-  void shed() {
+  @Override
+  public long waitedInKernel() {
+    return channel instanceof EpollSocketChannel socket
+        ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
+        : 0;
+  }
+
+  @Override
+  public void shed() {
     if (admitted.trySuccess(false)) {
       HandshakeQueue.SHED.increment();
     }

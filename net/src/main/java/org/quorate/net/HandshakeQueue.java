@@ -1,16 +1,12 @@
 package org.quorate.net;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
@@ -32,15 +28,24 @@ final class HandshakeQueue {
   static final LongAdder STARTED = new LongAdder();
   static final LongAdder SHED = new LongAdder();
 
+  /** A client that waits for its handshake. */
+  interface Hello {
+    /** In nanoseconds. A process that was paused finds thousands, whose senders have long gone. */
+    long waitedInKernel();
+
+    void shakeHands();
+
+    void shed();
+  }
+
   private final EventLoop loop;
   private final int loops;
   private final BooleanSupplier crowded;
   private final long longest;
   private final CpuShare cpu = new CpuShare();
-  private final EpollTcpInfo info = new EpollTcpInfo();
 
   /** When each hello came, oldest first. */
-  private final LinkedHashMap<ClientHello, Long> waiting = new LinkedHashMap<>();
+  private final LinkedHashMap<Hello, Long> waiting = new LinkedHashMap<>();
 
   private volatile int size;
   private boolean starting;
@@ -63,8 +68,8 @@ final class HandshakeQueue {
     return THREADS.getCurrentThreadCpuTime();
   }
 
-  void enter(ClientHello greeting) {
-    long waited = waitedInKernel(greeting.channel);
+  void enter(Hello greeting) {
+    long waited = greeting.waitedInKernel();
     if (waited > longest) {
       greeting.shed();
       return;
@@ -77,19 +82,9 @@ final class HandshakeQueue {
   }
 
   /** Its connection has closed. */
-  void forget(ClientHello greeting) {
+  void forget(Hello greeting) {
     waiting.remove(greeting);
     size = waiting.size();
-  }
-
-  /**
-   * A process that was paused finds thousands of hellos, whose senders have long gone elsewhere.
-   */
-  private long waitedInKernel(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel socket)) {
-      return 0;
-    }
-    return TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo(info).lastDataRecv());
   }
 
   private void start() {
@@ -124,7 +119,7 @@ final class HandshakeQueue {
         now - began,
         now - began - PERIOD.toNanos(),
         (used - usedBefore) / loops);
-    for (Map.Entry<ClientHello, Long> oldest;
+    for (Map.Entry<Hello, Long> oldest;
         (oldest = waiting.firstEntry()) != null && now - oldest.getValue() > longest; ) {
       waiting.pollFirstEntry().getKey().shed();
     }

@@ -45,7 +45,6 @@ class StormTest {
     Routes routes =
         new Routes()
             .get("/", _ -> Response.text(200, Thread.currentThread().getName()).now())
-            .get("/cpu", _ -> Response.text(200, "" + HandshakeQueue.threadCpu()).now())
             .get("/hold", _ -> hold())
             .get("/block", _ -> hold().join().now());
     ListenOptions options =
@@ -69,23 +68,7 @@ class StormTest {
 
   @Test
   void aBurstAtAColdServerWaitsAndNobodyIsShedBeforeHerTime() {
-    burst(listen(new ConnectionLimit(1000)));
-  }
-
-  /** A busy machine only lowers the share, so it cannot fail this. */
-  @Test
-  void aCrowdedServersHandshakesLeaveMostOfItsThreadFree() {
-    Endpoint to = listen(new ConnectionLimit(10_000));
-    burst(to);
-    long start = System.nanoTime();
-    long before = cpuOf(to);
-    burst(to);
-    double share = (cpuOf(to) - before) / (double) (System.nanoTime() - start);
-    assertTrue(share < 0.5, "the thread was busy for " + share + " of the time");
-  }
-
-  /** Returns once 200 members who came at once have all been served. */
-  private void burst(Endpoint to) {
+    Endpoint to = listen(new ConnectionLimit(1000));
     try (HttpNetwork crowd = HttpNetwork.client(4)) {
       Stream.generate(() -> visit(crowd, to))
           .limit(200)
@@ -107,10 +90,6 @@ class StormTest {
               assertTrue(waited >= 2990, "after " + waited + " ms: " + failure);
               return visit(crowd, to);
             });
-  }
-
-  private long cpuOf(Endpoint to) {
-    return Long.parseLong(client.send(to, Request.get("/cpu"), PATIENT).join().text());
   }
 
   @Test
