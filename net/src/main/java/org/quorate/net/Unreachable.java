@@ -1,6 +1,8 @@
 package org.quorate.net;
 
+import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -19,11 +21,20 @@ public final class Unreachable extends IOException {
 
   private static final Pattern SYSTEM_CALL = Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
+  /** Epoll's way to give any errno but Linux's ECONNREFUSED. The words after it are translated. */
+  private static final Pattern OTHER_ERRNO = Pattern.compile("failed with error\\(-(?!111\\))");
+
   private final boolean timedOut;
+  private final boolean refused;
 
   public Unreachable(String message, boolean timedOut) {
+    this(message, timedOut, false);
+  }
+
+  private Unreachable(String message, boolean timedOut, boolean refused) {
     super(message);
     this.timedOut = timedOut;
+    this.refused = refused;
   }
 
   static Unreachable of(Endpoint to, @Nullable Throwable failure) {
@@ -35,7 +46,11 @@ public final class Unreachable extends IOException {
         root instanceof ClosedChannelException
             ? "the connection was closed"
             : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
-    return new Unreachable(to + ": " + SYSTEM_CALL.matcher(why).replaceFirst(""), false);
+    boolean refused =
+        root instanceof ConnectException
+            && !(root instanceof ConnectTimeoutException)
+            && !OTHER_ERRNO.matcher(why).find();
+    return new Unreachable(to + ": " + SYSTEM_CALL.matcher(why).replaceFirst(""), false, refused);
   }
 
   /** True if this machine had no file or port for the connection, so the server is not to blame. */
@@ -45,7 +60,7 @@ public final class Unreachable extends IOException {
 
   /** True if the machine was reached, and nothing listens at the port. */
   public boolean refused() {
-    return String.valueOf(getMessage()).contains("Connection refused");
+    return refused;
   }
 
   /** True if something listens at the address, and closed the connection that it had accepted. */

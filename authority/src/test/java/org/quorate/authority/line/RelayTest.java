@@ -118,6 +118,25 @@ final class RelayTest implements Relay.Effects<Integer, String> {
     assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
   }
 
+  @Test
+  void refusingProbesAndThenHoldingHerOrderDelaysHerOnlyOnce() {
+    for (; now < SILENT - 500; now += 50) {
+      answer(j -> j != 7, _ -> List.of());
+      List.copyOf(sent).forEach(frame -> relay.failed(frame, false));
+      sent.clear();
+      relay.tick(false, now);
+      if (now == 200) {
+        order();
+      }
+    }
+    while (sent.stream().noneMatch(f -> f.link.authority == 7 && !f.jobs().isEmpty())) {
+      answer(_ -> true, _ -> List.of());
+      relay.tick(false, now += 50);
+    }
+    pass(2_000, j -> j != 7, _ -> List.of());
+    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
+  }
+
   @Override
   public void send(Relay.Frame<Integer, String> frame) {
     sent.add(frame);
