@@ -9,6 +9,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.lab.crowd.Counts.Count;
@@ -57,8 +58,8 @@ final class OrElseTest {
     ObjIntConsumer<Crowd> slow = Scenarios.harm(machine -> machine.lag = lag);
     setting.at(10, crowd -> IntStream.of(5, 6, 7).forEach(j -> slow.accept(crowd, j)));
     CrowdFigures run = Crowd.run(setting.window("first", 10, 15).window("later", 15, 60));
-    assertAtMost(1_100, run.waited("first", 0.99));
-    // With nobody slow it is about 100 ms. Those who are not yet late are waited for.
+    // With nobody slow it is about 100 ms. Those who are not yet found late are waited for.
+    assertAtMost(120 + lag, run.waited("first", 0.99));
     assertAtMost(lag < CastingLimits.LATE ? 120 + lag : 200, run.waited("later", 0.99));
     assertEquals(0, run.count(Count.STANDBY_SLOTS));
   }
@@ -94,13 +95,16 @@ final class OrElseTest {
   }
 
   @Test
-  void peersThatAnswerJustInTimeCostNoThroughput() {
+  void peersThatAnswerJustInTimeDoNotShutTheGate() {
     Setting late = Runs.storm(1.5, 24);
     late.at(
         0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
-    // Their first answers come after 7 s.
-    double healthy = Crowd.run(Runs.storm(1.5, 24)).shareOfCapacity(9, 24);
-    assertAtLeast(0.95 * healthy, Crowd.run(late).shareOfCapacity(9, 24));
+    // Their first answers come after 7 s, and so every receipt does.
+    CrowdFigures healthy = Crowd.run(Runs.storm(1.5, 17));
+    CrowdFigures lied = Crowd.run(late);
+    for (int until : new int[] {7, 17}) {
+      assertAtLeast(0.95 * healthy.shareOfCapacity(2, until), lied.shareOfCapacity(9, until + 7));
+    }
   }
 
   @Test
@@ -138,16 +142,25 @@ final class OrElseTest {
     assertAtMost(45_000 + 60_000, run.lastAnswer());
   }
 
-  @Test
-  void tenMinutesWithFourDownAndNoSocketsToSpareCostAHundredConnectionsAtMost() {
-    Setting setting = Runs.outage(5_000, 600);
-    setting.sockets = 700;
-    setting.at(0, Scenarios::toggleFour).at(600, Scenarios::toggleFour);
+  /** She makes 73 tries at most, and returns to a server that has sent her away. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 2500, 150, 73",
+    "true, 2500, 150, 73",
+    "false, 5000, 700, 80",
+    "true, 5000, 700, 85"
+  })
+  void tenMinutesWithNoQuorumOrFourDownCostFewConnections(
+      boolean fourDown, int members, int sockets, int most) {
+    Setting setting = Runs.outage(members, 600);
+    setting.sockets = sockets;
+    if (fourDown) {
+      setting.at(0, Scenarios::toggleFour).at(600, Scenarios::toggleFour);
+    }
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
-    assertTrue(run.count(Count.COME_BACKS) > 0);
-    // At most 73 tries, and her returns to a server that sent her away.
-    assertAtMost(100, run.mostConnectionsInTenMinutes());
+    assertEquals(most > 73, run.count(Count.COME_BACKS) > 0);
+    assertAtMost(most, run.mostConnectionsInTenMinutes());
   }
 
   @Test

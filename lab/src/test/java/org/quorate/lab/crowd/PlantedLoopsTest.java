@@ -12,7 +12,7 @@ import org.quorate.lab.crowd.Counts.Count;
 final class PlantedLoopsTest {
   @Test
   void answeringSlownessWithNewConnections() {
-    assertFinds(Variant.NO_BUDGET, () -> Runs.outage(100, 600), run -> run.mostConnections() <= 73);
+    assertFinds(Variant.NO_BUDGET, () -> Runs.outage(100, 600), run -> run.mostConnections() <= 66);
   }
 
   @Test

@@ -34,8 +34,8 @@ final class ConnectionAllowance {
       queued--;
     }
 
-    synchronized void judged(boolean valid) {
-      allowance = Math.clamp(allowance + (valid ? 1L : -PENALTY), -PENALTY, MAX);
+    synchronized void judged(Admission.Verdict verdict) {
+      allowance = Math.clamp(allowance + (verdict.admitted() ? 1L : -PENALTY), -PENALTY, MAX);
     }
   }
 

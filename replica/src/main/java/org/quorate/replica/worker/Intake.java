@@ -217,7 +217,7 @@ final class Intake implements AutoCloseable {
                             : CompletableFuture.completedFuture(first));
     return verdict.thenApply(
         judged -> {
-          account.judged(judged.admitted());
+          account.judged(judged);
           return judged;
         });
   }

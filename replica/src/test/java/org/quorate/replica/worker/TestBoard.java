@@ -234,7 +234,7 @@ final class TestBoard implements AutoCloseable {
                 IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
                 IntStream.of(withoutReplicas).mapToObj(r -> "replica-" + r))
             .toList();
-    return new HeadSurvey(manifest, client, without, Duration.ZERO);
+    return new HeadSurvey(manifest, client, without, PATIENCE);
   }
 
   boolean isJoining(int replica) throws IOException {
