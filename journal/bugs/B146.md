@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** Only a voter's errand asked the authorities for notices.
 - **Fix:** Commands reach the board through `BoardQuery` or `Directory.askBoard`, and both now ask every authority when too few replicas answer. With no quorum, the terminal says that the deadline may have been extended.
 - **Test:** `TerminalTest.aCommandFindsABoardThatHasMoved...` and `withTheBoardSilentTheDeadlineIsNotGivenAsCertain`.
-- **Cost:** A request to each authority when a command's question takes over half a second. With no quorum and a silent authority, `status`, `mirror` and `audit` begin 2 s later.
+- **Cost:** A request to each authority when a command's question takes over half a second.

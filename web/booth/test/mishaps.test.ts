@@ -216,6 +216,15 @@ test("a saved ballot reaches a board that has moved", async () => {
   await again.goto(`${cluster.site}#${code}`);
   await heading(again, "Your ballot is cast");
 
+  // Its clock stands still, so this is what its first load shows.
+  const watcher = await newDevice(browser);
+  await watcher.clock.setFixedTime(Date.now());
+  await eventually("the authorities' word that they serve", () =>
+    quorate("status", "--election", cluster.election),
+  );
+  await watcher.goto(`${cluster.site}status.html`);
+  await watcher.getByText("Voting is open.").waitFor();
+
   writeFileSync(cluster.path("receipt.txt"), voter.receipt);
   const pinned = ["--election", cluster.site, "--id", cluster.id];
   const checked = await quorate("receipt", "check", cluster.path("receipt.txt"), ...pinned);

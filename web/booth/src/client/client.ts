@@ -52,6 +52,7 @@ export class Client {
   private visit: Visit | undefined;
   private making: ErrandRunner<BallotMaker> | undefined;
   private made: Made | undefined;
+  private knowsNotices = false;
   /** The server that was last asked for the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
   /** Her sealer, once it has failed to tell them. */
@@ -72,9 +73,11 @@ export class Client {
     }
     // A new connection takes three round trips, and a node that she can vote through is not silent.
     const least = Math.min(GIVE_UP, 4 * roundTrip);
-    this.board = new Board(manifest, (call) =>
-      network({ ...call, timeout: Math.max(call.timeout, least) }),
-    );
+    this.board = new Board(manifest, async (call) => {
+      const reply = await network({ ...call, timeout: Math.max(call.timeout, least) });
+      this.knowsNotices ||= Boolean(reply.notices);
+      return reply;
+    });
   }
 
   private get maker(): BallotMaker | undefined {
@@ -257,8 +260,11 @@ export class Client {
     return fetchMirroredEnding(this.board);
   }
 
-  nodes(): Promise<Nodes> {
-    return fetchNodes(this.board.manifest, this.board.network);
+  /** `moved` says that notices have just come, so that it may have asked at old addresses. */
+  async nodes(): Promise<Nodes & { moved?: boolean }> {
+    const knew = this.knowsNotices;
+    const nodes = await fetchNodes(this.board.manifest, this.board.network);
+    return { ...nodes, moved: this.knowsNotices && !knew };
   }
 
   /** Whether some replica's head conflicts with a receipt's. */

@@ -2,6 +2,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { at, type Bytes, check, concat, Reader, times, u16 } from "../protocol/bytes.ts";
+import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { checkSignature } from "../protocol/group.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { shuffled } from "./member/turns.ts";
@@ -13,7 +14,7 @@ const MAX_NOTICE_BYTES = 4096;
 const MAX_PROCESSES = 255;
 const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}$/;
 
-/** One server is asked no more often, whatever it claims to have, and has this long to answer. */
+/** One server is asked no more often, whatever it claims to have, and holds up an answer no longer. */
 const ASK_EVERY = 2000;
 
 /**
@@ -88,11 +89,11 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     applied.set(party, rank);
   }
 
-  async function ask(address: string, path = "/notices"): Promise<boolean> {
+  async function ask(address: string, timeout: number, path = "/notices"): Promise<boolean> {
     askedAt.set(address, performance.now());
     const parties = manifest.authorities.length + manifest.replicas.length;
     const limit = parties * (2 + MAX_NOTICE_BYTES);
-    const { status, body } = await send({ address, path, timeout: ASK_EVERY, limit });
+    const { status, body } = await send({ address, path, timeout, limit });
     if (status !== 200) return false;
     try {
       const input = new Reader(body);
@@ -111,7 +112,7 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   /** Where no replica answers, all may have moved. Only an authority can say so. */
   async function askAuthorities(): Promise<void> {
     for (const { servers } of shuffled(manifest.authorities)) {
-      if (await ask(at(shuffled(servers), 0))) return;
+      if (await ask(at(shuffled(servers), 0), GIVE_UP)) return;
     }
   }
 
@@ -125,10 +126,11 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     if (call.address !== MIRROR) {
       silent = reply.status === 0 ? silent + 1 : 0;
       // Where nobody answers, only the site can say that all have moved.
-      if (silent > 0 && silent % manifest.authorities.length === 0) void ask(MIRROR, "/../notices");
+      if (silent > 0 && silent % manifest.authorities.length === 0)
+        void ask(MIRROR, GIVE_UP, "/../notices");
     }
     const lately = performance.now() - (askedAt.get(call.address) ?? -ASK_EVERY) < ASK_EVERY;
-    if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address);
+    if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address, ASK_EVERY);
     return reply;
   };
 }

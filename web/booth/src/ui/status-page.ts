@@ -119,6 +119,14 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
     const matter = nodes && !ending?.count.result ? nodeParts(site.manifest, nodes) : [];
     health.replaceChildren(...present(matter));
   };
+  const ask = async () => {
+    const ended = site.refreshEnding().then((news) => {
+      ending = news;
+      if (hasEnded(news)) draw();
+    });
+    const [all] = await Promise.all([(await site.client).nodes(), site.refreshDeadline(), ended]);
+    return all;
+  };
   draw();
   screen.show({ title: "status.title", body: [state, hours, count, health, toggle, age] });
   for (let first = true; first || !ending?.count.result; first = false) {
@@ -129,11 +137,8 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
     }
     const isDue = Math.abs(Date.now() - updated) >= REFRESH;
     if (first || (isDue && live.checked && !document.hidden && live.isConnected)) {
-      const ended = site.refreshEnding().then((news) => {
-        ending = news;
-        if (hasEnded(news)) draw();
-      });
-      [nodes] = await Promise.all([(await site.client).nodes(), site.refreshDeadline(), ended]);
+      const asked = await ask();
+      nodes = asked.moved ? await ask() : asked;
       turnout = nodes.turnout ?? (turnout && { ...turnout, confirmed: false });
       updated = Date.now();
       draw();

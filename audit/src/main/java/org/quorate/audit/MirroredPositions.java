@@ -1,5 +1,7 @@
 package org.quorate.audit;
 
+import static org.quorate.client.reading.MirroredBallots.MEMBERS_IN_A_FILE;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,19 +9,17 @@ import java.util.stream.Stream;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.Entries;
+import org.quorate.client.reading.MirroredBallots;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 
 /**
  * A mirror's folder {@code positions}, which says where each member's ballot is in the log. With it
- * the voting page makes her receipt again after the nodes are gone. The page proves what it finds
- * there, so a wrong file can only withhold a receipt.
+ * the page and the terminal make her receipt again after the nodes are gone. They prove what they
+ * find there, so a wrong file can only withhold a receipt.
  */
 final class MirroredPositions {
-  static final String NAME = "positions";
-
-  private static final int VERSION = 1;
-  private static final int MEMBERS_IN_A_FILE = 4096;
+  static final String NAME = MirroredBallots.FOLDER;
 
   private final int[] positions;
 
@@ -47,7 +47,7 @@ final class MirroredPositions {
   }
 
   byte[] bytes(int file) {
-    ByteWriter out = new ByteWriter().u8(VERSION);
+    ByteWriter out = new ByteWriter().u8(MirroredBallots.VERSION);
     int first = file * MEMBERS_IN_A_FILE;
     for (int i = 0; i < Math.min(MEMBERS_IN_A_FILE, positions.length - first); i++) {
       out.u32(positions[first + i]);

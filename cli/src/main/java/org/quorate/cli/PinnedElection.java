@@ -13,6 +13,7 @@ final class PinnedElection {
       names = "--election",
       required = true,
       paramLabel = "DIR_OR_URL",
+      converter = VotingSite.Address.class,
       description = "Where the manifest is: the voting page's address, or a folder.")
   String source;
 

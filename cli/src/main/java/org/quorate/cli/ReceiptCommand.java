@@ -3,13 +3,8 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.BoardSearch;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.PublicRecord;
@@ -81,11 +76,7 @@ final class ReceiptCommand {
         try {
           checkReplicas(receipt, manifest, network);
         } catch (IOException failure) {
-          AddressBook before = network.book();
-          Futures.awaitAll(
-              List.of(BoardSearch.askAuthorities(network, manifest.definition())),
-              Duration.ofMinutes(1));
-          if (network.book().equals(before)) {
+          if (!network.askAuthorities().join()) {
             throw failure;
           }
           checkReplicas(receipt, manifest, network);

@@ -7,12 +7,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
+import org.quorate.client.reading.MirroredBallots;
+import org.quorate.client.reading.Proven;
 import org.quorate.client.terminal.BoardNotice;
 import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.TerminalVote;
@@ -101,7 +105,10 @@ public final class VoteCommand implements Callable<Integer> {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
       spec.commandLine().getErr().println(BoardNotice.deadline(manifest, network));
       VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
-      return report(new TerminalVote(manifest, hers, dialogue, wording).run(code, given, data));
+      IntFunction<Optional<Proven>> inCopy =
+          member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);
+      return report(
+          new TerminalVote(manifest, hers, inCopy, dialogue, wording).run(code, given, data));
     }
   }
 

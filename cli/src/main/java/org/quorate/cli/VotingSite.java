@@ -10,6 +10,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
+import picocli.CommandLine.ITypeConverter;
 
 /** The voting site's address is the one that members know, so it also leads to the record. */
 final class VotingSite {
@@ -23,8 +24,25 @@ final class VotingSite {
   /** Where the site at this place keeps its copy of the record, if it has one. */
   static Optional<String> recordAt(String place) throws IOException {
     return isAt(place) && has(place, "record/checkpoint")
-        ? Optional.of(place.replaceFirst("/?$", "/record/"))
+        ? Optional.of(recordOf(place))
         : Optional.empty();
+  }
+
+  /** Where it would keep one. */
+  static String recordOf(String place) {
+    return place.replaceFirst("/?$", "/record/");
+  }
+
+  /** Takes a page's address as a browser shows it for its site's. A link's code goes no further. */
+  static final class Address implements ITypeConverter<String> {
+    @Override
+    public String convert(String place) {
+      return place.contains("://")
+          ? place
+              .replaceFirst("(?s)[?#].*", "")
+              .replaceFirst("/(index|receipt|status)\\.html$", "/")
+          : place;
+    }
   }
 
   /** A client that starts from the notices beside the manifest, in a folder or at an address. */

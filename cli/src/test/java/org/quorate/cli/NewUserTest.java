@@ -120,6 +120,18 @@ class NewUserTest {
             "In the count: yes",
             Cli.run(0, "receipt", "check", receipt, at, small.id(), "--record"));
       }
+      String link = "--election=" + url + "/index.html?lang=fr#" + code;
+      assertHolds("In the count: yes", Cli.run(0, "receipt", "check", receipt, link, small.id()));
+
+      // As if her receipt had been lost on its way.
+      Path saved = Path.of(receipt);
+      Files.delete(saved);
+      Path device = saved.getParent().getParent().getParent();
+      String again =
+          Cli.run(
+              0, "vote", link, small.id(), "--code-file", device.resolve("code"), "--data", device);
+      assertHolds("Your ballot is cast", again);
+      assertHolds("In the count: yes", Cli.run(0, "receipt", "check", receipt, link, small.id()));
       assertHolds("answered", small.command(1, "receipt", "check", receipt, small.id()));
     } finally {
       web.stop(0);

@@ -20,12 +20,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.BoardSearch;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
@@ -36,6 +39,9 @@ import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.PinnedManifest;
 import org.quorate.client.terminal.ReceiptCheck;
 import org.quorate.client.terminal.TerminalVote;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
@@ -265,6 +271,23 @@ class TerminalTest extends ClientFixture {
     assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
   }
 
+  /** A new connection and its answer take three round trips, and any less patience is in vain. */
+  @Test
+  void aBoardThatHasMovedIsFoundOverALongLink() {
+    moveTheBoard();
+    Network link =
+        new ForwardingNetwork(cluster.from(0)) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+            return limit.toMillis() < 3 * 2_500 ? Cluster.dead() : super.send(to, request, limit);
+          }
+        };
+    Directory posting = Directory.of(link, parties.manifest);
+    BoardSearch.askAuthorities(posting, parties.manifest.definition()).join();
+    eventually("her notices", () -> posting.book().hasNotices());
+    assertTrue(Directory.of(link, parties.manifest).askAuthorities().join());
+  }
+
   @Test
   void aCommandFindsABoardThatHasMovedThoughItsOldAddressesAreSilent() throws Exception {
     moveTheBoard();
@@ -392,6 +415,7 @@ class TerminalTest extends ClientFixture {
     return new TerminalVote(
         parties.manifest,
         through,
+        _ -> Optional.empty(),
         new Dialogue(in, new PrintWriter(screen), null),
         parties.manifest.definition().wordings().getFirst());
   }

@@ -1,6 +1,5 @@
 package org.quorate.client.addresses;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,10 +9,11 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
 
-/** Where no replica answers, all may have moved. Only an authority can say so. */
+/**
+ * Where no replica answers, all may have moved. Only an authority can say so. A voter asks one at a
+ * time, since in an outage all voters do.
+ */
 public final class BoardSearch {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   private BoardSearch() {}
 
   /** Completes when one authority has answered, which brings its notices, or when none has. */
@@ -31,7 +31,7 @@ public final class BoardSearch {
     return servers.isEmpty()
         ? CompletableFuture.completedFuture(false)
         : network
-            .send(servers.getFirst(), Request.get("/health"), TIMEOUT)
+            .send(servers.getFirst(), Request.get("/health"), Directory.CLIENT_TIMEOUT)
             .thenApply(_ -> true)
             .exceptionallyCompose(_ -> askFirst(network, servers.subList(1, servers.size())));
   }

@@ -34,7 +34,9 @@ import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Notice;
+import org.quorate.protocol.line.CastingLimits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,9 @@ public final class Directory extends ForwardingNetwork {
   public static final int MAX_SET_BYTES = 1 << 20;
   private static final String HEADER = "notices";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A client may be on a member's link, so a request for notices lives as long as one of hers. */
+  static final Duration CLIENT_TIMEOUT = Duration.ofMillis(CastingLimits.GIVE_UP);
 
   /** One server is asked no more often, whatever it claims to have. */
   private static final Duration ASK_EVERY = Duration.ofSeconds(2);
@@ -201,7 +206,7 @@ public final class Directory extends ForwardingNetwork {
   /** Learns where the board is: from its replicas, or if no quorum answers from the authorities. */
   public void askBoard() {
     if (askReplicas() < manifest.definition().quorum()) {
-      askAuthorities().completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+      askAuthorities().join();
     }
   }
 
@@ -209,47 +214,49 @@ public final class Directory extends ForwardingNetwork {
    * Asks every authority for its notices, since the replicas may all have moved. A node asks none,
    * since those that have moved call it.
    *
-   * @return true as soon as one brings news, or false once all have answered or failed to
+   * @return whether it has learnt any, once so many have answered that one is honest, or none will
    */
   public CompletableFuture<Boolean> askAuthorities() {
     AddressBook before = book();
-    int authorities = offered == null ? manifest.definition().authorities().size() : 0;
-    CompletableFuture<Boolean> news = new CompletableFuture<>();
-    Runnable look =
-        () -> {
-          if (!book().tag().equals(before.tag())) {
-            news.complete(true);
-          }
-        };
-    CompletableFuture<?>[] all =
-        IntStream.rangeClosed(1, authorities)
-            .mapToObj(j -> askAny(before.servers(j), 0).thenRun(look))
-            .toArray(CompletableFuture<?>[]::new);
-    Futures.then(CompletableFuture.allOf(all), (_, _) -> news.complete(false));
-    return news;
+    Parameters parameters = manifest.parameters();
+    List<List<Endpoint>> authorities =
+        IntStream.rangeClosed(1, offered == null ? parameters.authorities() : 0)
+            .mapToObj(before::servers)
+            .toList();
+    return askUntil(authorities, parameters.maxStandby() + 1, CLIENT_TIMEOUT)
+        .thenApply(_ -> !book().tag().equals(before.tag()));
   }
 
   /** Asks every replica for its notices, and waits for a quorum or for all that can be reached. */
   private int askReplicas() {
     Definition definition = manifest.definition();
-    AtomicInteger answered = new AtomicInteger();
-    CompletableFuture<Void> enough = new CompletableFuture<>();
-    CompletableFuture<?>[] all =
+    List<List<Endpoint>> replicas =
         IntStream.rangeClosed(1, definition.replicas().size())
-            .mapToObj(replica -> askAny(book().publicPorts(replica), 0))
+            .mapToObj(book()::publicPorts)
+            .toList();
+    return askUntil(replicas, definition.quorum(), TIMEOUT.multipliedBy(2)).join();
+  }
+
+  /** Asks each node, and gives how many have answered once enough have, or no more will in time. */
+  private CompletableFuture<Integer> askUntil(
+      List<List<Endpoint>> nodes, int enough, Duration time) {
+    AtomicInteger answered = new AtomicInteger();
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    CompletableFuture<?>[] all =
+        nodes.stream()
+            .map(processes -> askAny(processes, 0))
             .map(
                 call ->
                     call.thenAccept(
                         given -> {
-                          if (given && answered.incrementAndGet() == definition.quorum()) {
-                            enough.complete(null);
+                          if (given && answered.incrementAndGet() == enough) {
+                            done.complete(null);
                           }
                         }))
             .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.anyOf(enough, CompletableFuture.allOf(all))
-        .completeOnTimeout(null, 2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-    return answered.get();
+    return CompletableFuture.anyOf(done, CompletableFuture.allOf(all))
+        .completeOnTimeout(null, time.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(_ -> answered.get());
   }
 
   /** Asks each of these for its notices, and waits for them all. */
@@ -267,9 +274,10 @@ public final class Directory extends ForwardingNetwork {
   }
 
   private CompletableFuture<Boolean> ask(Endpoint server) {
+    Duration timeout = offered == null ? CLIENT_TIMEOUT : TIMEOUT;
     return CompletableFuture.completedFuture(book().place(server))
         .thenCompose(
-            place -> super.send(place, Request.get(PATH).allowingAnswerOf(MAX_SET_BYTES), TIMEOUT))
+            place -> super.send(place, Request.get(PATH).allowingAnswerOf(MAX_SET_BYTES), timeout))
         .thenApply(
             response -> {
               if (response.status() != 200) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.quorate.base.Json;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
@@ -43,15 +44,12 @@ public final class BoardNotice {
               + " or on copied folders. Tell the organiser. If the board has never run, each replica's"
               + " operator runs `quorate replica start-late`.");
     }
-    Instant deadline = definition.closes();
-    if (replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()))) {
-      deadline = board.provenDeadline(PATIENCE).orElse(deadline);
-    }
+    boolean claimed = replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()));
+    Optional<Instant> later = claimed ? board.provenDeadline(PATIENCE) : Optional.empty();
+    boolean isSure = replicas.size() >= definition.quorum() && claimed == later.isPresent();
     return "The deadline is "
-        + Zones.text(deadline, definition.zone())
-        + (replicas.size() < definition.quorum()
-            ? ", unless it was extended: too few replicas answer."
-            : ".");
+        + Zones.text(later.orElse(definition.closes()), definition.zone())
+        + (isSure ? "." : ", unless it was extended: too few replicas answer.");
   }
 
   private static List<ReplicaStatus> statuses(BoardQuery board) throws IOException {

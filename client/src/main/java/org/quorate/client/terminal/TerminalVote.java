@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
@@ -66,11 +68,19 @@ public final class TerminalVote {
   private final Manifest manifest;
   private final Definition definition;
   private final VotingClient client;
+  private final IntFunction<Optional<Proven>> inCopy;
   private final Dialogue dialogue;
   private final Wording wording;
   private final Set<Delay> told = ConcurrentHashMap.newKeySet();
 
-  public TerminalVote(Manifest manifest, VotingClient client, Dialogue dialogue, Wording wording) {
+  /** {@code inCopy} finds a member's ballot in the site's copy of the record. */
+  public TerminalVote(
+      Manifest manifest,
+      VotingClient client,
+      IntFunction<Optional<Proven>> inCopy,
+      Dialogue dialogue,
+      Wording wording) {
+    this.inCopy = inCopy;
     this.wording = wording;
     this.manifest = manifest;
     this.definition = manifest.definition();
@@ -127,11 +137,19 @@ public final class TerminalVote {
   private Verdict decide(Credential credential, boolean @Nullable [] answers, DataFolder folder)
       throws IOException, InterruptedException {
     int member = credential.member();
-    Verdict held = savedReceipt(folder);
-    if (Files.exists(folder.resolve(BALLOT))) {
-      byte[] saved = Files.readAllBytes(folder.resolve(BALLOT));
+    Path file = folder.resolve(BALLOT);
+    byte[] saved = Files.exists(file) ? Files.readAllBytes(file) : null;
+    Verdict kept = savedReceipt(folder);
+    Verdict held =
+        kept != null
+            ? kept
+            : inCopy
+                .apply(member)
+                .map(logged -> verdict(logged, Arrays.equals(logged.entry(), saved)))
+                .orElse(null);
+    if (saved != null) {
       if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
-        return judgeOnBoard(member, saved, folder.resolve(BALLOT));
+        return judgeOnBoard(member, saved, file);
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       return held == null
@@ -209,7 +227,8 @@ public final class TerminalVote {
         Futures.await(
             ask.get().completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
     if (answer.equals(held)) {
-      dialogue.say("The board does not answer, so this is the receipt that was saved before.");
+      dialogue.say(
+          "The board does not answer, so this receipt was saved before, or is from the site's copy of the record.");
     }
     return answer;
   }
@@ -224,13 +243,17 @@ public final class TerminalVote {
     try {
       byte[] ballot = Files.readAllBytes(folder.resolve(name));
       byte[] proof = Files.readAllBytes(folder.resolve(RECEIPT));
-      long position = new Proven(ballot, proof).verify(manifest.policy()).index();
-      return name.equals(BALLOT)
-          ? new Verdict.Receipt(position, ballot, proof)
-          : new Verdict.AlreadyVoted(position, ballot, proof);
+      return verdict(new Proven(ballot, proof), name.equals(BALLOT));
     } catch (IOException | IllegalArgumentException none) {
       return null;
     }
+  }
+
+  private Verdict verdict(Proven logged, boolean madeHere) {
+    long position = logged.verify(manifest.policy()).index();
+    return madeHere
+        ? new Verdict.Receipt(position, logged.entry(), logged.proof())
+        : new Verdict.AlreadyVoted(position, logged.entry(), logged.proof());
   }
 
   private Observer observer(SavedTicket saved, CompletableFuture<Prepared> refusal) {
