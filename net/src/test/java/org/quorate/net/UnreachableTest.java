@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
 import java.net.Socket;
@@ -22,7 +23,7 @@ final class UnreachableTest {
   void aClosedPortRefuses() throws Exception {
     try (Socket unheard = new Socket();
         HttpNetwork network = HttpNetwork.client(1)) {
-      unheard.bind(new InetSocketAddress("127.0.0.1", 0));
+      unheard.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       Throwable failure =
           network
               .send(

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -290,18 +291,12 @@ class TerminalTest extends ClientFixture {
 
   @Test
   void aCommandFindsABoardThatHasMovedThoughItsOldAddressesAreSilent() throws Exception {
-    moveTheBoard();
-    Cluster.Conduct moved = cluster.conduct;
-    cluster.conduct =
-        (call, honest) ->
-            call.toAuthority() || call.to().address().endsWith(":9")
-                ? moved.answer(call, honest)
-                : Cluster.silent();
+    moveTheBoard(Cluster::silent);
     Directory asking = Directory.of(cluster.from(0), parties.manifest);
     assertEquals(
         1, new BoardQuery(parties.manifest, asking).highestHead(Duration.ofSeconds(60)).size());
 
-    cluster.conduct = moved;
+    moveTheBoard();
     Directory reading = Directory.of(cluster.from(0), parties.manifest);
     reading.askBoard();
     eventually("their notices", () -> reading.book().hasNotices());
@@ -337,13 +332,7 @@ class TerminalTest extends ClientFixture {
   @Test
   void aBoardThatHasMovedIsNotCalledSilentToOneWhoHoldsAReceipt() throws Exception {
     var _ = session(client, "").run(code, Parties.answers(), folder);
-    moveTheBoard();
-    Cluster.Conduct moved = cluster.conduct;
-    cluster.conduct =
-        (call, honest) ->
-            call.toAuthority() || call.to().address().endsWith(":9")
-                ? moved.answer(call, honest)
-                : Cluster.silent();
+    moveTheBoard(Cluster::silent);
     assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
     assertFalse(screen.toString().contains("does not answer"), screen.toString());
   }
@@ -358,6 +347,10 @@ class TerminalTest extends ClientFixture {
   }
 
   private void moveTheBoard() {
+    moveTheBoard(Cluster::dead);
+  }
+
+  private void moveTheBoard(Supplier<CompletableFuture<Response>> atOldAddresses) {
     AddressBook book = new AddressBook(parties.manifest.definition());
     for (int r : Parties.ALL) {
       List<Notice.Change> move = List.of(new Notice.Move("r" + r + ":1", "r" + r + ":9"));
@@ -372,7 +365,7 @@ class TerminalTest extends ClientFixture {
                 ? notices.now()
                 : honest.get().thenApply(reply -> reply.withHeader("notices", "some"));
           }
-          return call.to().address().endsWith(":9") ? honest.get() : Cluster.dead();
+          return call.to().address().endsWith(":9") ? honest.get() : atOldAddresses.get();
         };
   }
 

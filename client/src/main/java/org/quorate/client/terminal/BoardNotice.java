@@ -14,10 +14,11 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.line.CastingLimits;
 
 /** What a member at a terminal is told of the board before she begins. */
 public final class BoardNotice {
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PATIENCE = Duration.ofMillis(CastingLimits.GIVE_UP);
 
   /** A late start that was given a moment ago takes less than this to show. */
   private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
