@@ -1,6 +1,7 @@
 package org.quorate.authority;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -226,10 +227,7 @@ public final class AuthorityNode implements AutoCloseable {
     if (!config.shards().isEmpty() && !addresses.contains(self.listing().counter())) {
       throw new IllegalArgumentException("only the process that runs the counter takes shards");
     }
-    Path keyFile = config.keyFile();
-    CounterFiles counterFiles =
-        new CounterFiles(
-            self, data, keyFile == null ? null : SigningRecord.folder(keyFile), onFatal);
+    CounterFiles counterFiles = new CounterFiles(self, data, besideKeys(), onFatal);
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
     BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
@@ -254,6 +252,12 @@ public final class AuthorityNode implements AutoCloseable {
         self.number(),
         addresses.stream().map(first -> network.place(first, self.keys().tls())).toList(),
         Group.backend());
+  }
+
+  /** Null if the keys came from no file, as through a pipe. */
+  private @Nullable Path besideKeys() throws IOException {
+    Path keyFile = config.keyFile();
+    return keyFile != null && Files.isRegularFile(keyFile) ? SigningRecord.folder(keyFile) : null;
   }
 
   /** With those that notices have added, each of which runs on its own. */

@@ -13,7 +13,6 @@ import org.quorate.client.orders.Willingness;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.net.Request;
-import org.quorate.net.Response;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.tlog.Hash;
@@ -48,7 +47,7 @@ class DeadlineSignerTest extends OneAuthority {
     board.now = OVER;
     clock.now = OVER;
     confirmAt(1);
-    eventually("it tells the board", () -> board.saidWilling.size() > 12);
+    eventually("it tells the board", () -> board.saidWilling.size() > 18);
     assertEquals(List.of(), board.closeSignatures);
     confirmAt(2);
     assertEquals(Fixture.CLOSES, signedDeadline());
@@ -61,7 +60,9 @@ class DeadlineSignerTest extends OneAuthority {
     for (int time = 0; time < 2; time++) {
       board.saidWilling.clear();
       clock.now = OVER;
-      eventually("it tells the board again", () -> board.saidWilling.contains("1/1"));
+      eventually(
+          "it tells the board again",
+          () -> board.saidWilling.stream().anyMatch(said -> said.startsWith("1/")));
       assertEquals(Willingness.FIRST_CALL, board.saidWilling.getFirst());
       clock.now = Fixture.OPENS;
       awaitMoreRounds();
@@ -73,7 +74,7 @@ class DeadlineSignerTest extends OneAuthority {
         fixture.definition.replica(replica).workers().getFirst().address(),
         request ->
             request.path().startsWith(Willingness.PATH)
-                ? Response.text(200, "1/1").now()
+                ? board.spans(true).now()
                 : board.handle(request));
   }
 

@@ -325,6 +325,20 @@ class LaterDeadlinesTest extends OneAuthority {
     eventually("a repair", () -> stored("hold-1").toFile().length() > 3);
   }
 
+  /** It has found the board past the later time, and must now find it past the earlier one. */
+  @Test
+  void aWithdrawalAfterItsTimeHasPassedLeavesItWilling() {
+    board.othersAreWilling = false;
+    assertEquals(200, post(hold(1, LATER)));
+    clock.now = LATER.plus(Fixture.GRACE);
+    board.now = clock.now;
+    eventually("it is willing", () -> !board.saidWilling.isEmpty());
+    assertEquals(200, post(hold(2, CloseHold.NONE)));
+    awaitMoreRounds();
+    board.othersAreWilling = true;
+    assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
   /** It cannot read the board in every other second. */
   @Test
   void aBoardThatComesAndGoesCannotPutTheCloseOff() throws IOException {

@@ -4,6 +4,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.health.ReplicaStatus;
+import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.orders.Willingness;
 import org.quorate.client.reading.Proven;
 import org.quorate.lab.fixture.LocalElection;
@@ -50,6 +53,7 @@ final class MockBoard implements Handler {
 
   private final LocalElection election;
   private final Policy policy;
+  private long calls;
   private final List<byte[]> entries = new ArrayList<>();
   private final MerkleTree tree = MerkleTree.inMemory();
 
@@ -106,12 +110,20 @@ final class MockBoard implements Handler {
           case String path when path.startsWith(BoardClocks.PATH) -> passed(path);
           case String path when path.startsWith(Willingness.PATH) -> {
             saidWilling.add(path.substring(path.indexOf('/', Willingness.PATH.length()) + 1));
-            yield Response.text(othersAreWilling ? 200 : 202, "1/1");
+            yield spans(othersAreWilling);
           }
           case "/openings" -> opening(request.body());
           default -> byPrefix(request.path());
         })
         .now();
+  }
+
+  /** The caller has been willing since the first call, and so have all the others or none. */
+  synchronized Response spans(boolean others) {
+    var span = new WillingSpans.Span(1, ++calls);
+    SortedMap<Integer, WillingSpans.Span> all = new TreeMap<>();
+    IntStream.rangeClosed(1, others ? 7 : 0).forEach(j -> all.put(j, span));
+    return Response.text(200, new WillingSpans(span, all).text());
   }
 
   private ReplicaStatus status() {

@@ -152,6 +152,16 @@ class WitnessesTest extends OneAuthority {
     assertEquals(List.of(), fatal);
   }
 
+  /** Keys that came through a pipe have no place on a disk. */
+  @Test
+  void itOpensThoughItsKeysAreInNoFile() throws IOException {
+    node.close();
+    var config = fixture.config(1, folder.resolve("data"), clock);
+    node = AuthorityNode.start(config.withKeyFile(folder.resolve("pipe:[1]")), network, fatal::add);
+    board.append(fixture.ballots(0, 2)).append(fixture.officersClose());
+    eventually("the opening", () -> status().opened());
+  }
+
   private void loseIfThere(Path lost) throws IOException {
     if (Files.exists(lost)) {
       Files.move(lost, Files.createTempDirectory(folder, "lost").resolve("it"));

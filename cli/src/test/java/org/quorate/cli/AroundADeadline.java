@@ -186,7 +186,7 @@ abstract class AroundADeadline {
       for (Instant time : times) {
         byte[] close = CloseSignature.sign(manifest, j, keys.secrets(), time, first).encode();
         closes.add(Request.post("/close/signatures", close));
-        willing.add(new Willingness(manifest.definition(), () -> book, own, time));
+        willing.add(new Willingness(manifest.definition(), j, () -> book, own, time));
       }
     }
     AtomicInteger turn = new AtomicInteger();

@@ -1,5 +1,6 @@
 package org.quorate.lab.fuzz;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.quorate.lab.fuzz.Decoders.text;
 import static org.quorate.lab.fuzz.Decoders.utf8;
 
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.Proven;
@@ -158,6 +160,12 @@ final class BoardDecoders extends Samples {
         new Certificate(Batch.of(1, 2, List.of(order)).header(), certificate.acks(), order)
             .encode(),
         Certificate::decode);
+    add(
+        "willing spans",
+        "0 5/9\n2 6/8".getBytes(UTF_8),
+        bytes ->
+            WillingSpans.parse(new String(bytes, UTF_8))
+                .orElseThrow(IllegalArgumentException::new));
     add("payload", Payload.encode(List.of(certificate)), Payload::decode);
     add(
         "envelope",

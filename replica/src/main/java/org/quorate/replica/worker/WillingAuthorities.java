@@ -1,10 +1,13 @@
 package org.quorate.replica.worker;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
+import org.quorate.client.orders.WillingSpans;
+import org.quorate.client.orders.WillingSpans.Span;
 import org.quorate.client.orders.Willingness;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
@@ -12,21 +15,15 @@ import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 
 /**
- * Tells counters whether t of them were willing to close at one moment. It uses no clock, and no
- * delay can mislead it: it numbers their calls, and a counter that repeats the numbers of two of
- * its own was willing all the time between them. Thread-safe.
+ * Tells counters when the others were willing to close. It uses no clock, and no delay can mislead
+ * it: it numbers their calls, and a counter that repeats the numbers of two of its own was willing
+ * all the time between them. Thread-safe.
  */
 final class WillingAuthorities {
-  /** An authority was willing to close at this deadline from one call to another. */
-  private record Span(long deadline, long from, long to) {
-    boolean covers(long otherDeadline, long call) {
-      return deadline == otherDeadline && from <= call && call <= to;
-    }
-  }
+  private record Said(long deadline, Span span) {}
 
-  private final int threshold;
-  private final Set<Pin> authorities;
-  private final Map<Pin, Span> spans = new HashMap<>();
+  private final List<Pin> authorities;
+  private final Map<Integer, Said> latest = new HashMap<>();
 
   /** Drawn at random, so that the numbers of an earlier run mean nothing. */
   private final long firstCall = ThreadLocalRandom.current().nextLong(1, 900_000_000_000_000L);
@@ -34,36 +31,32 @@ final class WillingAuthorities {
   private long nextCall = firstCall;
 
   WillingAuthorities(Definition definition) {
-    threshold = definition.threshold();
-    authorities =
-        definition.authorities().stream().map(one -> Pin.of(one.pin())).collect(Collectors.toSet());
+    authorities = definition.authorities().stream().map(one -> Pin.of(one.pin())).toList();
   }
 
   /** Answers {@link Willingness#PATH}. */
   synchronized Response answer(Request request) {
-    Pin caller = request.caller().pin();
-    if (caller == null || !authorities.contains(caller)) {
+    Pin pin = request.caller().pin();
+    int caller = pin == null ? 0 : 1 + authorities.indexOf(pin);
+    if (caller == 0) {
       return Response.text(403, "only an authority may say that");
     }
     long[] numbers = PathNumbers.after(Willingness.PATH, request, 3);
-    Span span = new Span(numbers[0], numbers[1], numbers[2]);
+    long deadline = numbers[0];
+    Span span = new Span(numbers[1], numbers[2]);
     long call = nextCall++;
-    if (span.from() < firstCall || span.to() < span.from() || span.to() >= call) {
-      return Response.text(202, call + "/" + call);
+    boolean goesOn = firstCall <= span.from() && span.from() <= span.to() && span.to() < call;
+    if (goesOn) {
+      latest.put(caller, new Said(deadline, span));
     }
-    spans.put(caller, span);
-    return Response.text(isShared(span) ? 200 : 202, span.from() + "/" + call);
-  }
-
-  /** Spans that have a moment in common have the beginning of one of them in common. */
-  private boolean isShared(Span own) {
-    return spans.values().stream()
-        .filter(one -> own.covers(one.deadline(), one.from()))
-        .anyMatch(
-            one ->
-                spans.values().stream()
-                        .filter(any -> any.covers(own.deadline(), one.from()))
-                        .count()
-                    >= threshold);
+    SortedMap<Integer, Span> others = new TreeMap<>();
+    latest.forEach(
+        (authority, said) -> {
+          if (authority != caller && said.deadline() == deadline) {
+            others.put(authority, said.span());
+          }
+        });
+    return Response.text(
+        200, new WillingSpans(new Span(goesOn ? span.from() : call, call), others).text());
   }
 }

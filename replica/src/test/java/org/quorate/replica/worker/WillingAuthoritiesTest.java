@@ -1,22 +1,35 @@
 package org.quorate.replica.worker;
 
+import static java.time.Instant.EPOCH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.orders.Willingness;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Caller;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -25,86 +38,106 @@ import org.quorate.protocol.definition.Definition;
 class WillingAuthoritiesTest {
   private static Definition definition;
 
-  private WillingAuthorities worker = new WillingAuthorities(definition);
+  private final List<WillingAuthorities> workers =
+      new ArrayList<>(Stream.generate(() -> new WillingAuthorities(definition)).limit(4).toList());
+
+  /** Calls and answers that have left, and not arrived. */
+  private final List<Runnable> onTheirWay = new ArrayList<>();
+
+  private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
 
   @BeforeAll
   static void define(@TempDir Path dir) throws IOException {
     definition = LocalElection.offline(7, 4).members(2).create(dir).folder().definition();
   }
 
-  private Response call(Pin caller, String numbers) {
-    return worker.answer(
-        new Request(
-            "POST", Willingness.PATH + numbers, new byte[0], Map.of(), new Caller(0, caller)));
+  private Response call(int replica, Pin caller, String path) {
+    return workers
+        .get(replica - 1)
+        .answer(new Request("POST", path, new byte[0], Map.of(), new Caller(0, caller)));
   }
 
-  /** One unbroken time of one authority. */
-  private final class Spell {
-    final int authority;
-    final long deadline;
-    String last = Willingness.FIRST_CALL;
-    boolean shared;
-
-    Spell(int authority, long deadline) {
-      this.authority = authority;
-      this.deadline = deadline;
-    }
-
-    int deliver(String echo) {
-      Response reply = call(Pin.of(definition.authority(authority).pin()), deadline + "/" + echo);
-      last = reply.text().strip();
-      return reply.status();
-    }
-  }
-
-  private record Sent(Spell by, String echo) {}
-
-  /** Calls are delayed and reordered, and the worker restarts. */
-  @Test
-  void itSaysYesOnlyToOneOfFourThatWereWillingAtOnceAndInTheEndToAllOfThem() {
-    int confirmed = 0;
-    for (int seed = 0; seed < 300; seed++) {
-      Random random = new Random(seed);
-      worker = new WillingAuthorities(definition);
-      Spell[] willing = new Spell[6];
-      List<Sent> onTheirWay = new ArrayList<>();
-      for (int step = 0; step < 300; step++) {
-        int j = 1 + random.nextInt(5);
-        int what = random.nextInt(100);
-        if (what < 1) {
-          worker = new WillingAuthorities(definition);
-        } else if (what < 12) {
-          willing[j] = willing[j] == null ? new Spell(j, random.nextInt(8) == 0 ? 2 : 1) : null;
-          List<Spell> now =
-              Arrays.stream(willing).filter(s -> s != null && s.deadline == 1).toList();
-          now.forEach(spell -> spell.shared |= now.size() >= 4);
-        } else if (what < 65 && willing[j] != null) {
-          onTheirWay.add(new Sent(willing[j], willing[j].last));
-        } else if (!onTheirWay.isEmpty()) {
-          Sent sent = onTheirWay.remove(random.nextInt(onTheirWay.size()));
-          if (sent.by().deliver(sent.echo()) == 200 && sent.by().deadline == 1) {
-            assertTrue(sent.by().shared, "seed " + seed);
-            confirmed++;
+  private Willingness begin(int authority, long deadline) {
+    AddressBook book = new AddressBook(definition);
+    List<Endpoint> ports =
+        IntStream.rangeClosed(1, 4).mapToObj(r -> book.publicPort(r, 0)).toList();
+    Pin own = Pin.of(definition.authority(authority).pin());
+    Network network =
+        new ForwardingNetwork(null) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            int replica = 1 + ports.indexOf(to);
+            CompletableFuture<Response> reply = new CompletableFuture<>();
+            if (!isCut.test(authority, replica)) {
+              onTheirWay.add(
+                  () -> {
+                    Response answer = call(replica, own, request.path());
+                    onTheirWay.add(() -> reply.complete(answer));
+                  });
+            }
+            return reply;
           }
+        };
+    return new Willingness(
+        definition, authority, () -> book, network, Instant.ofEpochMilli(deadline));
+  }
+
+  private void assertAllLearnIt(List<Willingness> four) {
+    for (int round = 0; round < 6; round++) {
+      four.forEach(Willingness::tell);
+      while (!onTheirWay.isEmpty()) {
+        onTheirWay.removeFirst().run();
+      }
+    }
+    four.forEach(one -> assertTrue(one.isShared()));
+  }
+
+  /** Calls and answers are delayed and reordered, and workers restart. */
+  @Test
+  void onlyOneOfFourThatWereWillingAtOnceLearnsThatAndInTheEndAllOfThem() {
+    int learned = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      Map<Integer, Willingness> willing = new TreeMap<>();
+      Set<Willingness> together = new HashSet<>();
+      for (int step = 0; step < 4000; step++) {
+        int j = 1 + random.nextInt(5);
+        int what = random.nextInt(1000);
+        if (what < 1) {
+          workers.set(random.nextInt(4), new WillingAuthorities(definition));
+        } else if (what < 12) {
+          willing.compute(j, (_, was) -> was == null ? begin(j, random.nextInt(10) / 9) : null);
+          var now = willing.values().stream().filter(one -> one.deadline().equals(EPOCH)).toList();
+          together.addAll(now.size() >= 4 ? now : List.of());
+        } else if (what < 150 && willing.containsKey(j)) {
+          willing.get(j).tell();
+          if (willing.get(j).isShared() && willing.get(j).deadline().equals(EPOCH)) {
+            assertTrue(together.contains(willing.get(j)), "seed " + seed);
+            learned++;
+          }
+        } else if (!onTheirWay.isEmpty()) {
+          onTheirWay.remove(random.nextInt(onTheirWay.size())).run();
         }
       }
-      List<Spell> four = new ArrayList<>();
-      for (int j = 1; j <= 4; j++) {
-        four.add(willing[j] != null && willing[j].deadline == 1 ? willing[j] : new Spell(j, 1));
-      }
-      for (int round = 0; round < 3; round++) {
-        four.forEach(spell -> spell.deliver(spell.last));
-      }
-      four.forEach(spell -> assertEquals(200, spell.deliver(spell.last)));
+      willing.values().removeIf(one -> !one.deadline().equals(EPOCH));
+      assertAllLearnIt(
+          IntStream.rangeClosed(1, 4).mapToObj(j -> willing.getOrDefault(j, begin(j, 0))).toList());
     }
-    assertTrue(confirmed > 100, "confirmed " + confirmed);
+    assertTrue(learned > 100, "learned " + learned);
+  }
+
+  @Test
+  void itIsEnoughThatEachReachesAQuorum() {
+    isCut = Integer::equals;
+    assertAllLearnIt(IntStream.rangeClosed(1, 4).mapToObj(j -> begin(j, 0)).toList());
   }
 
   @Test
   void itRefusesStrangersAndOtherPaths() {
-    assertEquals(403, call(null, "1/0/0").status());
-    assertEquals(403, call(Pin.of(definition.replica(1).pin()), "1/0/0").status());
+    String path = Willingness.PATH + "1/0";
+    assertEquals(403, call(1, null, path + "/0").status());
+    assertEquals(403, call(1, Pin.of(definition.replica(1).pin()), path + "/0").status());
     Pin authority = Pin.of(definition.authority(1).pin());
-    assertThrows(IllegalArgumentException.class, () -> call(authority, "1/0"));
+    assertThrows(IllegalArgumentException.class, () -> call(1, authority, path));
   }
 }
