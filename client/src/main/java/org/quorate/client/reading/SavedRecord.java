@@ -37,7 +37,9 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
 
   @Override
   public Optional<byte[]> readEntries(long from, long to) throws IOException {
-    return Optional.of(replica.read(ENTRIES + from + "/" + to, EntryBundle.MAX_BYTES));
+    // Fewer are no lie: the replica is behind.
+    return Optional.of(replica.read(ENTRIES + from + "/" + to, EntryBundle.MAX_BYTES))
+        .filter(bytes -> EntryBundle.decodeAsFarAsPossible(bytes).size() >= to - from);
   }
 
   @Override

@@ -74,9 +74,14 @@ final class RecordRoutes {
   CompletableFuture<Response> savedEntries(Request request) {
     long[] range = WorkerStore.rangeInBundle("/" + SavedRecord.ENTRIES, request);
     long to = Math.min(range[1], log.tree().size());
-    return to <= range[0]
-        ? Response.ok(new byte[0]).now()
-        : store.bundle(range[0], to).thenApply(Response::ok);
+    return store
+        .savedEntries(range[0], range[1])
+        .orElseGet(
+            () ->
+                to <= range[0]
+                    ? CompletableFuture.completedFuture(new byte[0])
+                    : store.bundle(range[0], to))
+        .thenApply(Response::ok);
   }
 
   private static CompletableFuture<Response> note(SignedHead head) {

@@ -280,15 +280,21 @@ final class WorkerStore implements Closeable {
 
   /** A tile under the saved head, if this worker can show that log yet. */
   Optional<CompletableFuture<byte[]>> savedTile(Tile tile) {
+    return tile.isEntries()
+        ? savedEntries(tile.start(), tile.end())
+        : savedView(tile.end())
+            .map(view -> CompletableFuture.completedFuture(view.tree().tile(tile)));
+  }
+
+  /** The same for entries within one bundle. */
+  Optional<CompletableFuture<byte[]>> savedEntries(long from, long to) {
+    return savedView(to).map(view -> forReaders.run(() -> find(view.finder(), from, to).encode()));
+  }
+
+  private Optional<SavedLog.View> savedView(long size) {
     SignedHead head = savedHead();
     SavedLog.View view = knowsAllItOnceDid() ? new SavedLog.View(log.tree(), finder) : saved.view();
-    if (head == null || view == null || tile.end() > head.size()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        tile.isEntries()
-            ? forReaders.run(() -> find(view.finder(), tile.start(), tile.end()).encode())
-            : CompletableFuture.completedFuture(view.tree().tile(tile)));
+    return head == null || size > head.size() ? Optional.empty() : Optional.ofNullable(view);
   }
 
   private BundleAssembly find(long from, long to) {
