@@ -9,7 +9,7 @@ import java.util.Deque;
  * How far the authorities that a ballot needs have got. It is the clock by which debts grow, and it
  * stands still while they answer nothing, so an outage that they share is held against nobody.
  */
-final class Progress {
+final class DebtClock {
   /** They are probed all the time, so a longer wait for their next answer is a standstill. */
   private static final int LONGEST_STEP = 1_000;
 
@@ -23,7 +23,7 @@ final class Progress {
 
   private long movedAt;
 
-  Progress(long longAgo) {
+  DebtClock(long longAgo) {
     settled = longAgo;
     movedAt = longAgo;
   }
