@@ -226,7 +226,7 @@ final class Count {
   /** Every entry but the manifest and the ballots, by position. */
   SortedMap<Long, LogEvent> events() {
     SortedMap<Long, LogEvent> events = new TreeMap<>();
-    amendments.forEach(events::put);
+    amendments.addTo(events);
     Stream.concat(extensions.stream(), openings.stream())
         .forEach(each -> events.put(each.position(), LogEvent.of(each.entry())));
     closing().ifPresent(known -> events.put(known.size() - 1, LogEvent.of(known.entry())));

@@ -1,6 +1,6 @@
 package org.quorate.authority.counting;
 
-import java.util.function.BiConsumer;
+import java.util.Map;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
@@ -27,9 +27,9 @@ final class LoggedAmendments {
     return packed.bytes();
   }
 
-  void forEach(BiConsumer<Long, LogEvent> take) {
+  void addTo(Map<Long, LogEvent> byPosition) {
     for (ByteReader in = new ByteReader(encode()); in.remaining() > 0; ) {
-      take.accept(in.u64(), new LogEvent.Amended(in.u32() - 1, in.u32() - 1));
+      byPosition.put(in.u64(), new LogEvent.Amended(in.u32() - 1, in.u32() - 1));
     }
   }
 }
