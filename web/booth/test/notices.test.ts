@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { copyFileSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type Network, NO_REPLY } from "../src/client/network.ts";
+import { MIRROR, type Network, NO_REPLY } from "../src/client/network.ts";
 import { followNotices } from "../src/client/notices.ts";
 import { at } from "../src/protocol/bytes.ts";
 import { answer, cast, launch, newDevice, PHONE } from "./support/browser.ts";
@@ -94,6 +94,14 @@ test("when every address has moved, the page learns that from its site", async (
   }
   await cluster.start(...names);
   copyFileSync(`${cluster.election}/notices`, cluster.path("site", "notices"));
+
+  // The very first question, as of the status page, is answered too.
+  const notices = readFileSync(`${cluster.election}/notices`);
+  const manifest = manifestOf(cluster);
+  const network: Network = async ({ address }) =>
+    address === MIRROR || free.includes(address) ? { status: 200, body: notices } : NO_REPLY;
+  const call = { address: at(at(manifest.replicas, 0).workers, 0), path: "/status", timeout: 1 };
+  assert.equal((await followNotices(manifest, network, network)(call)).status, 200);
 
   const browser = await launch(cluster.certificateHash);
   t.after(() => browser.close());

@@ -34,6 +34,8 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   let unanswered = 0;
   /** Requests since any node last answered. */
   let silent = 0;
+  let heard = false;
+  let fromSite: Promise<boolean> | undefined;
 
   function send(call: Call): Promise<Reply> {
     const address = places.get(call.address);
@@ -118,16 +120,25 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
 
   // An answer that names new notices is held until they are in, so that its reader can use them.
   return async (call) => {
-    const reply = await send(call);
+    const place = places.get(call.address);
+    let reply = await send(call);
     if (manifest.replicas.some(({ workers }) => workers.includes(call.address))) {
       unanswered = reply.status === 0 ? unanswered + 1 : 0;
       if (unanswered > 0 && unanswered % manifest.replicas.length === 0) void askAuthorities();
     }
     if (call.address !== MIRROR) {
       silent = reply.status === 0 ? silent + 1 : 0;
+      heard ||= reply.status !== 0;
       // Where nobody answers, only the site can say that all have moved.
-      if (silent > 0 && silent % manifest.authorities.length === 0)
-        void ask(MIRROR, GIVE_UP, "/../notices");
+      if (silent > 0 && (silent % manifest.authorities.length === 0 || !(heard || fromSite))) {
+        fromSite = ask(MIRROR, GIVE_UP, "/../notices");
+      }
+      // A post is its sender's to repeat.
+      if (reply.status === 0 && call.body === undefined) {
+        if (!heard)
+          await Promise.race([fromSite, new Promise((end) => setTimeout(end, ASK_EVERY))]);
+        if (places.get(call.address) !== place) reply = await send(call);
+      }
     }
     const lately = performance.now() - (askedAt.get(call.address) ?? -ASK_EVERY) < ASK_EVERY;
     if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address, ASK_EVERY);

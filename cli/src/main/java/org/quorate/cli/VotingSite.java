@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
@@ -45,16 +47,21 @@ final class VotingSite {
     }
   }
 
-  /** A client that starts from the notices beside the manifest, in a folder or at an address. */
+  /**
+   * A client that starts from the notices beside the manifest, in a folder or at an address. A
+   * site's record has those of the site.
+   */
   static Directory network(Network sockets, Manifest manifest, String place) throws IOException {
     if (!place.contains("://")) {
       return Directory.open(sockets, manifest, Path.of(place));
     }
     AddressBook book = new AddressBook(manifest.definition());
-    try (PublicRecord files = PublicRecord.at(place)) {
-      book = book.withAll(manifest, files.read(Directory.FILE, Directory.MAX_SET_BYTES));
-    } catch (IOException | IllegalArgumentException none) {
-      // Any node that answers has them too.
+    for (String beside : new TreeSet<>(List.of(place, place.replaceFirst("/record/?$", "/")))) {
+      try (PublicRecord files = PublicRecord.at(beside)) {
+        book = book.withAll(manifest, files.read(Directory.FILE, Directory.MAX_SET_BYTES));
+      } catch (IOException | IllegalArgumentException none) {
+        // Any node that answers has them too.
+      }
     }
     return Directory.of(sockets, manifest, book);
   }

@@ -335,7 +335,8 @@ class NoticeCommandTest {
           "--answers=yes",
           "--data",
           dir.resolve("device"));
-      Cli.run(0, "mirror", url, "--replicas", "--out", dir.resolve("mirror"));
+      Cli.run(0, "mirror", url, "--replicas", "--out", site.resolve("record"));
+      Cli.run(0, "mirror", url + "/record/", "--replicas", "--out", dir.resolve("mirror"));
     } finally {
       web.stop(0);
     }
