@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** A counter noted a gap only when no replica served a head, and one that is cut off still serves its last.
 - **Fix:** While its head stands still, a counter already asked every replica's status every 2 s, to notice a board that has gone
   back. Too few ready answers, and then too few to a poll of their clocks, are now a gap. That also makes it wait for its
-  witnesses before it opens. Each gap begins the wait before the close again.
-- **Test:** `LaterDeadlinesTest.aBoardWithNoQuorumIsAGapThoughItServesAHead`, in which it signed the close before.
+  witnesses before it opens. The wait before the close no longer rests on gaps: see [B142](B142.md) and [B143](B143.md).
+- **Test:** One in which it signed the close before. `LaterDeadlinesTest.thoughItHasSeenNoOutageItHearsTheOtherCountersOnceTheCloseIsDue` and the case "no quorum" of `WitnessesTest` have replaced it.
   The tester's script now exits with 0.
 - **Cost:** After any time with no quorum, a node that stays down delays the close or the opening by 30 s.

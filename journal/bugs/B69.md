@@ -6,12 +6,17 @@ State: partly fixed
 - **How it showed:** Two of four signed a later time during an outage. The other two came back 10 s before them, and closed the
   election.
 - **Cause:** A close and an extension each need t signers, and the two sets need not meet if 2t is at most n.
-- **Fix:** After an outage a counter asks the others for their signatures before it signs the close, and gives silent ones 30 s.
-  `extend` says how many must sign before the others can no longer close. What is left: signers whose counters stay away for
-  longer, and whose commands reached no counter.
+- **Fix:** Once the close is due, a counter asks the others for their signatures, and gives silent ones 30 s.
+  `extend` says how many must sign before the others can no longer close.
+- **What is left:** Signers whose counters stay away for longer, and whose commands reached no counter.
+- **Why no fix is possible:** Take two runs with 2 of 4. In the first, authorities 1 and 2 crash for good before the deadline. In the
+  second they sign a later time while no node is in their reach, and stay away. No message of theirs arrives in either, so
+  authorities 3 and 4 and the board do the same in both. In the first, P14 and P55 demand that they close. So they close in the second.
+  A fix would break P14, or the part of P56 by which `extend` needs no node to be up.
 - **Test:** `LaterDeadlinesTest.afterARestartItHearsTheOtherCountersBeforeItSignsTheClose`, which failed before, and
   `ExtendingTest.withALowThresholdItSaysThatTheOthersCanClose`. The rest is the expected failure
-  `ExtendingTest.withALowThresholdTheExtensionWinsThoughItsSignersStayDown`. The first reproduction now exits with 0.
-- **Cost:** As for B68.
-- **Tried and failed:** On paper only: a close could need n - t + 1 signers. But to those who are up, signers that stay away look
-  like crashed authorities, and t honest ones must be enough for a result. It would also change the log's format.
+  `ExtendingTest.withALowThresholdTheExtensionWinsThoughItsSignersStayDown`. The first reproduction exited with 0 after the first fix.
+- **Cost:** As for [B142](B142.md).
+- **Tried and failed:** Built, and taken out: a counter signs only once n - t + 1 authorities are willing, which needs no change to
+  the log's format. The old deadline's close then no longer came. But with 2 of 7 up and no extension at all, the election had not
+  closed after 90 s, and by that rule it never would.
