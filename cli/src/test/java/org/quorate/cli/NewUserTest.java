@@ -8,11 +8,7 @@ import static org.quorate.cli.SmallElection.inMinutes;
 import static org.quorate.lab.fixture.Cli.notesOf;
 
 import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.SimpleFileServer;
-import com.sun.net.httpserver.SimpleFileServer.OutputLevel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,10 +92,7 @@ class NewUserTest {
     small.command(0, "site", "--out", site);
     String code = SmallElection.codesIn(Files.readString(dir.resolve("codes.csv"))).getFirst();
     String receipt = small.vote(0, code).replaceFirst("(?s).*Receipt: ", "").strip();
-    HttpServer web =
-        SimpleFileServer.createFileServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), site, OutputLevel.NONE);
-    web.start();
+    HttpServer web = SmallElection.serve(site);
     try {
       String url = "http://127.0.0.1:" + web.getAddress().getPort();
       String early = Cli.run(1, "audit", url);

@@ -8,11 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.SimpleFileServer;
-import com.sun.net.httpserver.SimpleFileServer.OutputLevel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -314,10 +310,7 @@ class NoticeCommandTest {
     Path site = dir.resolve("site");
     Cli.run(0, "site", "--election", operators, "--out", site);
     assertTrue(Files.exists(site.resolve(Directory.FILE)), "the site has the notices");
-    HttpServer web =
-        SimpleFileServer.createFileServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), site, OutputLevel.NONE);
-    web.start();
+    HttpServer web = SmallElection.serve(site);
     try {
       String url = "http://127.0.0.1:" + web.getAddress().getPort();
       Path code =

@@ -3,7 +3,12 @@ package org.quorate.cli;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.lab.fixture.Cli.run;
 
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
+import com.sun.net.httpserver.SimpleFileServer.OutputLevel;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -112,6 +117,15 @@ final class SmallElection {
 
   static List<String> codesIn(String text) {
     return CODE.matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  /** Hosts a folder, at a free port. */
+  static HttpServer serve(Path site) {
+    HttpServer web =
+        SimpleFileServer.createFileServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), site, OutputLevel.NONE);
+    web.start();
+    return web;
   }
 
   static void assertHolds(String wanted, String output) {
