@@ -26,7 +26,7 @@ final class PeerContact implements AutoCloseable {
 
   /** The states of a sequencer that its workers cannot tell for themselves. */
   private static final Set<Health.State> PASSED_ON =
-      Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.HALTED);
+      Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.DAMAGED, Health.State.HALTED);
 
   private final PeerPorts peers;
   private final int quorum;
@@ -37,6 +37,7 @@ final class PeerContact implements AutoCloseable {
   /** What this replica's sequencer says of its contact and the log, if it is in another process. */
   private volatile Health sequencer = Health.READY;
 
+  private volatile long sequencerHeardAt = System.nanoTime();
   private volatile boolean closed;
 
   PeerContact(PeerPorts peers, int quorum) {
@@ -78,13 +79,27 @@ final class PeerContact implements AutoCloseable {
     if (closed) {
       return;
     }
+    Endpoint own = peers.sequencer(peers.self());
     Futures.then(
-        peers.greet(peers.sequencer(peers.self()), TIMEOUT),
+        peers.greet(own, TIMEOUT),
         (response, _) -> {
-          Health said = response == null ? Health.READY : Health.of(response);
+          Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
           sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;
           peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
+  }
+
+  private Health unanswered(Endpoint own) {
+    return System.nanoTime() - sequencerHeardAt < SILENCE.toNanos()
+        ? Health.READY
+        : Health.cutOff("its sequencer at " + own.address() + " does not answer");
+  }
+
+  private Health answered(Endpoint own, Health said) {
+    sequencerHeardAt = System.nanoTime();
+    return said.state() == Health.State.DAMAGED
+        ? Health.damaged("its sequencer at " + own.address() + " says: " + said.cause())
+        : said;
   }
 
   Health health() {

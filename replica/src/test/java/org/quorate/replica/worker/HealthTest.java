@@ -81,6 +81,19 @@ class HealthTest {
   }
 
   @Test
+  void aWorkerWhoseSequencerIsDownNamesIt() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      String address = board.manifest.definition().replica(1).sequencer();
+      board.stop(1, TestBoard.SEQUENCER);
+      TestBoard.eventually(
+          "it names its sequencer",
+          () -> board.send(1, 1, Request.get("/health")).join().text().contains(address));
+      board.start(1, TestBoard.SEQUENCER, Clock.systemUTC());
+      board.awaitReady();
+    }
+  }
+
+  @Test
   void aReplicaWithoutAQuorumIsNotReadyUntilItHasOneAgain() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.stop(3);
