@@ -98,6 +98,14 @@ public final class Simplex {
     return Arrays.stream(others).anyMatch(peer -> peers.committed(peer) > tree.committed().round());
   }
 
+  /** Returns a bit for each peer that has been heard lately, at its number. */
+  public long heardPeers(long now) {
+    return Arrays.stream(others)
+        .filter(peer -> now < pacemaker.silentAt(peer))
+        .mapToLong(peer -> 1L << peer)
+        .sum();
+  }
+
   /** Tells whether the chain has a first block. */
   public boolean hasCommitted() {
     return tree.committed().round() > 0;

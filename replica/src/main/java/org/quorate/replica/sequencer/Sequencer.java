@@ -326,7 +326,8 @@ public final class Sequencer implements AutoCloseable {
   private void exchangeStretches(StretchOutbox peers) throws InterruptedException {
     Outbox to = (peer, message) -> peers.send(peer, message, core.restoredRound());
     StretchExchange exchange =
-        new StretchExchange(self, members, core.stretches(), core.mender(), core.sealer());
+        new StretchExchange(
+            self, members, core.stretches(), core.mender(), core.sealer(), core::hears);
     long wakeAt = 0;
     while (!stretchInbox.isClosed() && !core.isRetired()) {
       for (Inbox.Letter letter : stretchInbox.takeAll(wakeAt - now())) {

@@ -93,6 +93,7 @@ final class SequencerCore implements AutoCloseable {
   private volatile long restoredRound;
   private volatile boolean restoredAlone;
   private volatile boolean peerIsAhead;
+  private volatile long heardPeers;
 
   /** Replays the disk. */
   SequencerCore(Setup setup, Disk disk) {
@@ -186,6 +187,7 @@ final class SequencerCore implements AutoCloseable {
       committed = ledger.head();
     }
     restoredAlone = simplex.isRestoredAlone();
+    heardPeers = simplex.heardPeers(now);
     peerIsAhead = simplex.hearsOfLaterCommit();
     updateJoining();
     if (simplex.isReady()) {
@@ -287,6 +289,11 @@ final class SequencerCore implements AutoCloseable {
     return !view.ready()
         || peerIsAhead
         || view.round() - chain.committed().round() >= ROUNDS_BEHIND;
+  }
+
+  /** Tells whether a peer had been heard lately at the last turn. Any thread may ask. */
+  boolean hears(int peer) {
+    return (heardPeers >> peer & 1) != 0;
   }
 
   /** Tells whether the disk shows that it has lost history. Any thread may call this. */

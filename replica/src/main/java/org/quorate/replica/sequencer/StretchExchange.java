@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.CopyMerger;
@@ -53,6 +54,7 @@ final class StretchExchange {
   private final long[] nextAnswerAt;
   private final ChainMender mender;
   private final StretchSealer sealer;
+  private final IntPredicate heard;
   private final Map<Integer, Long> roundsAsked = new TreeMap<>();
 
   /** For each stretch that is damaged here, the damaged copies that peers have sent. */
@@ -73,7 +75,13 @@ final class StretchExchange {
   private long mendAt = -Timing.NEVER;
 
   StretchExchange(
-      int self, Membership members, StretchFile file, ChainMender mender, StretchSealer sealer) {
+      int self,
+      Membership members,
+      StretchFile file,
+      ChainMender mender,
+      StretchSealer sealer,
+      IntPredicate heard) {
+    this.heard = heard;
     this.sealer = sealer;
     this.others = members.others(self);
     this.faults = members.faults();
@@ -220,14 +228,24 @@ final class StretchExchange {
     if (!lost.isEmpty() && now >= repairAt && others.length > 0) {
       repairAt = now + LOOK_MS;
       request(lost.get((int) (now / LOOK_MS % lost.size())), 1, now, outbox);
-    } else if (agreed > 0
-        && Arrays.stream(others)
-            .anyMatch(peer -> Objects.equals(claim(peer, next), agreed(next)))) {
-      while (!Objects.equals(claim(others[source], next), agreed(next))) {
-        source = (source + 1) % others.length;
-      }
+    } else if (agreed > 0 && (turnTo(heard.and(this::hasNext)) || turnTo(this::hasNext))) {
       request(next, agreed, now, outbox);
     }
+  }
+
+  private boolean hasNext(int peer) {
+    return Objects.equals(claim(peer, next), agreed(next));
+  }
+
+  /** Keeps the source if it is such a peer, or else takes the next that is, if there is one. */
+  private boolean turnTo(IntPredicate suits) {
+    for (int tried = 0; tried < others.length; tried++) {
+      if (suits.test(others[source])) {
+        return true;
+      }
+      source = (source + 1) % others.length;
+    }
+    return false;
   }
 
   private void request(int first, int wanted, long now, Outbox outbox) {

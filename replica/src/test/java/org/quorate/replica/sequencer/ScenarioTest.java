@@ -124,6 +124,25 @@ class ScenarioTest {
     cast(1, 30_000);
   }
 
+  @Test
+  void threePeersThatOfferStretchesAndDieCostOneTimeoutBetweenThem() {
+    world = new Simulation(new Random(1), 10, Timing.DEFAULT, Map.of());
+    world.stretches = new Stretch.Length(1, 1);
+    world.delayMs = 30;
+    world.jitterMs = 0;
+    world.nodes.forEach(SimNode::start);
+    cast(5, 60_000);
+    world.runFor(2000);
+    world.filter = (_, _, message) -> message instanceof History;
+    SimNode wiped = world.replica(10);
+    wiped.loseDisk(new SimDisk());
+    wiped.start();
+    // It asks after 100 ms, so their digests are now on their way.
+    world.runFor(145);
+    List.of(1, 2, 3).forEach(this::kill);
+    assertTrue(world.runUntil(() -> wiped.view().size() == 6, 3000) >= 0, "it has not caught up");
+  }
+
   private void kill(int replica) {
     world.replica(replica).dead = true;
     world.replica(replica).crash(true);

@@ -116,7 +116,7 @@ final class SimNode {
       core = new SequencerCore(setup, disk);
       stretches =
           new StretchExchange(
-              replica, world.members, core.stretches(), core.mender(), core.sealer());
+              replica, world.members, core.stretches(), core.mender(), core.sealer(), core::hears);
     } catch (SimDisk.Failure e) {
       failed();
       return;

@@ -197,6 +197,11 @@ final class Simulation {
     if (checker.size() <= stretches.entries() && checker.highestRound < stretches.blocks()) {
       return;
     }
+    note(
+        from,
+        () ->
+            "to %d %s from %d, %d parts"
+                .formatted(to, message.kind(), message.first(), message.parts().size()));
     for (SimNode node : nodes) {
       if (node.replica == to && node.side == from.side && random.nextDouble() >= loss) {
         after(

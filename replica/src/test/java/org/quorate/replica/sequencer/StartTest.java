@@ -282,7 +282,12 @@ class StartTest {
             exchanges.put(
                 r,
                 new StretchExchange(
-                    r, board.committee.members(), core.stretches(), core.mender(), core.sealer())));
+                    r,
+                    board.committee.members(),
+                    core.stretches(),
+                    core.mender(),
+                    core.sealer(),
+                    core::hears)));
     assertTrue(
         runUntil(
             () -> {
