@@ -5,7 +5,7 @@ State: partly fixed
 - **Found by:** a model, as the review of the board, and the first check of the promises
 - **How it showed:** Replicas on snapshots were healthy and gave receipts at positions that others held, while counters had a later head.
 - **Cause:** A replica judged its age by its own disk. Counters compared heads only before they opened.
-- **Fix:** At each start a sequencer asks every counter and worker for its saved head (`WitnessPoll`), and is not ready until its log holds them all, by root and not only by size. Silent ones get 3 s, and are asked again until the log has grown, when it is too late. So a witness that boots after the board still stops it, and a replica that lacks its head then answers no member. Workers are asked on their peer ports, which members cannot crowd. What remains is a board that goes back and logs a ballot while no node that remembers more can be reached.
+- **Fix:** At each start a sequencer asks every counter and worker for its saved head (`WitnessPoll`), and is not ready until its log holds them all, by root and not only by size. Silent ones get 3 s, and are asked again until something new is logged, when it is too late. So a witness that boots after the board still stops it, and a replica that lacks its head then answers no member. Workers are asked on their peer ports, which members cannot crowd. What remains is a board that goes back and logs a ballot while no node that remembers more can be reached.
 - **Test:** `WitnessTest.aBoardOnSnapshotsDoesNotGoOn` failed with `replica 1 went on`. `aWitnessThatComesUpAfterTheBoardIsHeardWhileNothingNewIsLogged` failed, first as that witness was never asked, and then as a member with a receipt got 404. The whole-replica simulator puts back a quorum, and finds the old rule when it is planted. `AfterRestoreTest.aLogOfTheSameSizeIsNotTheOneThatAWitnessSaved` covers the roots. `WitnessTest.aBoardOnSnapshotsGivesNoPositionAgainThoughNoWitnessAnswers` is expected to fail: to its replicas that case is the same as a power cut. The first reproduction, `fork` on ext4 images, no longer gets its second log: it gave up after 60 s of waiting for the first of those replicas to be healthy.
 - **Cost:** By design, a start takes 3 s longer while a counter or worker neither answers nor refuses. One that is down is asked twice a second for as long as the board is idle. Otherwise not measured.
 - **Tried and failed:** No rule can close the rest. Take two runs, which are the same up to a moment T. Members X and Y have each made a ballot before T, and only a quorum Q of replicas can be reached from then on.

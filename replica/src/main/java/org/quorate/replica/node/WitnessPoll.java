@@ -22,8 +22,8 @@ import org.quorate.replica.worker.HeadSurvey;
 /**
  * Asks every counter and worker for its saved head, for a sequencer that has just started. It waits
  * until each has answered, has refused the connection or has had its time. Those that gave no
- * answer are asked again, and those that a notice adds are asked too, until the log has grown. A
- * board that had gone back has forked by then, and no answer could prevent that.
+ * answer are asked again, and those that a notice adds are asked too, until something new is
+ * logged. A board that had gone back has forked by then, and no answer could prevent that.
  */
 final class WitnessPoll implements AutoCloseable {
   static final String PATH = "/" + SavedRecord.CHECKPOINT;

@@ -106,7 +106,6 @@ public final class Sequencer implements AutoCloseable {
   private final List<Thread> threads;
   private final List<RepeatedTask> chores = new CopyOnWriteArrayList<>();
   private final long startedAt = System.nanoTime();
-  private volatile long sizeWhenReady = Long.MAX_VALUE;
 
   private Sequencer(
       Config config,
@@ -257,9 +256,9 @@ public final class Sequencer implements AutoCloseable {
     return Optional.ofNullable(core.lacking());
   }
 
-  /** Tells whether the log has grown since this run became ready. */
+  /** Tells whether the log has grown since this run first voted for new entries. */
   public boolean isUnderWay() {
-    return committedSize() > sizeWhenReady;
+    return core.isUnderWay();
   }
 
   /** Tells whether the disk has lost history that has not yet come back from the peers. */
@@ -316,7 +315,6 @@ public final class Sequencer implements AutoCloseable {
       }
       SequencerCore.View view = core.view();
       if (view.ready() && !feeds.view().ready()) {
-        sizeWhenReady = view.size();
         LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
       }
       feeds.publish(view);

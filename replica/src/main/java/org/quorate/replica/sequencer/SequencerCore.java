@@ -94,6 +94,7 @@ final class SequencerCore implements AutoCloseable {
   private volatile boolean restoredAlone;
   private volatile boolean peerIsAhead;
   private volatile long heardPeers;
+  private volatile long sizeAtFirstVote = Long.MAX_VALUE;
 
   /** Replays the disk. */
   SequencerCore(Setup setup, Disk disk) {
@@ -239,6 +240,11 @@ final class SequencerCore implements AutoCloseable {
   /** The head of the durable log. Any thread may ask. */
   TreeHead committed() {
     return committed;
+  }
+
+  /** Catching up is not enough, since that may be with a later snapshot. Any thread may ask. */
+  boolean isUnderWay() {
+    return committed.size() > sizeAtFirstVote;
   }
 
   /** The round of the latest restore, or 0. Any thread may ask. */
@@ -405,7 +411,11 @@ final class SequencerCore implements AutoCloseable {
       } catch (IllegalArgumentException e) {
         return false;
       }
-      return gossip.checkProposed(certificates, now);
+      boolean valid = gossip.checkProposed(certificates, now);
+      if (valid && !certificates.isEmpty()) {
+        sizeAtFirstVote = Math.min(sizeAtFirstVote, ledger.size());
+      }
+      return valid;
     }
 
     @Override

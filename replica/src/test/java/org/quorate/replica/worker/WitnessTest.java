@@ -114,6 +114,34 @@ class WitnessTest {
     }
   }
 
+  /** Replica 4's snapshot is the later one, and the others learn its ballot once they are ready. */
+  @Test
+  void catchingUpWithALaterSnapshotDoesNotEndTheAsking() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      new RestoreSteps(board, 1, folder).mirror("all-have-it", 5);
+      board.stop(4);
+      board.cast(board.ballots(4, 5), 1, 1);
+      byte[] head = head(board);
+      for (int r = 1; r <= 3; r++) {
+        board.stop(r);
+        board.wipe(r);
+        for (int part = 0; part <= 1; part++) {
+          copyWithoutStamp(folder.resolve("snapshot-" + r + part), board.data(r, part));
+        }
+      }
+      for (int r = 1; r <= 3; r++) {
+        board.start(r, Clock.systemUTC());
+      }
+      IntStream.rangeClosed(1, 3).forEach(r -> board.ask(r, 1, Request.get("/health")));
+      board.start(4, Clock.systemUTC());
+      new RestoreSteps(board, 1, folder).mirror("all-have-it-again", 5);
+      try (Network _ = counter(board, head)) {
+        awaitAllNameTheWitness(board);
+      }
+    }
+  }
+
   private static void awaitAllNameTheWitness(TestBoard board) {
     for (int r = 1; r <= 4; r++) {
       int replica = r;
