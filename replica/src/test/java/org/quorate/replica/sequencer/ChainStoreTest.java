@@ -193,4 +193,19 @@ class ChainStoreTest {
     chain.stretches().add(filled(new SimDisk(), COMPACT_BYTES).stretches().read(0));
     assertThrows(IllegalStateException.class, chain::advance);
   }
+
+  /** Alone with such a stretch, it could show nobody that its last block is committed. */
+  @Test
+  void noStretchOutlivesTheCommitThatEndedIt() {
+    SimDisk disk = new SimDisk();
+    ChainStore chain = open(disk, Long.MAX_VALUE);
+    for (int next = 0; chain.stretches().count() == 0; next++) {
+      chain.append(commits.get(next));
+    }
+    chain.stretches().sync();
+    disk.losePower(new Random(1));
+    try (ChainStore again = open(disk, Long.MAX_VALUE)) {
+      assertEquals(chain.lastCommit(), again.lastCommit());
+    }
+  }
 }
