@@ -52,7 +52,7 @@ export class Client {
   private visit: Visit | undefined;
   private making: ErrandRunner<BallotMaker> | undefined;
   private made: Made | undefined;
-  private knowsNotices = false;
+  private sawNotices = false;
   /** The server that was last asked for the hours, to which the page may still be connected. */
   private connected: Peer | undefined;
   /** Her sealer, once it has failed to tell them. */
@@ -75,7 +75,7 @@ export class Client {
     const least = Math.min(GIVE_UP, 4 * roundTrip);
     this.board = new Board(manifest, async (call) => {
       const reply = await network({ ...call, timeout: Math.max(call.timeout, least) });
-      this.knowsNotices ||= Boolean(reply.notices);
+      this.sawNotices ||= Boolean(reply.notices);
       return reply;
     });
   }
@@ -260,11 +260,13 @@ export class Client {
     return fetchMirroredEnding(this.board);
   }
 
-  /** `moved` says that notices have just come, so that it may have asked at old addresses. */
-  async nodes(): Promise<Nodes & { moved?: boolean }> {
-    const knew = this.knowsNotices;
-    const nodes = await fetchNodes(this.board.manifest, this.board.network);
-    return { ...nodes, moved: this.knowsNotices && !knew };
+  nodes(): Promise<Nodes> {
+    return fetchNodes(this.board.manifest, this.board.network);
+  }
+
+  /** What was asked before this became true may have gone to old addresses. */
+  knowsNotices(): boolean {
+    return this.sawNotices;
   }
 
   /** Whether some replica's head conflicts with a receipt's. */

@@ -137,8 +137,10 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
     }
     const isDue = Math.abs(Date.now() - updated) >= REFRESH;
     if (first || (isDue && live.checked && !document.hidden && live.isConnected)) {
+      const client = await site.client;
+      const knew = await client.knowsNotices();
       const asked = await ask();
-      nodes = asked.moved ? await ask() : asked;
+      nodes = knew === (await client.knowsNotices()) ? asked : await ask();
       turnout = nodes.turnout ?? (turnout && { ...turnout, confirmed: false });
       updated = Date.now();
       draw();

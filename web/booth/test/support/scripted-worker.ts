@@ -20,6 +20,7 @@ const client: Partial<Client> = {
   cast() {},
   post: finished,
   findInMirror: async () => undefined,
+  knowsNotices: () => false,
   showsFork: async () => false,
   hoursMayHaveChanged: async () => false,
   deadline: async () => 0,
