@@ -238,6 +238,14 @@ test("neither an open ballot nor the status page is stale after the close", asyn
   await reader.goto(`${cluster.site}#${nextCode()}`);
   await greeted;
   await heading(reader, "Your ballot");
+  // One hello is lost on the way, and the next finds a server with room.
+  await reader.route("**/hello/*", (route) => route.abort(), { times: 1 });
+  const lost = reader.waitForRequest("**/hello/*");
+  await reader.clock.setFixedTime(arrival + 10_000);
+  await lost;
+  const answered = reader.waitForResponse("**/hello/*");
+  await reader.clock.setFixedTime(arrival + 30_000);
+  await answered;
   const page = await newDevice(browser);
   await page.goto(`${cluster.site}status.html`);
   await page.getByText("Voting is open.").waitFor();
@@ -254,7 +262,7 @@ test("neither an open ballot nor the status page is stale after the close", asyn
     const hello = () => nodeNetwork(cluster)({ address, path: "/hello/0", timeout: 5000 });
     await eventually("its word of the close", async () => (await hello()).status !== 200);
   }
-  await reader.clock.setFixedTime(arrival + 10_000);
+  await reader.clock.setFixedTime(arrival + 40_000);
   await reader.getByText("holds no ballot for this code").waitFor();
 
   const late = await newDevice(browser);

@@ -107,13 +107,13 @@ export class Client {
     const hers = this.maker?.sealer;
     const any = 1 + random(manifest.authorities.length);
     const other = server(any, random(authorityOf(manifest, any).servers.length));
-    const peer = hers && hers !== this.silent ? hers : other;
+    const peer = hers && hers === this.silent ? (this.connected ?? other) : (hers ?? other);
     const [address, member] = [addressOf(manifest, peer), visit?.member ?? 0];
     this.connected = peer;
     const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
     const answer = new ReplyJudge(board, member).judge("hello", reply);
-    // Any other server costs a new connection.
-    visit?.saidHello(peer === hers ? answer : FAILED, reply);
+    // With no sealer, each hello goes to another server, and costs a new connection.
+    visit?.saidHello(hers ? answer : FAILED, reply);
     if (answer.kind === "greeted") {
       if (hers) visit?.greeted(answer.ticket.time);
       return board.closes > deadline;

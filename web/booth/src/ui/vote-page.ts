@@ -4,7 +4,7 @@ import { Casting, type Outcome } from "../device/casting.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
-import { CROWDED_HOURS_GAP, HOURS_GAP } from "../protocol/casting-limits.ts";
+import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
@@ -134,8 +134,8 @@ export class VotePage {
 
   private checkGap(): number {
     const { site, posting, casting } = this;
-    if (!posting && !site.ended && casting?.sealerHasRoom) return HOURS_GAP;
-    return posting || site.overdue ? URGENT_HOURS_GAP : CROWDED_HOURS_GAP;
+    const longest = posting || site.overdue ? URGENT_HOURS_GAP : CROWDED_HOURS_GAP;
+    return posting || site.ended ? longest : Math.min(longest, casting?.hoursGap ?? longest);
   }
 
   private followLink(): void {

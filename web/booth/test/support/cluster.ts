@@ -126,7 +126,12 @@ export class Cluster {
     }
     await Promise.all(
       late.map((name) =>
-        quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes"),
+        quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes").catch(
+          (error) => {
+            // The others may have begun the log meanwhile. It must then serve that, as is awaited below.
+            if (!/joins by itself/.test(String(error))) throw error;
+          },
+        ),
       ),
     );
     const boardIsUp = this.hasQuorum();

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Proven;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.terminal.BoardNotice;
 import org.quorate.client.terminal.Dialogue;
@@ -55,10 +57,12 @@ class TerminalTest extends ClientFixture {
   private Path folder;
   private StringWriter screen;
   private String code;
+  private IntFunction<Optional<Proven>> inCopy;
 
   @BeforeEach
   void sitDown(@TempDir Path own) {
     folder = own;
+    inCopy = _ -> Optional.empty();
     screen = new StringWriter();
     code = parties.credential(7).code(parties.manifest);
   }
@@ -252,6 +256,30 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void aSiteWhoseCopyHangsDoesNotHoldUpHerVote() throws Exception {
+    CompletableFuture<Optional<Proven>> hung = new CompletableFuture<>();
+    inCopy = _ -> hung.join();
+    assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
+    hung.complete(Optional.empty());
+  }
+
+  @Test
+  void aSavedBallotWhoseIndexIsDamagedStillLeadsToHers() throws Exception {
+    Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
+    byte[] damaged = cast(7).ballot().clone();
+    damaged[5] ^= 1;
+    Files.write(own.resolve("ballot"), damaged);
+    cluster.board.close();
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class, session(client, "").run(code, null, folder).verdict());
+
+    cluster.conduct = (_, _) -> Cluster.dead();
+    inCopy = _ -> Optional.of(cluster.board.proven(1, 5));
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class, session(client, "").run(code, null, folder).verdict());
+  }
+
+  @Test
   void aMadeUpCodeWithHerIndexDoesNotCallHerBallotDamaged() throws Exception {
     Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
     byte[] hers = prepare(7);
@@ -408,7 +436,7 @@ class TerminalTest extends ClientFixture {
     return new TerminalVote(
         parties.manifest,
         through,
-        _ -> Optional.empty(),
+        inCopy,
         new Dialogue(in, new PrintWriter(screen), null),
         parties.manifest.definition().wordings().getFirst());
   }

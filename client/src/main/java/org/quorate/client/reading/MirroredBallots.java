@@ -30,7 +30,9 @@ public final class MirroredBallots {
       }
       CertifiedLog log = new HeadTracker(copy, manifest, _ -> {}).refresh();
       byte[] entry = log.entry(position);
-      if (Entry.kind(entry) != Entry.Kind.BALLOT || Entry.member(entry) != member) {
+      if (Entry.kind(entry) != Entry.Kind.BALLOT
+          || Entry.member(entry) != member
+          || Entry.kind(log.entry(log.size() - 1)) != Entry.Kind.OPENING) {
         return Optional.empty();
       }
       Receipt receipt =

@@ -28,6 +28,7 @@ import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
@@ -73,7 +74,9 @@ public final class TerminalVote {
   private final Wording wording;
   private final Set<Delay> told = ConcurrentHashMap.newKeySet();
 
-  /** {@code inCopy} finds a member's ballot in the site's copy of the record. */
+  /**
+   * {@code inCopy} finds a member's ballot in the site's finished copy of the record. It may block.
+   */
   public TerminalVote(
       Manifest manifest,
       VotingClient client,
@@ -139,21 +142,15 @@ public final class TerminalVote {
     int member = credential.member();
     Path file = folder.resolve(BALLOT);
     byte[] saved = Files.exists(file) ? Files.readAllBytes(file) : null;
-    Verdict kept = savedReceipt(folder);
-    Verdict held =
-        kept != null
-            ? kept
-            : inCopy
-                .apply(member)
-                .map(logged -> verdict(logged, Arrays.equals(logged.entry(), saved)))
-                .orElse(null);
+    Verdict held = savedReceipt(folder);
+    CompletableFuture<Verdict> copied = searchCopy(member, saved);
     if (saved != null) {
       if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
-        return judgeOnBoard(member, saved, file);
+        return judgeOnBoard(member, saved, file, copied);
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       return held == null
-          ? await(client.post(member, saved, client.anyReplica()))
+          ? await(client.post(member, saved, client.anyReplica()).applyToEither(copied, v -> v))
           : confirm(() -> client.post(member, saved, client.anyReplica()), held);
     }
     if (held != null) {
@@ -164,6 +161,7 @@ public final class TerminalVote {
       }
     }
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
+    var _ = copied.thenAccept(verdict -> refusal.complete(new Prepared.Refused(verdict)));
     SavedTicket ticket = new SavedTicket(folder, manifest, member);
     Observer observer = observer(ticket, refusal);
     Visit visit = client.arrive(credential, observer, ticket.get());
@@ -198,23 +196,56 @@ public final class TerminalVote {
     return MemberKey.derive(manifest, List.of(credential)).getFirst();
   }
 
-  /** Either the file or the code is wrong. Only the board has her key, and can tell which. */
-  private Verdict judgeOnBoard(int member, byte[] saved, Path file) throws InterruptedException {
-    dialogue.say("This code does not fit the ballot that is saved here. Showing it to the board.");
-    return switch (Futures.await(client.post(member, saved, client.anyReplica()))) {
-      case Verdict.Receipt hers ->
-          new Verdict.AlreadyVoted(hers.position(), hers.ballot(), hers.proof());
-      // It may have been posted before its file was damaged.
-      case Verdict.Invalid _ ->
-          Futures.await(client.lookUp(member, client.anyReplica()))
-              .orElseThrow(
-                  () ->
-                      new IllegalStateException(
-                          file
-                              + " is damaged, and the board has no ballot for this code. Delete"
-                              + " that file to answer afresh"));
-      case Verdict other -> other;
-    };
+  /** Completes only if the site's copy has her ballot. Nothing waits for it alone. */
+  private CompletableFuture<Verdict> searchCopy(int member, byte @Nullable [] saved) {
+    CompletableFuture<Verdict> found = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () ->
+            inCopy
+                .apply(member)
+                .ifPresent(
+                    logged ->
+                        found.complete(verdict(logged, Arrays.equals(logged.entry(), saved)))));
+    return found;
+  }
+
+  /**
+   * Either the file or the code is wrong. Only the board has her key, and can tell which. The
+   * ballot may also have been posted before its file was damaged.
+   */
+  private Verdict judgeOnBoard(
+      int member, byte[] saved, Path file, CompletableFuture<Verdict> copied)
+      throws InterruptedException {
+    dialogue.say("This code does not fit the ballot that is saved here. Asking the board.");
+    Optional<Verdict> known =
+        Futures.await(
+            client
+                .lookUp(member, client.anyReplica())
+                .applyToEither(copied.thenApply(Optional::of), v -> v));
+    if (known.isPresent()) {
+      return known.get();
+    }
+    Verdict posted =
+        names(saved, member)
+            ? Futures.await(client.post(member, saved, client.anyReplica()))
+            : null;
+    if (posted == null || posted instanceof Verdict.Invalid) {
+      throw new IllegalStateException(
+          file
+              + " is damaged, and the board has no ballot for this code. Delete that file to answer afresh");
+    }
+    return posted instanceof Verdict.Receipt hers
+        ? new Verdict.AlreadyVoted(hers.position(), hers.ballot(), hers.proof())
+        : posted;
+  }
+
+  /** The board answers a post about whichever member the bytes name. */
+  private boolean names(byte[] ballot, int member) {
+    try {
+      return Ballot.decode(manifest.parameters(), ballot).member() == member;
+    } catch (IllegalArgumentException noBallot) {
+      return false;
+    }
   }
 
   /**
@@ -227,8 +258,7 @@ public final class TerminalVote {
         Futures.await(
             ask.get().completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
     if (answer.equals(held)) {
-      dialogue.say(
-          "The board does not answer, so this receipt was saved before, or is from the site's copy of the record.");
+      dialogue.say("The board does not answer, so this is the receipt that was saved before.");
     }
     return answer;
   }
