@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.quorate.base.Require;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.NotCast;
@@ -164,8 +165,7 @@ final class BoardDecoders extends Samples {
         "willing spans",
         "0 5/9\n2 6/8".getBytes(UTF_8),
         bytes ->
-            WillingSpans.parse(new String(bytes, UTF_8))
-                .orElseThrow(IllegalArgumentException::new));
+            Require.that(WillingSpans.parse(new String(bytes, UTF_8)).isPresent(), "no answer"));
     add("payload", Payload.encode(List.of(certificate)), Payload::decode);
     add(
         "envelope",
