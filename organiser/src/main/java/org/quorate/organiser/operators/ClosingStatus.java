@@ -54,17 +54,14 @@ public final class ClosingStatus {
   private final List<CompletableFuture<Optional<Outcome>>> outcomes = new ArrayList<>();
 
   /** Asks every counter, and does not wait. */
-  ClosingStatus(Definition definition, Network network) {
+  ClosingStatus(Definition definition, Network network, Duration timeout) {
     this.definition = definition;
     for (int j = 1; j <= definition.authorities().size(); j++) {
       int authority = j;
       replies.put(
           j,
           network
-              .send(
-                  Endpoints.counter(definition, j),
-                  Request.get(ClosingState.PATH),
-                  Knocking.TIMEOUT)
+              .send(Endpoints.counter(definition, j), Request.get(ClosingState.PATH), timeout)
               .whenComplete(
                   (reply, _) -> {
                     if (reply == null) {
@@ -75,7 +72,7 @@ public final class ClosingStatus {
               .handle((state, _) -> state));
       outcomes.add(
           network
-              .send(Endpoints.counter(definition, j), Request.get("/result"), Knocking.TIMEOUT)
+              .send(Endpoints.counter(definition, j), Request.get("/result"), timeout)
               .thenApply(reply -> Json.read(reply.body(), Outcome.class))
               .handle((outcome, _) -> Optional.ofNullable(outcome)));
     }

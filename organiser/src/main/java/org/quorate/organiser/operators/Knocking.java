@@ -12,16 +12,38 @@ import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
 
 /** Asks a node again while it ignores connections or closes them, as an overloaded one does. */
-record Knocking(Network network) {
-  /** As long as a member waits for an answer, so that no node that she can reach is too far. */
+final class Knocking {
+  /** As long as a member waits for an answer. */
   static final Duration TIMEOUT = Duration.ofSeconds(8);
 
+  /** She may wait that long for each of her connection, her handshake and her answer. */
+  static final Duration FROM_AFAR = TIMEOUT.multipliedBy(3);
+
   private static final Duration PATIENCE = Duration.ofSeconds(4);
+  private static final Duration SOON = Duration.ofSeconds(2);
   private static final Duration PAUSE = Duration.ofMillis(150);
 
   /** How the system says that it has no route, or cannot look up a name. */
   private static final Pattern NO_WAY =
       Pattern.compile("is unreachable|No route|not known|resolution|resolve");
+
+  private final Network network;
+  private final Duration timeout;
+  private volatile boolean heardSoon;
+
+  Knocking(Network network, Duration timeout) {
+    this.network = network;
+    this.timeout = timeout;
+  }
+
+  Duration timeout() {
+    return timeout;
+  }
+
+  /** Whether anything has answered or refused so soon that this machine's link cannot be long. */
+  boolean heardSoon() {
+    return heardSoon;
+  }
 
   /** Whether a request ended with the node still turning connections away. */
   static boolean foundBusy(Throwable failure) {
@@ -51,9 +73,17 @@ record Knocking(Network network) {
       long until,
       @Nullable Throwable earlier,
       CompletableFuture<Response> answer) {
+    long sent = System.nanoTime();
     var _ =
         network
-            .send(node, request, TIMEOUT)
+            .send(node, request, timeout)
+            .whenComplete(
+                (_, failure) -> {
+                  if ((failure == null || !wasIgnored(failure))
+                      && System.nanoTime() - sent < SOON.toNanos()) {
+                    heardSoon = true;
+                  }
+                })
             .thenAccept(answer::complete)
             .exceptionally(
                 failure -> {

@@ -54,27 +54,35 @@ public final class StatusProbe {
   private final Manifest manifest;
   private final Definition definition;
   private final Directory network;
-  private final Knocking knocking;
+  private Knocking knocking;
 
   public StatusProbe(Manifest manifest, Network network) {
     this.manifest = manifest;
     this.definition = manifest.definition();
     this.network = Directory.of(network, manifest);
-    this.knocking = new Knocking(this.network);
+    this.knocking = new Knocking(this.network, Knocking.TIMEOUT);
   }
 
-  /** Over a long round trip the notices come only with the answers, so it then asks again. */
+  /**
+   * A long round trip can look like an outage, so it then asks again with more time. The notices
+   * come only with the answers there, and new ones make it ask again too.
+   */
   public ClusterStatus ask(Instant now) {
     network.askBoard();
     String notices = network.book().tag();
+    knocking = new Knocking(network, Knocking.TIMEOUT);
     ClusterStatus status = askListed(now);
+    if (!status.problems().isEmpty() && !knocking.heardSoon()) {
+      knocking = new Knocking(network, Knocking.FROM_AFAR);
+      status = askListed(now);
+    }
     return network.book().tag().equals(notices) ? status : askListed(now);
   }
 
   private ClusterStatus askListed(Instant now) {
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
-    ClosingStatus closing = new ClosingStatus(definition, network);
+    ClosingStatus closing = new ClosingStatus(definition, network, knocking.timeout());
 
     List<ReplicaStatus> board = workers.stream().flatMap(own -> furthest(own).stream()).toList();
     long size = vouched(board, ReplicaStatus::size);

@@ -22,6 +22,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.AuthorityStatus;
@@ -200,11 +202,12 @@ class StatusLinesTest {
     }
   }
 
-  /** A connection, a handshake and a request take three round trips, here of 2.5 s each. */
-  @Test
-  void aNodeThatAMemberCanReachIsNotTooFarForStatus() {
+  /** A connection, a handshake and a request take a round trip each. */
+  @ParameterizedTest
+  @ValueSource(ints = {2500, 7500})
+  void aNodeThatAMemberCanReachIsNotTooFarForStatus(int roundTripMs) {
     real.put(address(1), () -> CompletableFuture.failedFuture(new Unreachable("refused", false)));
-    needed = Duration.ofMillis(7500);
+    needed = Duration.ofMillis(3L * roundTripMs);
     ClusterStatus status = ask(Duration.ofMinutes(10), EMPTY, EMPTY, EMPTY);
     assertEquals(List.of(State.DOWN, State.UP, State.UP), states(status));
   }
@@ -240,7 +243,8 @@ class StatusLinesTest {
   }
 
   private static Throwable failure(HttpNetwork network, Endpoint node) {
-    return assertThrows(CompletionException.class, new Knocking(network).get(node, "/")::join);
+    return assertThrows(
+        CompletionException.class, new Knocking(network, Knocking.TIMEOUT).get(node, "/")::join);
   }
 
   /** By a reset and by a plain close in turn. */
