@@ -138,7 +138,7 @@ final class Intake implements AutoCloseable {
   CompletableFuture<Response> member(int member) {
     return log.decidedAt(member) == LogIndex.UNDECIDED
         ? whenCurrent(() -> hint(member))
-        : current.inTime(hint(member));
+        : hint(member);
   }
 
   /** Which of the listed members have a ballot or a revocation here. It may be stale. */
@@ -154,9 +154,10 @@ final class Intake implements AutoCloseable {
   CompletableFuture<Response> hint(int member) {
     return log.decidedAt(member) == LogIndex.UNDECIDED
         ? Response.text(404, "this member has not voted").now()
-        : waiters
-            .await(() -> log.decidedAt(member))
-            .thenCompose(position -> proveForMember(200, position));
+        : current.inTime(
+            waiters
+                .await(() -> log.decidedAt(member))
+                .thenCompose(position -> proveForMember(200, position)));
   }
 
   CompletableFuture<Response> closeEntry() {
@@ -185,7 +186,7 @@ final class Intake implements AutoCloseable {
     long position = log.activationOf(spare);
     return position == LogIndex.UNDECIDED
         ? Response.text(404, "this spare has not been activated").now()
-        : waiters.await(() -> position).thenCompose(covered -> prove(200, covered));
+        : current.inTime(waiters.await(() -> position).thenCompose(covered -> prove(200, covered)));
   }
 
   CompletableFuture<Response> latestExtension() {
