@@ -20,7 +20,7 @@ public final class HttpNetwork implements Network {
   private final EventLoops accepting = new EventLoops("net-accept", 1);
 
   private final Callers callers = new Callers();
-  private final Dialer dialer;
+  final Dialer dialer;
   private final ClientScope shared;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger scopes = new AtomicInteger();

@@ -88,6 +88,7 @@ class FullQueueTest {
   @Test
   void aNodeGivesUpAnAddressThatIgnoresIt() throws Exception {
     try (HttpNetwork node = HttpNetwork.node(TlsIdentity.generate(), 1)) {
+      assertEquals(new Manner(Duration.ofMillis(250), Duration.ofMillis(1500)), node.dialer.manner);
       assertTrue(attemptsUntilItFails(node) <= 7, "it dialled for longer, or more often");
     }
   }
