@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The fix of B118 began the 30 s for silent counters again at each gap.
 - **Fix:** Nothing begins the wait again. It goes on while the board has a quorum, and any other time counts as 10 s at most.
 - **Test:** `LaterDeadlinesTest.aBoardThatComesAndGoesCannotPutTheCloseOff`, which never signed before.
-  `timeInWhichTheBoardHasNoQuorumIsNotTakenFromSilentCounters` keeps what the old rule gave. The tester's script now exits with 0,
+  `itsWaitDoesNotEndWhileTheBoardHasNoQuorum` covers an outage. The tester's script now exits with 0,
   and closed 42 s after the grace.
 - **Cost:** Signers who sign in a second outage, after the grace, get only what is left of the 30 s.

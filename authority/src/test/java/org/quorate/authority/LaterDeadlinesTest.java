@@ -358,7 +358,7 @@ class LaterDeadlinesTest extends OneAuthority {
 
   /** One replica goes on serving its head. Operators may sign a later time meanwhile. */
   @Test
-  void timeInWhichTheBoardHasNoQuorumIsNotTakenFromSilentCounters() throws Exception {
+  void itsWaitDoesNotEndWhileTheBoardHasNoQuorum() throws Exception {
     patience = Duration.ofSeconds(8);
     restart();
     passTheDeadline();
