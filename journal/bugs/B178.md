@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** The roll's ids were under `No`. A later list numbered its rows under `No`, and `roll revoke` took members 1 and 2 off the roll. The fix of B63 had brought this in.
 - **Cause:** Only the usual headings were ever taken for vague.
 - **Fix:** Every heading that does not name members is vague.
-- **Test:** `WhoIsMeantTest.theRollsOwnHeadingIsVagueUnlessItNamesMembers` exited with 0 before.
+- **Test:** `WhoIsMeantTest.theRollsOwnHeadingIsVagueUnlessItNamesMembers` exited with 0 before. The first reproduction now exits with 0.
 - **Cost:** Such a list needs `--id-column`, as it did in 0.4.0.

@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** It heard of its move after it had started, and served at the new name. Its `/health` stayed `bad_certificate`.
 - **Cause:** The check kept the address that the process had at its start.
 - **Fix:** It asks the address book each time.
-- **Test:** `OwnNoticesTest.itsCertificateIsCheckedAgainstTheAddressThatItHasMovedTo` failed before.
+- **Test:** `OwnNoticesTest.itsCertificateIsCheckedAgainstTheAddressThatItHasMovedTo` failed before. The first reproduction now exits with 0.
 - **Cost:** None.

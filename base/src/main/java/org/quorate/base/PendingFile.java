@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
@@ -125,6 +127,11 @@ public final class PendingFile implements AutoCloseable {
 
   private static Path folderOf(Path file) {
     return Objects.requireNonNull(file.toAbsolutePath().getParent());
+  }
+
+  /** The file's birth time, which it keeps under its name and no copy of it has. */
+  public FileTime born() throws IOException {
+    return Files.readAttributes(temporary, BasicFileAttributes.class).creationTime();
   }
 
   /** Writes at a position. Threads may write different parts at once. */

@@ -18,7 +18,7 @@ import org.subethamail.smtp.server.SMTPServer;
 /** The help desk does not go back to an address that was corrected in a file of codes. */
 @Timeout(240)
 class CorrectedAddressTest extends DeskFixture {
-  private static final String DOUBT = "last mailed to another address";
+  private static final String DOUBT = "mailed to another address";
 
   private void mail(Path codes, Object... more) {
     SMTPServer relay =
@@ -102,6 +102,16 @@ class CorrectedAddressTest extends DeskFixture {
     Files.move(secret(1), Files.createDirectory(dir.resolve("safe")).resolve("secret"));
     String waiting = small.command(0, "roll", "waiting", "--secret", dir.resolve("safe/secret"));
     assertFalse(waiting.contains("@"), waiting);
+  }
+
+  @Test
+  void mailingTheUncorrectedFileAgainUndoesNothing() throws Exception {
+    open(1, 10, "");
+    Path codes = dir.resolve("codes-1");
+    mail(codes);
+    correctAndMail(Files.copy(codes, dir.resolve("saved as")), "ada@example.org", "a@example.net");
+    mail(codes);
+    refused(DOUBT, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
   }
 
   @Test

@@ -80,7 +80,8 @@ class WhoIsMeantTest extends DeskFixture {
 
   @Test
   void theRollsOwnHeadingIsVagueUnlessItNamesMembers() throws Exception {
-    open(1, 10, "No\n1\n2\n3\n4\n5\n", "--id-column=No");
+    open(1, 10, "No,Email\n1,a@x.org\n2,\n3,\n4,d@x.org\n5,\n", "--id-column=No");
+    refused("--id-column", "revoke", "--list", file("No,Email\n1,D@x.org\n"));
     refused("--id-column", "revoke", "--list", file("No,Card number,Reason\n1,4,left\n"));
     roll(0, 1, "revoke", "--list", file("No\n4\n"));
   }

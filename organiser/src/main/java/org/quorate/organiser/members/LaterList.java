@@ -151,8 +151,7 @@ public final class LaterList {
    * hold the ids.
    */
   private List<Integer> rivalsOfVagueIds() {
-    if (!isGuess(list.idHeading(), header.id)
-        || Headings.means(Headings.MEMBER_ID, header.idHeading())) {
+    if (!hasVagueIds()) {
       return List.of();
     }
     return header
@@ -163,7 +162,12 @@ public final class LaterList {
         .toList();
   }
 
-  private IllegalArgumentException vagueIds() {
+  public boolean hasVagueIds() {
+    return isGuess(list.idHeading(), header.id)
+        && !Headings.means(Headings.MEMBER_ID, header.idHeading());
+  }
+
+  public IllegalArgumentException vagueIds() {
     return doubt(
         "%s may not hold the members' ids. If it does, name it with %s."
             .formatted(DisplayText.quoted(header.idHeading()), idOption));

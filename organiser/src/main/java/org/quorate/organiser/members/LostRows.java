@@ -2,8 +2,9 @@ package org.quorate.organiser.members;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RowSource.Cells;
 
@@ -15,10 +16,9 @@ final class LostRows {
   private static final Pattern ANY_SEPARATOR =
       Pattern.compile("[\\r\\n" + CsvRows.SEPARATORS + "]");
 
-  private static final Pattern LINE_BREAK = Pattern.compile("[\\r\\n]");
-
   private final Header header;
   private final Findings findings;
+  private final Optional<Character> separator;
   private final List<Cells> members;
   private final int fewestCells;
   private final int fewestFilled;
@@ -26,6 +26,7 @@ final class LostRows {
   LostRows(Header header, Findings findings) {
     this.header = header;
     this.findings = findings;
+    separator = header.source.separator();
     members = header.rowsNearTop();
     fewestCells = members.stream().mapToInt(row -> row.texts().size()).min().orElse(0);
     fewestFilled = members.stream().mapToInt(row -> row.filledFrom(0)).min().orElse(0);
@@ -91,6 +92,19 @@ final class LostRows {
     return cells.stream().anyMatch(cell -> MailAddress.in(cell).isPresent());
   }
 
+  /** Ditto marks join cells and rows, so this comes before any look at her id. */
+  void inspectQuotes(Member row) {
+    for (String cell : row.cells.untrimmed()) {
+      if (isBetweenDittoMarks(cell)) {
+        findings.doubt(
+            row.line(),
+            "line %d: ditto marks or stray quotes join cells here. Write those cells out"
+                .formatted(row.line()));
+        return;
+      }
+    }
+  }
+
   /** Two stray quotes make one cell of all the rows between them. */
   void inspectCells(Member row) {
     for (int column = 0; column < row.cells.texts().size(); column++) {
@@ -110,31 +124,33 @@ final class LostRows {
     }
   }
 
+  /** A quote that is a cell by itself opens a cell at its own end, or closes one at its start. */
+  private boolean isBetweenDittoMarks(String cell) {
+    return separator
+        .filter(
+            between ->
+                cell.indexOf(between) >= 0
+                    && IntStream.of(cell.charAt(0), cell.charAt(cell.length() - 1))
+                        .allMatch(end -> end == between || end == '\n' || end == '\r'))
+        .isPresent();
+  }
+
   private static boolean hasLines(String cell) {
     return cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
   }
 
   /** Whether without its quotes the cell would give two rows of a usual width, with like ids. */
   private boolean unfoldsIntoMembers(Member row, int column) {
-    String separator = header.source.separator().map(String::valueOf).orElse("");
-    if (separator.isEmpty()) {
+    String between = separator.map(String::valueOf).orElse("");
+    if (between.isEmpty()) {
       return false;
     }
-    // Other cells may hold separators of their own, or those that further stray quotes swallowed.
-    return Stream.of(ANY_SEPARATOR, LINE_BREAK)
-        .anyMatch(dropped -> hasTwoRows(unfolded(row, column, dropped, separator), row, separator));
-  }
-
-  private static String unfolded(Member row, int column, Pattern dropped, String separator) {
-    List<String> cells = new ArrayList<>(row.cells.untrimmed());
-    cells.replaceAll(cell -> dropped.matcher(cell).replaceAll(" "));
+    List<String> cells = new ArrayList<>(row.cells.texts());
+    cells.replaceAll(cell -> ANY_SEPARATOR.matcher(cell).replaceAll(" "));
     cells.set(column, row.cells.untrimmed().get(column));
-    return String.join(separator, cells);
-  }
-
-  private boolean hasTwoRows(String text, Member row, String separator) {
-    return text.lines()
-            .map(line -> new Cells(0, List.of(line.split(Pattern.quote(separator), -1)), false))
+    return String.join(between, cells)
+            .lines()
+            .map(line -> new Cells(0, List.of(line.split(Pattern.quote(between), -1)), false))
             .filter(line -> line.texts().size() >= Math.max(2, fewestCells))
             .filter(line -> MemberIds.shape(line.get(header.id)).equals(MemberIds.shape(row.id())))
             .count()

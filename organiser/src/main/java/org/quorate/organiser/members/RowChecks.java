@@ -51,6 +51,7 @@ final class RowChecks {
 
   /** Tells whether the row has an id to compare. */
   boolean inspect(Member row) {
+    lostRows.inspectQuotes(row);
     String id = row.id();
     if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
       findings.problems.add(

@@ -10,12 +10,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.LaterList;
+import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.ChangePlan.Requests;
@@ -133,9 +135,13 @@ public final class Amender {
       List<Holder> members = Holder.allIn(later);
       register.remember(new Likeness(members.stream())::resembles);
       if (action == Action.ADD) {
-        later.requireSureIds(register::hasAnyId);
+        later.requireSureIds(
+            ids -> register.hasAnyone(one -> ids.contains(MemberIds.likeness(one.id()))));
       } else {
         later.requireSameMembers(id -> register.find(id).map(Holder::name).orElse(""));
+        if (later.hasVagueIds() && hasOthersAddresses(members, register)) {
+          throw later.vagueIds();
+        }
       }
       if (action != Action.REVOKE) {
         later.requireSureAddresses();
@@ -146,6 +152,18 @@ public final class Amender {
           false,
           delivery);
     }
+  }
+
+  private static boolean hasOthersAddresses(List<Holder> rows, Register register)
+      throws IOException {
+    Set<String> changed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Holder row : rows) {
+      String hers = register.find(row.id()).map(Holder::email).orElse("");
+      if (!row.email().isEmpty() && !row.email().equalsIgnoreCase(hers)) {
+        changed.add(row.email());
+      }
+    }
+    return !changed.isEmpty() && register.hasAnyone(one -> changed.contains(one.email()));
   }
 
   /** A list may have only surnames, which correct nothing. */

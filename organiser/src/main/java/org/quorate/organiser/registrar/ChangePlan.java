@@ -125,7 +125,7 @@ final class ChangePlan {
     }
     if (addresses.forMail()) {
       throw new IllegalArgumentException(
-          "the code of %s was last mailed to another address than %s, which this file has for her. Give the right one with --email."
+          "the code of %s was mailed to another address than %s, which this file has for her. Give the right one with --email."
               .formatted(DisplayText.quoted(holder.id()), DisplayText.quoted(holder.email())));
     }
     return new Holder(

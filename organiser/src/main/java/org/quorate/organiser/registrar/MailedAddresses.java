@@ -25,8 +25,8 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
 
 /**
- * The address that each code had when it was last mailed, as a hash. The mailer notes that, since
- * in a file of codes an address may have been corrected. The help desk reads it, since its own file
+ * The address that each code had when it was mailed, as a hash. The mailer notes that, since in a
+ * file of codes an address may have been corrected. The help desk reads it, since its own file
  * knows of no such correction.
  */
 public final class MailedAddresses {
@@ -35,7 +35,10 @@ public final class MailedAddresses {
 
   private final Manifest manifest;
 
-  /** By roll index, or 0 for a code that was in no mailing. */
+  /** No hash is even. */
+  private static final long SEVERAL = 2;
+
+  /** By roll index. It is 0 for a code that was in no mailing. */
   private final long[] addresses;
 
   private MailedAddresses(Manifest manifest) {
@@ -56,7 +59,7 @@ public final class MailedAddresses {
     return mailed;
   }
 
-  /** Whether her code's row had another address than this record, when it was last mailed. */
+  /** Whether her code's row had another address than this record, in any mailing. */
   boolean outdates(Holder holder) {
     return holder.hasCode()
         && !holder.email().isEmpty()
@@ -84,7 +87,9 @@ public final class MailedAddresses {
           }
           try {
             if (line.get(1).equals(election())) {
-              addresses[Integer.parseInt(line.get(2))] = HexFormat.fromHexDigitsToLong(line.get(3));
+              int index = Integer.parseInt(line.get(2));
+              long hash = HexFormat.fromHexDigitsToLong(line.get(3));
+              addresses[index] = addresses[index] == 0 || addresses[index] == hash ? hash : SEVERAL;
             }
           } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw damaged(file, offset);
@@ -133,7 +138,7 @@ public final class MailedAddresses {
     /** {@code index} is her code's. */
     public void add(int index, String address) throws IOException {
       long hash = known.hash(index, address);
-      if (known.addresses[index] != hash) {
+      if (known.addresses[index] != hash && known.addresses[index] != SEVERAL) {
         out.write(
             CheckedLines.encode(
                 KIND,

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.RollColumns;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -298,10 +297,10 @@ final class Register implements AutoCloseable {
         });
   }
 
-  /** Whether anyone's id has one of these {@link MemberIds#likeness likenesses}. */
-  boolean hasAnyId(Set<String> ids) throws IOException {
+  /** Reads the whole file. */
+  boolean hasAnyone(Predicate<Holder> such) throws IOException {
     boolean[] found = {false};
-    forEachMember(holder -> found[0] |= ids.contains(MemberIds.likeness(holder.id())));
+    forEachMember(holder -> found[0] |= such.test(holder));
     return found[0];
   }
 

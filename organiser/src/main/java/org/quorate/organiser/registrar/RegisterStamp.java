@@ -17,20 +17,28 @@ import org.quorate.election.SmallFile;
  */
 record RegisterStamp(Path register) {
   private static final String KIND = "quorate-register-stamp/1 ";
-  private static final Pattern WRITING = Pattern.compile(KIND + "writing from (\\d{1,18})\n");
+  private static final Pattern WRITING =
+      Pattern.compile(KIND + "(\\S+) writing from (\\d{1,18})\n");
 
   /** Whether the register is as the last command left it, even by being killed. */
   boolean isCurrent() throws IOException {
     String found = Files.exists(file()) ? new String(SmallFile.read(file(), 100), US_ASCII) : "";
     Matcher writing = WRITING.matcher(found);
     return writing.matches()
-        ? Files.size(register) >= Long.parseLong(writing.group(1))
+        ? writing.group(1).equals(Files.getAttribute(file(), "creationTime").toString())
+            && Files.size(register) >= Long.parseLong(writing.group(2))
         : found.equals(text());
   }
 
-  /** Call it before a write, with the register's length. Every older copy is shorter. */
+  /**
+   * Call it before a write, with the register's length. Every older copy is shorter, and a copy of
+   * the stamp has another birth time.
+   */
   void announce(long length) throws IOException {
-    PendingFile.replaceSecret(file(), (KIND + "writing from " + length + "\n").getBytes(US_ASCII));
+    try (PendingFile stamp = PendingFile.openSecret(file())) {
+      stamp.write(0, (KIND + stamp.born() + " writing from " + length + "\n").getBytes(US_ASCII));
+      stamp.commit();
+    }
   }
 
   void renew() throws IOException {

@@ -102,13 +102,14 @@ class NobodyDroppedTest {
                   new ArrayList<>(
                       row.stream().map(c -> c.replace('\n', ' ').replace(",", "")).toList()));
           if (fault == Fault.DITTO_MARKS) {
+            boolean scattered = random.nextBoolean();
             int at = random.nextBoolean() ? columns.size() : random.nextInt(columns.size());
             for (int note = 6, end = 6 + any(List.of(1, 3, 5)); note < end; note++) {
               for (int row = 0; row < rows.size(); row++) {
                 rows.get(row)
                     .add(row == 0 ? "Note " + note : row == cut || row == cut - 1 ? "\"" : "");
               }
-              columns.add(at, note);
+              columns.add(scattered ? random.nextInt(columns.size() + 1) : at, note);
             }
             break;
           }

@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -120,6 +122,11 @@ class FrozenRegistrarTest {
           () -> AmendmentRequest.write(folder.resolve("request"), List.of(request)));
     }
     assertFrozen("register", first().secret());
+    assertEquals(
+        new String(CheckedLines.encode("codes", List.of(folder.toRealPath().toString())), UTF_8),
+        Files.readAllLines(first().secret()).stream()
+            .filter(line -> line.startsWith("codes"))
+            .collect(joining("", "", "\n")));
     assertEquals(3, indexOf("007", "register", manifest));
     assertEquals(3, indexOf("007", "register-of-format-2", manifest));
     assertEquals(2, indexOf("007", "register-of-format-1", manifest));
@@ -146,6 +153,14 @@ class FrozenRegistrarTest {
     stamp.announce(4);
     Files.writeString(file, "one\ntwo\n");
     assertTrue(stamp.isCurrent());
+    Path own = folder.resolve("file.stamp");
+    byte[] backup = Files.readAllBytes(own);
+    Instant first = Files.getLastModifiedTime(own).toInstant();
+    do {
+      stamp.announce(8);
+    } while (!Files.getLastModifiedTime(own).toInstant().isAfter(first));
+    Files.write(own, backup);
+    assertFalse(stamp.isCurrent(), "a stamp that was put back");
     stamp.announce(8);
     Files.writeString(file, "one\n");
     assertFalse(stamp.isCurrent());
