@@ -2,6 +2,7 @@ package org.quorate.client.reading;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Optional;
 import org.quorate.tlog.EntryBundle;
 
@@ -40,6 +41,11 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
     // Fewer are no lie: the replica is behind.
     return Optional.of(replica.read(ENTRIES + from + "/" + to, EntryBundle.MAX_BYTES))
         .filter(bytes -> EntryBundle.decodeAsFarAsPossible(bytes).size() >= to - from);
+  }
+
+  @Override
+  public RecordSource within(Duration time) {
+    return new SavedRecord(replica.within(time));
   }
 
   @Override
