@@ -11,7 +11,7 @@ State: fixed
   counters exclude, and reports any close that is 15 s late. It no longer exits with 1 while voting is open because counters are catching up, which had made
   `ClosingTest` fail once. A new metric and alert tell of an overdue close. Workers that are cut off from each other show only once a ballot has tried.
 - **Test:** `HealthTest.aWorkerWhoseBallotsCannotBeOrderedIsNotReadyThoughTheSequencersAreWell`, `CutOffTest`, and three tests of `StatusProbeTest`, which found no
-  problem before. `countersThatAreCatchingUpStopNoBallot` was written after its fix. The independent check has a new scenario, `outages-SEED`.
+  problem before. `countersThatAreCatchingUpStopNoBallot` failed when its fix was taken out, with "The count needs 2 authorities and has 0". The independent check has a new scenario, `outages-SEED`.
   `outages-1` passed on the new code, and was not run on the old. Its first draft used up the roll, so members now come only while they are watched.
   The count's tester's reproduction now exits with 0. The first check's scenario `blind-status` was not rerun.
 - **Cost:** `status` asks each counter one more question. Not measured.

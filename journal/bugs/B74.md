@@ -11,7 +11,7 @@ State: fixed
   and a check needs no allowance for a stale one. `audit` and the second verifier exit with 3 for a wrong file, and still call the record valid.
   `monitor --page` audits the site's record and compares. If the head moved meanwhile, each says that it could not tell.
 - **Test:** `FinishedSiteTest`, which changes each file of a site in turn, and `result.test.ts`. Both failed before, with the changed count
-  shown or passed. `beside.test.ts` covers both verifiers' exit status, and was not run on the old code. A change under `positions/` is B169.
+  shown or passed. `beside.test.ts` covers both verifiers' exit status, and failed with 0 for 3 when the second verifier's check was taken out. A change under `positions/` is B169.
   The first reproduction now exits with 0.
 - **Cost:** Each run of `mirror` on a finished election, and each later opening, is one audit. `monitor --page` audits the site's record once for
   each head, over the web. Where the authorities' machines are gone and drop packets, the result comes up to 5 s later. Not measured.
