@@ -80,7 +80,7 @@ final class Closings {
     e.start(e.authorities(7));
   }
 
-  private static void extend(LiveElection e, List<Machine> signers, long until)
+  static void extend(LiveElection e, List<Machine> signers, long until)
       throws InterruptedException {
     e.require(
         signers.stream()

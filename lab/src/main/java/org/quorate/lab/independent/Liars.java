@@ -21,12 +21,7 @@ final class Liars {
   static void play(LiveElection e) throws Exception {
     List<Machine> openers = e.authorities(2, 4, 6);
     List<Machine> liars = both(openers, e.replicas(2, 5));
-    e.kill(liars);
-    for (Machine liar : liars) {
-      e.seen.liars.add(liar.address());
-      liar.startAbleToLie();
-    }
-    e.awaitHealthy(liars);
+    e.recruit(liars);
     for (List<Lie> round : ROUNDS) {
       for (int i = 0; i < liars.size(); i++) {
         liars.get(i).lie(round.get(i), Lie.WRONG_SUM);
