@@ -8,4 +8,3 @@ State: fixed
 - **Fix:** It looks her up. If she has not voted and the saved bytes name her, it posts them, as the page does without a code. If the board takes them, it says that the code has voted. Only bytes that the board refuses are called damaged.
 - **Test:** `TerminalTest.aMadeUpCodeWithHerIndexDoesNotCallHerBallotDamaged`, which got the advice.
 - **Cost:** Replicas see a damaged ballot, which may never have been posted.
-- **Tried and failed:** Posting before the look-up. A tester, also a model, flipped a bit of the index, and was told of another member. `TerminalTest.aSavedBallotWhoseIndexIsDamaged...` covers that.

@@ -8,4 +8,3 @@ State: fixed
 - **Fix:** A load that brings notices is repeated before it is shown. The page's name, query and code are cut from the address. The terminal searches a finished copy while it asks the nodes.
 - **Test:** `mishaps.test.ts`, "a saved ballot reaches a board that has moved", and `NewUserTest.theSiteAddressIsEnough...`.
 - **Cost:** The terminal asks the site for one more file.
-- **Tried and failed:** Searching the copy first. A tester, also a model, paused the copy's host, and a vote waited 20 s and missed the deadline. `TerminalTest.aSiteWhoseCopyHangs...` covers that.
