@@ -3,7 +3,9 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BadRecordException;
@@ -76,7 +78,7 @@ final class ReceiptCommand {
         try {
           checkReplicas(receipt, manifest, network);
         } catch (IOException failure) {
-          if (!network.askAuthorities().join()) {
+          if (!Futures.awaitIo(network.askAuthorities(), Duration.ofMinutes(1))) {
             throw failure;
           }
           checkReplicas(receipt, manifest, network);
