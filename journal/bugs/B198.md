@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** The folder was backed up after a kill, the command finished, and the backup was put back. It printed the same code for another address.
 - **Cause:** The stamp of a write in progress stated only a length.
 - **Fix:** It states its own birth time too.
-- **Test:** `FrozenRegistrarTest.aStampOutlastsAKillAndNoOlderCopy` took the old stamp before.
+- **Test:** `FrozenRegistrarTest.aStampOutlastsAKillAndNoOlderCopy` took the old stamp before. The first reproduction now exits with 0.
 - **Cost:** On a file system with no birth times, a command that is killed in a write stops once when run again.
