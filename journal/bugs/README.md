@@ -21,7 +21,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B12](B12.md) | Two copies of the registrar's file give two members one code | fixed |
 | [B13](B13.md) | After a failed write of `--out`, members are left with no code | fixed |
 | [B14](B14.md) | A counter takes a second of silence for "no other log" | partly fixed |
-| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | fixed |
+| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | partly fixed |
 | [B16](B16.md) | An extension puts healthy authorities on standby | fixed |
 | [B17](B17.md) | Back shows the next person her answers and a live Cast | fixed |
 | [B18](B18.md) | A corrected `--email` is ignored | fixed |
@@ -33,7 +33,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B24](B24.md) | Members who came in time, but were never greeted, are refused in the grace period | fixed |
 | [B25](B25.md) | False beats, late alarms or a sleeping device keep her from trying | fixed |
 | [B26](B26.md) | After an outage, members have no answer two minutes after the close | fixed |
-| [B27](B27.md) | Four sign a later deadline, and the board closes at the old one | partly fixed |
+| [B27](B27.md) | Four sign a later deadline, and the board closes at the old one | fixed |
 | [B28](B28.md) | One liar takes back an agreed extension, or jams it | fixed |
 | [B29](B29.md) | Monitors and mirrors say nothing of a fork to a shorter log | fixed |
 | [B30](B30.md) | A valid record is called invalid without proof | fixed |
@@ -54,9 +54,9 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B45](B45.md) | A quorum cannot go on if only f of it hold the settled history | fixed |
 | [B46](B46.md) | One unreadable file in `extensions/` stops a counter that says it is ready | fixed |
 | [B47](B47.md) | Threads can die while `/health` says ok | fixed |
-| [B48](B48.md) | Small faults of the pages | partly fixed |
+| [B48](B48.md) | Small faults of the pages | fixed |
 | [B49](B49.md) | The terminal ignores its saved receipt when the nodes are off | fixed |
-| [B50](B50.md) | Ctrl-C gives no report, a killed run leaves codes, and a corrected address is forgotten | partly fixed |
+| [B50](B50.md) | Ctrl-C gives no report, a killed run leaves codes, and a corrected address is forgotten | fixed |
 | [B51](B51.md) | Ignored notices, `join` on a thin uplink, a long notice, and departures from HTTP | fixed |
 | [B52](B52.md) | Replicas burn each other's quota, a hung shard costs 10 s a round, and a forked replica says "catching up" | fixed |
 | [B53](B53.md) | Documents that are false | partly fixed |
@@ -121,7 +121,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B112](B112.md) | A replica that is behind within one stretch never catches up | fixed |
 | [B113](B113.md) | The roll's heading wins over a surer one in a later list | fixed |
 | [B114](B114.md) | Correcting part of a postal address erases the rest | fixed |
-| [B115](B115.md) | A backup from half way through a change prints its code again | partly fixed |
+| [B115](B115.md) | A backup from half way through a change prints its code again | fixed |
 | [B116](B116.md) | Clean member lists are refused | fixed |
 | [B117](B117.md) | An `extensions/` folder left from another election keeps this one from closing | fixed |
 | [B118](B118.md) | An outage that leaves any replica up is no gap, so the close beats a signed extension | fixed |
@@ -138,4 +138,74 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B129](B129.md) | A mirror gives up on an honest host over a thin link | fixed |
 | [B130](B130.md) | A replica with a small heap answers 503, and a mirror ends | fixed |
 | [B131](B131.md) | The whole-board simulator hangs once a worker looks for a fork | fixed |
+| [B132](B132.md) | An authority that helps a coercer, or a recording, proves her vote | open |
+| [B133](B133.md) | Whoever has her code can read her standby shares | open |
+| [B134](B134.md) | A logged ballot counts though its receipt never reached her | open |
+| [B135](B135.md) | Ditto marks in the last column drop a member | fixed |
+| [B136](B136.md) | Part of an address under another heading erases or spoils the rest | fixed |
+| [B137](B137.md) | `roll add --list` takes a form's row numbers for ids | fixed |
+| [B138](B138.md) | A new column of addresses raises no doubt beside rows of the file of codes | fixed |
+| [B139](B139.md) | A clean list is refused or not by where its first 64 KiB end | fixed |
+| [B140](B140.md) | `restore --from URL` fails on a host that answers 403 for a missing file | fixed |
+| [B141](B141.md) | An outage that all authorities share puts healthy ones on standby | fixed |
+| [B142](B142.md) | A paused counter notes no gap, so the close beats a signed extension | fixed |
+| [B143](B143.md) | With one counter gone, a board that stalls now and then never closes | fixed |
+| [B144](B144.md) | Clocks that are fast in turn add up, and open the election early | fixed |
+| [B145](B145.md) | After a restart, f + 1 slow clocks reopen the voting | fixed |
+| [B146](B146.md) | Once all replicas have moved, only voters find the board | fixed |
+| [B147](B147.md) | `receipt check` refuses a good receipt that is newer than the site's copy | fixed |
+| [B148](B148.md) | A restore writes no second copies, so with a worker gone in each replica a bundle is nowhere | fixed |
+| [B149](B149.md) | Readers give up on honest replicas over a thin link | fixed |
+| [B150](B150.md) | `mirror --saved` says nothing of a worker whose tail it could not read | fixed |
+| [B151](B151.md) | A node in `--without` gets one try of 3 s, so a slow survivor is not heard | fixed |
+| [B152](B152.md) | A replica that catches up waits for each dead peer in turn | fixed |
+| [B153](B153.md) | A stretch outlives the commit that ended it, and a quorum waits for ever | fixed |
+| [B155](B155.md) | Many amendments overflow a counter's heap | fixed |
+| [B156](B156.md) | An outage uses up the wait for witnesses before the opening | fixed |
+| [B160](B160.md) | A made-up code makes the terminal advise deleting her ballot | fixed |
+| [B161](B161.md) | The pages wait for silent nodes in turns | fixed |
+| [B162](B162.md) | On a long link the pages call nodes silent that she can vote through | fixed |
+| [B163](B163.md) | Three more ways in which a member misses the board or her receipt | fixed |
+| [B164](B164.md) | One liar can delay a ballot twice over | fixed |
+| [B165](B165.md) | The limit on a peer's connections closes honest links | fixed |
+| [B166](B166.md) | `status` cannot see a node beyond a round trip of 1.5 s | fixed |
+| [B167](B167.md) | The monitor condemns a record that is being uploaded | fixed |
+| [B168](B168.md) | A worker that lags holds a look-up for 10 s | fixed |
+| [B169](B169.md) | No check reports changed positions, or a result that is gone | fixed |
+| [B170](B170.md) | A move that lost when two notices were joined takes effect later | fixed |
+| [B171](B171.md) | Authorities that cannot reach each other say that they are well | fixed |
+| [B172](B172.md) | An authority whose disk hangs says ok | fixed |
+| [B173](B173.md) | A withdrawn time comes back when the data folder is lost | fixed |
+| [B174](B174.md) | `status` exits with 0 while nobody can vote, once the workers have been restarted | fixed |
+| [B175](B175.md) | A machine's own digits get into letters and results | fixed |
+| [B176](B176.md) | `{{Title}}` gives the election's title, and not the member's | fixed |
+| [B177](B177.md) | On a slow link the terminal never finds a board that has moved | fixed |
+| [B178](B178.md) | The roll's own vague heading is trusted if it is no usual one | fixed |
+| [B179](B179.md) | A list loses rows above its header, shortens a name, or adds to an address | fixed |
+| [B180](B180.md) | A process that follows its own move calls its right certificate bad | fixed |
+| [B181](B181.md) | The first fix of B50 misses corrections, and blanks good addresses | fixed |
+| [B182](B182.md) | The stamp takes a killed command for a copy, and a used copy for the original | fixed |
+| [B183](B183.md) | Three ditto marks drop a member, and an address in one cell is spoiled | fixed |
+| [B184](B184.md) | `authority erase` takes another authority's data folder | fixed |
+| [B185](B185.md) | A withdrawal after its time has passed leaves the counter unwilling for good | fixed |
+| [B186](B186.md) | With one authority off, `status` fails in every normal close | fixed |
+| [B187](B187.md) | Workers without their sequencers cannot be mirrored in parts | fixed |
+| [B188](B188.md) | A worker whose sequencer is dead says "catching up" | fixed |
+| [B189](B189.md) | A few cut links between counters and replicas stop the close | fixed |
+| [B190](B190.md) | An authority does not start if its keys come through a pipe | fixed |
+| [B191](B191.md) | Snapshots of two ages fork the log, though the counters answer in time | fixed |
+| [B192](B192.md) | `status` calls an election dead from a round trip of 3.2 s | fixed |
+| [B193](B193.md) | `quorate vote` waits 20 s for the site's copy, and she misses the deadline | fixed |
+| [B194](B194.md) | With a damaged saved ballot, `quorate vote` denies her counted one, or never ends | fixed |
+| [B195](B195.md) | After one missed hello, an open ballot asks only every two minutes | fixed |
+| [B196](B196.md) | Mailing the uncorrected file again undoes a correction | fixed |
+| [B197](B197.md) | Row numbers beside members' e-mail addresses amend the wrong members | fixed |
+| [B198](B198.md) | A killed command's stamp passes in a copy of its folder | fixed |
+| [B199](B199.md) | Ditto marks on both sides of the id lose members | fixed |
+| [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
+| [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
+| [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |
+| [S4](S4.md) | A ready replica never learns that it is behind, and three more suspicions | fixed |
 | [S5](S5.md) | A mirror vouches for a copy that it did not check, and two more suspicions | fixed |
+| [S6](S6.md) | Suspicions about the help desk and the mailer | fixed |
+| [S7](S7.md) | When every address has moved, members reach nobody; a node stopped during an upgrade | fixed |
