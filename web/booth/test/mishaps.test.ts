@@ -259,8 +259,8 @@ test("neither an open ballot nor the status page is stale after the close", asyn
   await page.getByText("Voting is open.").waitFor({ state: "detached" });
 
   for (const address of [1, 2].map((j) => String(cluster.addresses.get(`authority-${j}`)))) {
-    const hello = () => nodeNetwork(cluster)({ address, path: "/hello/0", timeout: 5000 });
-    await eventually("its word of the close", async () => (await hello()).status !== 200);
+    const hello = () => nodeNetwork(cluster)({ address, path: "/hello/19", timeout: 5000 });
+    await eventually("its word of the close", async () => (await hello()).status === 410);
   }
   await reader.clock.setFixedTime(arrival + 40_000);
   await reader.getByText("holds no ballot for this code").waitFor();
