@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** The stamp is replaced at each start and whenever the log grows. If it then has another link, the old file is overwritten with a false time, once the new name is durable. A link that still passes is thus at most a second behind the folder. Digests of stretches are heeded only from a peer that has been through the same restore, or a later one.
 - **Test:** `FolderStampTest.aBackupOfHardLinksShowsOnceTheOriginalHasGoneOn` failed with "the backup passes for the original". `RestoreLossTest.aRestoredFolderHeedsNoStretchesOfTheBoardBeforeIt` holds the second half, and fails when that check is taken out.
 - **Cost:** One `stat` for each stamp, and two syncs once after each such backup. Not measured.
-- **Tried and failed:** Stating the folder's own birth time was weighed and dropped: links can be put back into the same folder. Links that an earlier release has left behind are not seen, and only [the witnesses](B7.md) guard against them.
+- **Tried and failed:** Stating the folder's own birth time was weighed and dropped: links can be put back into the same folder. Three kinds of link are still not seen, and only [the witnesses](B7.md) guard against them: one that an earlier release left behind, one whose original is killed between the rename and the overwrite, and one whose original is retired before its stamp is next replaced. The last two were found by reading.

@@ -19,3 +19,17 @@ Later fixes are not in it, such as a sync before each saved head (B8).
 
 The replicas' CPU rose by 8% at the median, and every new run is above every old one. The p99 follows how long the machine waited for its host's cores,
 so these runs show no change in it. [B55](B55.md) has the cost with two workers in each replica.
+
+## A replica's disk and start
+
+Release 0.4.0 and 3289e894 started in turn, four times each, on one folder: a board of one replica, with 102,400 entries of 2,200 bytes. The files were in the system's cache,
+there was no archive of classes, and the machine was busy.
+
+| in the order of the runs | 0.4.0 | 3289e894 |
+|---|---|---|
+| Seconds until it serves a head | 3.7, 3.7, 4.6, 3.9 | 3.8, 4.0, 4.8, 4.0 |
+| Seconds until it is healthy | 3.7, 3.8, 4.7, 4.0 | 4.4, 4.6, 5.4, 4.7 |
+| The folder, MB | 233.5 | 240.7 |
+
+Health comes 0.6 s after the head, since a worker now reads and checks its 226 MB of bundles first (B56). The 3% more disk is the file `order` (B8).
+With several workers in a replica, [B82](B82.md) has the second copies.
