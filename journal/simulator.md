@@ -51,6 +51,12 @@ One seed failed at `9f1a4dc7`. In seed 20948 two replicas waited out 1.6 s for a
 With that fixed, seeds 0 to 99,999 **all passed** at `e5b995c9`: 4.4M rounds, 13.1M entries, 214,373 lost disks and 168 forgotten finalize votes. The longest times
 from healing were 2,940 ms with no liars, 2,409 with liars, and 9,038 with the long grace.
 
+### After the fixes to 0.4.0
+
+The 100,000 new seeds were not finished, for want of cores. With short stretches, 2 seeds of about 10,000 failed, and were [B152](bugs/B152.md) and [B153](bugs/B153.md). With usual ones, 35,000 passed before those fixes.
+At `65934b40`, 27,500 seeds from 3,000,000 on **all passed**, in turns of 2,500 with short and with usual stretches. So did 758 seeds of whole replicas, from 20,000 on, of the 1,000 that were planned.
+That simulator now also empties files and puts back snapshots, and finds its 16 planted bugs.
+
 ## Faults found
 
 Seed numbers hold only for the code of their time, since any change to the messages changes the runs.
