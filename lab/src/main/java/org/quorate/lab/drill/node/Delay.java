@@ -28,7 +28,7 @@ record Delay(Network timers, Supplier<Duration> late) implements Meddler {
     Duration left = timeout.minus(by);
     return left.isPositive()
         ? pause(by).thenCompose(_ -> wire.send(to, request, left))
-        : Meddler.lost(wire, timeout);
+        : Meddler.lost(wire, request, timeout);
   }
 
   private CompletableFuture<Boolean> pause(Duration length) {

@@ -30,7 +30,7 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     if (cut.getAsBoolean()) {
-      return Meddler.lost(wire, timeout);
+      return Meddler.lost(wire, request, timeout);
     }
     long due = System.nanoTime() + timeout.toNanos();
     CompletableFuture<Response> sent = wire.send(to, mutedWhileCut(request), timeout);
@@ -39,7 +39,8 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
         sent.thenCompose(
             reply ->
                 cut.getAsBoolean()
-                    ? Meddler.lost(wire, Duration.ofNanos(Math.max(0, due - System.nanoTime())))
+                    ? Meddler.lost(
+                        wire, request, Duration.ofNanos(Math.max(0, due - System.nanoTime())))
                     : reply.now()));
   }
 

@@ -1,6 +1,8 @@
 package org.quorate.lab.drill.node;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -28,9 +30,11 @@ interface Meddler {
   }
 
   /** What a sender sees when its request is lost. */
-  static CompletableFuture<Response> lost(Network wire, Duration timeout) {
+  static CompletableFuture<Response> lost(Network wire, Request request, Duration timeout) {
+    Request.Progress watch = request.progress();
+    Duration wait = watch == null ? timeout : Collections.min(List.of(timeout, watch.silence()));
     CompletableFuture<Response> reply = new CompletableFuture<>();
-    wire.after(timeout, () -> reply.completeExceptionally(new Unreachable("no answer", true)));
+    wire.after(wait, () -> reply.completeExceptionally(new Unreachable("no answer", true)));
     return reply;
   }
 }
