@@ -202,6 +202,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B197](B197.md) | Row numbers beside members' e-mail addresses amend the wrong members | fixed |
 | [B198](B198.md) | A killed command's stamp passes in a copy of its folder | fixed |
 | [B199](B199.md) | Ditto marks on both sides of the id lose members | fixed |
+| [B200](B200.md) | A drill's isolation holds a counter for four minutes | fixed |
+| [B201](B201.md) | After a short outage, one liar's trickle holds a reader for four minutes | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

@@ -10,11 +10,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
@@ -264,15 +267,26 @@ public final class PublicRecord implements AutoCloseable {
       List<SourceHealth> untried, Attempt<T> attempt, Wait<T> wait, List<Future<T>> asked)
       throws IOException {
     CompletionService<T> answers = new ExecutorCompletionService<>(threads);
+    Map<Future<T>, SourceHealth> sourceOf = new HashMap<>();
+    List<SourceHealth> failed = new ArrayList<>();
     IOException failure = null;
-    for (int pending = 0; pending > 0 || !untried.isEmpty(); ) {
+    // Only first attempts keep it waiting, so asking again never makes a failure take longer.
+    Set<SourceHealth> undecided = new HashSet<>(untried);
+    for (int pending = 0; !undecided.isEmpty(); ) {
       try {
         Future<T> done;
         if (untried.isEmpty()) {
-          done = answers.take();
+          // The one that is left may be a liar, and those that failed may be back.
+          done = answers.poll(MOST_SILENCE.toNanos(), TimeUnit.NANOSECONDS);
+          if (done == null) {
+            untried.addAll(failed);
+            failed.clear();
+            continue;
+          }
         } else {
           SourceHealth next = takeBest(untried);
           asked.add(answers.submit(() -> attempt.at(next)));
+          sourceOf.put(asked.getLast(), next);
           done = wait.on(next.source, answers, 1 << Math.min(pending++, MAX_DOUBLINGS));
           if (done == null) {
             next.failed();
@@ -284,6 +298,8 @@ public final class PublicRecord implements AutoCloseable {
           return Futures.awaitIo(done);
         } catch (IOException e) {
           failure = worse(failure, e);
+          failed.add(Objects.requireNonNull(sourceOf.remove(done)));
+          undecided.remove(failed.getLast());
         }
       } catch (InterruptedException e) {
         throw Futures.interrupted();

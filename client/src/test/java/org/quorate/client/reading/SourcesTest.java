@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -150,6 +151,29 @@ class SourcesTest {
       assertTrue(why.contains("too slowly"), why);
       host.close();
       trickling.join();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aSourceThatHasFailedIsAskedAgainWhileAnotherHoldsItsAnswerBack() throws IOException {
+    RecordSource honest = FakeReplica.honest(1);
+    AtomicInteger tries = new AtomicInteger();
+    Semaphore held = new Semaphore(0);
+    try (PublicRecord record = PublicRecord.of(List.of(honest, FakeReplica.honest(2)))) {
+      int answer =
+          record.ask(
+              source -> {
+                if (!source.equals(honest)) {
+                  held.acquireUninterruptibly();
+                } else if (tries.incrementAndGet() > 1) {
+                  return tries.get();
+                }
+                throw new IOException("down");
+              });
+      assertEquals(2, answer);
+    } finally {
+      held.release();
     }
   }
 

@@ -8,7 +8,6 @@ import static org.quorate.lab.drill.workload.Lie.TRICKLE;
 import static org.quorate.lab.independent.LiveElection.both;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import org.quorate.lab.drill.workload.Lie;
 import org.quorate.lab.independent.Launcher.Ran;
@@ -19,9 +18,6 @@ import org.quorate.lab.independent.Launcher.Ran;
  */
 final class GreedyLiars {
   private static final long EXTENSION_MS = 600_000;
-
-  /** What the promises give a member after the close. */
-  private static final Duration LOST_AFTER = Duration.ofMinutes(2);
 
   /** What authorities 2, 4 and 6 and replicas 2, 5 and 8 do, in turn. */
   private static final List<List<Lie>> ROUNDS =
@@ -49,7 +45,7 @@ final class GreedyLiars {
       e.voters.arriving(true);
       Thread.sleep(3000);
       e.awaitReceipts("among the lies " + round);
-      e.awaitVoters(LOST_AFTER);
+      e.awaitVoters();
       succeeds(e, "status --election election");
       succeeds(e, "audit election --replicas");
       deadline += EXTENSION_MS;
@@ -59,7 +55,7 @@ final class GreedyLiars {
     }
     e.voters.arriving(true);
     e.close();
-    e.awaitVoters(LOST_AFTER);
+    e.awaitVoters();
     for (Machine honest : e.authorities(1, 3, 5, 7)) {
       e.await(
           honest + " has the result among liars",
