@@ -204,6 +204,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B199](B199.md) | Ditto marks on both sides of the id lose members | fixed |
 | [B200](B200.md) | A drill's isolation holds a counter for four minutes | fixed |
 | [B201](B201.md) | After a short outage, one liar's trickle holds a reader for four minutes | fixed |
+| [B202](B202.md) | A witness that answers just after a fork makes the board hide it | fixed |
+| [B203](B203.md) | `extend` is slow while the board has no quorum | open |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

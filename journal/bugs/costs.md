@@ -33,3 +33,18 @@ there was no archive of classes, and the machine was busy.
 
 Health comes 0.6 s after the head, since a worker now reads and checks its 226 MB of bundles first (B56). The 3% more disk is the file `order` (B8).
 With several workers in a replica, [B82](B82.md) has the second copies.
+
+## With the later fixes
+
+The first command, on 0.4.0 and 1283acff, in turn. Every run cast 37,676 ballots, kept every promise and used no standby slot.
+
+| in the order of the runs | 0.4.0 | 1283acff |
+|---|---|---|
+| Median wait, ms | 61, 52, 51 | 54, 52, 51 |
+| p99, ms | 154, 87, 79 | 115, 87, 81 |
+| Longest wait, ms | 260, 140, 126 | 226, 366, 209 |
+| Connections for a member, mean | 1.06, 1.06, 1.06 | 1.10, 1.22, 1.16 |
+| Authorities' CPU for each ballot, µs | 12,189, 11,048, 10,714 | 11,596, 11,168, 10,668 |
+| Replicas' CPU for each ballot, µs | 8,225, 7,088, 6,869 | 8,176, 7,771, 7,425 |
+
+The replicas' CPU is 10% higher at the median, and members make more connections in every run. The first pair shared its host's cores most.

@@ -191,8 +191,8 @@ final class SequencerCore implements AutoCloseable {
     heardPeers = simplex.heardPeers(now);
     peerIsAhead = simplex.hearsOfLaterCommit();
     updateJoining();
-    if (simplex.isReady()) {
-      // A witness may come up after the board.
+    if (simplex.isReady() && (lacking != null || !isUnderWay())) {
+      // A witness may come up after the board. Once that has forked, it must serve the proof.
       lacking = witnesses.beyond(chain::holds);
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,11 +35,15 @@ class WitnessTest {
 
   /** Authority 1's counter, which has saved the head that the board shows now. */
   private static Network counter(TestBoard board, byte[] head) {
+    return counter(board, Response.ok(head).now());
+  }
+
+  private static Network counter(TestBoard board, CompletableFuture<Response> answer) {
     var identity = board.election.authorityKeys(1).tls();
     Network network = HttpNetwork.node(identity, 1);
     network.listen(
         ListenOptions.open(board.manifest.definition().authority(1).counter(), identity, 4096),
-        new Routes().get("/" + SavedRecord.CHECKPOINT, _ -> Response.ok(head).now()));
+        new Routes().get("/" + SavedRecord.CHECKPOINT, _ -> answer.copy()));
     return network;
   }
 
@@ -110,6 +115,29 @@ class WitnessTest {
         assertEquals(503, board.send(1, 1, Request.get("/members/3")).join().status());
         assertEquals(
             503, board.send(1, 1, Request.post("/ballots", board.ballot(9))).join().status());
+      }
+    }
+  }
+
+  /** Counters need the second log's heads and tiles to prove the fork. */
+  @Test
+  void anAnswerThatComesAfterTheForkDoesNotHideTheSecondLog() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      byte[] head = head(board);
+      List<byte[]> ballots = board.ballots(6, 10);
+      CompletableFuture<Response> late = new CompletableFuture<>();
+      try (Network _ = counter(board, late)) {
+        goBackToSnapshots(board);
+        board.awaitReady();
+        for (int replica = 1; replica <= 4; replica++) {
+          board.cast(ballots.subList(replica - 1, replica), 1, replica);
+        }
+        late.complete(Response.ok(head));
+        for (int member = 10; member < 15; member++) {
+          board.cast(board.ballots(member, member + 1), 1, 1);
+        }
+        assertEquals(200, board.ask(1, 1, Request.get("/checkpoint")).status());
       }
     }
   }
