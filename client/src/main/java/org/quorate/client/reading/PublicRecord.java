@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,7 +267,7 @@ public final class PublicRecord implements AutoCloseable {
       List<SourceHealth> untried, Attempt<T> attempt, Wait<T> wait, List<Future<T>> asked)
       throws IOException {
     CompletionService<T> answers = new ExecutorCompletionService<>(threads);
-    Map<Future<T>, SourceHealth> sourceOf = new HashMap<>();
+    IdentityHashMap<Future<T>, SourceHealth> sourceOf = new IdentityHashMap<>();
     List<SourceHealth> failed = new ArrayList<>();
     IOException failure = null;
     // Only first attempts keep it waiting, so asking again never makes a failure take longer.
