@@ -60,6 +60,9 @@ build_into() {
 }
 
 build_if_changed() {
+  # QUORATE_NO_BUILD=1 saves the checksum of the sources at each start, and keeps a run on one
+  # build. The saving was not measured. Off, since it runs old code after an edit. Set it in a
+  # script that has built already and starts many commands. No journal entry covers it.
   if [[ ${QUORATE_NO_BUILD:-} == 1 ]]; then
     lib=$(ls -td "$BUILDS"/[0-9]* 2>/dev/null | sed -n 1p) ||
       die "there is no build yet. Run once without QUORATE_NO_BUILD."

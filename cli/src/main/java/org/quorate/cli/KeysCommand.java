@@ -52,6 +52,9 @@ final class KeysCommand {
               paramLabel = "FILE",
               description = "The public card to make.")
           Path card,
+      // A stolen copy of the file then gives nothing away. That gain was not measured. Off, since a
+      // node must restart unattended, and a forgotten passphrase is a lost key. Give it if the file
+      // or a backup lies on an unencrypted disk. See journal/set-up-by-files.md.
       @Option(names = "--passphrase", description = "Encrypt the key file with a passphrase.")
           boolean locked)
       throws IOException {

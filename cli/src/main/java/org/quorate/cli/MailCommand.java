@@ -207,6 +207,9 @@ final class MailCommand {
         description = "How long to wait for a server that defers everything. Default: 300.")
     private int seconds = 300;
 
+    // Reaches members whose message may have been lost in a crash or with a connection. That gain
+    // was not measured. Off, since they may get it twice. Give it when a run lists messages as
+    // unknown, and a second copy is better than none. See journal/sending-mail.md.
     @Option(
         names = "--resend-unknown",
         description = "Also send the messages that may have gone already.")

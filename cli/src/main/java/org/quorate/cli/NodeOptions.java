@@ -57,6 +57,9 @@ final class NodeOptions {
       })
   private List<String> listen = new ArrayList<>();
 
+  // Keeps the metrics from strangers, and answers while the public port sheds connections. That
+  // gain was not measured. Off, since the port has no password and only the operator knows a
+  // private address. Give it wherever a node is scraped. See journal/package-and-proxies.md.
   @Option(
       names = "--metrics",
       paramLabel = "HOST:PORT",

@@ -13,6 +13,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * vector} uses vectors from the start, whatever the hardware.
  */
 public final class Group {
+  // "scalar" rules the vector code out, at 3.7 to 5.6 times the CPU for full batches. "vector"
+  // skips the warm-up of 0.3 to 0.5 s, but a cold set-up and ballot then took 0.76 s in place of
+  // 0.43. Neither gains speed, so it is unset. Set it to test one back end, or if a JVM's vector
+  // code is suspect. See journal/scalar-against-vector.md.
   private static final String PROPERTY = "quorate.group.backend";
   private static final String CHOICE = System.getProperty(PROPERTY, "auto");
   private static final AtomicBoolean WARMING_IN_BACKGROUND = new AtomicBoolean();

@@ -29,7 +29,9 @@ import org.slf4j.LoggerFactory;
 /** Some network threads, on epoll where Netty has it and on the JDK's selectors elsewhere. */
 final class EventLoops {
   static {
-    // Its stack traces cost more than a small exchange. The property turns it on for a hunt.
+    // Netty's detector names the code that leaked a buffer. Off, since its stack traces cost more
+    // than a small exchange; no figure was recorded. Set the property if direct memory keeps
+    // growing. The tests run with it on: see journal/bugs/B47.md.
     if (System.getProperty("io.netty.leakDetection.level") == null) {
       ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     }

@@ -39,6 +39,10 @@ final class CrowdCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "Default: 1.")
   long seed;
 
+  // Shows what one of the product's rules is worth, by running without it. Off, since no variant is
+  // the product. Give one before changing that rule. In journal/crowd-in-virtual-time.md, accepting
+  // every connection gave 33% of capacity in a burst, against 81%. Not every variant has a recorded
+  // figure.
   @Option(
       names = "--with",
       paramLabel = "VARIANT",

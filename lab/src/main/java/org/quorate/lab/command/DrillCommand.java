@@ -66,6 +66,10 @@ final class DrillCommand implements Callable<Integer> {
   @Option(names = "--connection-per-voter", description = CONNECTION_PER_VOTER)
   private boolean connectionPerVoter;
 
+  // Saves the warm-up of 20 s, or 45 s with server_cores, and shows servers that have just started.
+  // Off, since compiling then swamps the figures: a cold smoke run cost 88 ms of CPU a ballot,
+  // against about 10 on the warmed rig. Give it when only the promises matter, or to study a cold
+  // start. See journal/overload-rig.md.
   @Option(names = "--cold", description = "Do not warm the JVMs up before a fast workload.")
   private boolean cold;
 

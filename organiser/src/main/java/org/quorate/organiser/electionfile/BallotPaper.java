@@ -87,6 +87,10 @@ final class BallotPaper {
   /** Gives the rules, quorum and translations to a definition whose roll has its final size. */
   Definition addTo(Definition plain) {
     int widest = Definition.widestPacking(plain.rollSize(), new BallotLayout(rules).answers());
+    // A lower answers_per_lane shares fewer answers together, and 1 shares each by itself. It has
+    // no measured gain. Unset, since 1 made a ballot 5,790 bytes in place of 2,206, and took the
+    // voter 1,178 microseconds in place of 634. Set it only to compare the two, or where rules
+    // demand a sharing for each answer. See journal/ballot-protocol.md.
     Definition definition = plain.withRules(rules, top.number("answers_per_lane", widest));
     if (top.has("quorum")) {
       definition = definition.with(Term.QUORUM, quorum(plain.members()));

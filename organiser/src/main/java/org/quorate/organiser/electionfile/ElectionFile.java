@@ -221,6 +221,9 @@ public final class ElectionFile {
             zone,
             Duration.ofSeconds(top.number("grace_seconds", DEFAULT_GRACE_SECONDS)),
             salt,
+            // An officer can close early. That gain has no figure. Off, since she can then cut off
+            // those who have not voted. Name one for a rehearsal, or a meeting with no fixed end.
+            // No journal entry weighs having one; journal/one-log.md covers her order.
             top.has("officer_card") || top.flag("invite_officer")
                 ? card(top, "officer_card", "officer", 1).asOfficerKey()
                 : null,
@@ -237,6 +240,10 @@ public final class ElectionFile {
     return definition;
   }
 
+  // With `replica =`, a counter skips the proofs that this replica verified: 40% of them with ten
+  // replicas, so 45 microseconds a ballot in place of 70, as worked out from timed parts. Off,
+  // since the authority then trusts that replica. Set it only where one organisation runs both. See
+  // journal/counting-cost.md.
   private Definition withOwnReplicas(Definition plain) {
     List<String> names = plain.replicas().stream().map(Definition.Replica::name).toList();
     List<Integer> own = new ArrayList<>();
@@ -265,6 +272,9 @@ public final class ElectionFile {
     if (spares < 0 || spares > most) {
       throw top.wrong("spare_codes", "must be from 0 to " + most + ".");
     }
+    // With 2, neither registrar can vote for a member or read her standby shares. That gain has no
+    // figure. It is 1, since two need a list and a route to the members each, and she must enter
+    // two codes. Set it unless one party can be trusted with every code. See journal/amendments.md.
     int registrars = top.number("registrars", 1);
     if (registrars != 1 && registrars != 2) {
       throw top.wrong("registrars", "must be 1 or 2.");
@@ -277,6 +287,10 @@ public final class ElectionFile {
 
   private void requireEnoughReplicas(Definition definition) {
     int needed = replicasNeeded(definition.threshold());
+    // allow_fewer_replicas lets an election run on a smaller board. What that saves was not
+    // measured. Off, since a group too small to read ballots could then fork the board and read
+    // one. Set it for a rehearsal, or if all signers accept that. No journal entry covers it; see
+    // Forks in docs/threat-model.md.
     if (!top.flag("allow_fewer_replicas") && definition.replicas().size() < needed) {
       throw new IllegalArgumentException(
           "a threshold of %d needs %d replicas, and there are %d. With fewer, a group too small to read ballots could fork the board and then read one. Add replicas, or accept that with allow_fewer_replicas = true."

@@ -131,8 +131,16 @@ public final class WorkloadFile {
                 "question_kinds", 1, MAX_ITEMS, node -> JsonFields.read(node, QuestionKind::read))
             : List.of(QuestionKind.PLAIN),
         f.list("phases", 1, MAX_ITEMS, node -> JsonFields.read(node, WorkloadFile::phase)),
+        // "home", or --connection-per-voter, gives each voter her own connections, as real members
+        // have. That gains an honest load, which has no figure. Off, since it takes many more files
+        // and, in an earlier design, 6 to 11 ms more of the servers' CPU a ballot. Turn it on to
+        // size a real election. See journal/honest-load.md and journal/one-machine-limit.md.
         f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
         f.numberOrZero("reading_s", MAX_READING_S),
+        // Tries the voter's fallback, a post straight to a replica, under load. Off, since members
+        // post through their sealer. Turn it on to rehearse failing sealers. It gains no speed, and
+        // was not measured in this form. journal/home-on-many-machines.md has an older one that
+        // also fetched masks directly: 11.7 connections a member against 1.05.
         f.has("direct") && f.flag("direct"),
         f.numberOrZero("booth_zipf", MAX_ZIPF),
         f.numberOrZero("repeat_share", MAX_EXTRA_SHARE),
