@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
 import org.quorate.tlog.ForkEvidence;
@@ -46,6 +47,19 @@ class GoneBackTest extends CounterHarness {
 
     useBoard(boardWith(12));
     eventually("health", () -> status(1).ready() && status(1).size() == 13);
+  }
+
+  /** As when a snapshot lists added workers that have since been switched off. */
+  @Test
+  void workersThatServeWhileTheyAwaitUnorderedBallotsAreComparedToo() throws IOException {
+    useBoard(boardWith(9));
+    start(1);
+    awaitSize(1, 10);
+    MockBoard old = boardWith(5);
+    old.health = ReplicaStatus.AWAITS_UNORDERED;
+    useBoard(old);
+    eventually("a complaint", () -> status(1).state() == Health.State.DAMAGED);
+    assertTrue(status(1).cause().contains("10 entries"), status(1).cause());
   }
 
   @Test

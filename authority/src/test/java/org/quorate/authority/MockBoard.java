@@ -43,6 +43,7 @@ final class MockBoard implements Handler {
   volatile List<byte[]> vouchedFor = List.of();
   volatile boolean logsOpenings = true;
   volatile int signers;
+  volatile Health health = Health.READY;
   volatile Instant now = Instant.EPOCH;
   final AtomicInteger clocksAsked = new AtomicInteger();
   volatile boolean othersAreWilling = true;
@@ -98,7 +99,7 @@ final class MockBoard implements Handler {
             yield Response.ok(head().note());
           }
           case "/health" ->
-              Health.READY
+              health
                   .response()
                   .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
           case "/status" -> Response.json(status());
@@ -131,9 +132,9 @@ final class MockBoard implements Handler {
         election.folder().manifest().idHex(),
         1,
         1,
-        true,
-        Health.State.READY,
-        "",
+        health.ready(),
+        health.state(),
+        health.cause(),
         entries.size(),
         0,
         false,

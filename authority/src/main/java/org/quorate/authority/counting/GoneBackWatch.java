@@ -96,7 +96,7 @@ final class GoneBackWatch implements AutoCloseable {
     boolean still = own == sizeAtLastLook;
     sizeAtLastLook = own;
     boolean asks = still && own > 0;
-    List<Long> ready = asks ? askAll("/status", GoneBackWatch::readySize) : List.of();
+    List<Long> ready = asks ? askAll("/status", GoneBackWatch::servedSize) : List.of();
     if (asks && ready.size() < definition.quorum() && !hasQuorumForTheClose()) {
       onNoQuorum.run();
     }
@@ -151,9 +151,9 @@ final class GoneBackWatch implements AutoCloseable {
     return board.ask(Request.get(path), read, definition.replicas().size(), PATIENCE);
   }
 
-  private static long readySize(Response reply) {
+  private static long servedSize(Response reply) {
     ReplicaStatus status = Json.read(reply.body(), ReplicaStatus.class);
-    Require.that(status.ready(), "the replica is not ready");
+    Require.that(status.serves(), "the replica does not serve");
     return status.size();
   }
 

@@ -46,4 +46,9 @@ public record ReplicaStatus(
     Claimed.time(deadline);
     Claimed.counts(size, ballots, members);
   }
+
+  /** Whether it takes and serves ballots, which it does a little before it is ready. */
+  public boolean serves() {
+    return ready || AWAITS_UNORDERED.cause().equals(cause);
+  }
 }
