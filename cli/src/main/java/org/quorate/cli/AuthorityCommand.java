@@ -134,7 +134,7 @@ final class AuthorityCommand {
         names = "--data",
         required = true,
         paramLabel = "DIR",
-        description = "The counter's data folder.")
+        description = "This machine's data folder. The counter's shows the result.")
     Path data;
 
     @Option(

@@ -20,8 +20,8 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show the whole cluster: who is up, who lags, turnout, and who has opened.",
     footer = {
-      "%nExits 1 if too few nodes are ready to take ballots or, after the close, to count,",
-      "or if the line of waiting members will outlast the deadline.",
+      "%nExits 1, and says why, if members cannot vote or will not be served in time,",
+      "the close or the count is held up, or the board has gone back or forked.",
       "It needs only the folder's manifest.",
       "%nExamples:",
       "  quorate status --election election",
