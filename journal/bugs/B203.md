@@ -1,10 +1,11 @@
 # B203: `extend` is slow while the board has no quorum
 
-State: open
+State: fixed
 
 - **Found by:** a model, in running the scenario `extension`.
 - **How it showed:** With one replica of four up, each of two rounds of `extend` took 13 to 19 s, on eight cores. The extension won, but its 40 s had run out before the scenario started the board again.
-- **Cause:** By reading: the command asks the board four times or more in turn, and each question waits 3 s for a quorum. It also waits 10 s for the log if any one worker took the signature.
-- **Fix:** None yet. It could ask its questions together, and wait for the log only if a quorum answered.
-- **Test:** The scenario `extension` of `quorate drill independent` fails. No test in the build shows it, since those assert no timings.
-- **Cost:** None.
+- **Cause:** The command asked for the close and for the extension in turn, and each question waited 3 s for a quorum. It also asked again for 10 s if any one worker took the signature.
+- **Fix:** It asks both at once, and its own counter meanwhile. It asks again only if a quorum of replicas took the extension. So with no quorum it waits for the board once before it signs, and once after.
+- **Test:** `LaterCloseTest.withNoQuorumItWaitsForTheBoardOnceBeforeItSignsAndOnceAfter` counts the waits, and got 2 and 4 before the fix.
+- **Cost:** If the board regains its quorum just after the post, the command says "takes effect", where it might have seen "in effect". Nodes that
+  drop packets still cost 3 s at each of its five steps that must be in order: reading and writing the hold, the post, the lists, and the whole extension.

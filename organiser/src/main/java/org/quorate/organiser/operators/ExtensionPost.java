@@ -32,8 +32,9 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
    *
    * @param signers how many authorities' signatures on its deadline were seen
    * @param missed the authorities whose counters did not store the last thing sent
+   * @param replicas how many replicas had a worker that was ready for it
    */
-  record Reach(int signers, List<Integer> missed, boolean boardAnswered) {}
+  record Reach(int signers, List<Integer> missed, long replicas) {}
 
   Reach spread(ExtensionSignature own) throws IOException {
     Reach first = post(Request.post(SignatureList.PATH, own.encode()), 1);
@@ -47,7 +48,7 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
     lists.forEach(list -> Futures.answer(list).ifPresent(seen::addAll));
     List<ExtensionSignature> signatures = seen.on(own.deadline());
     return signatures.size() < manifest.definition().threshold()
-        ? new Reach(signatures.size(), first.missed(), first.boardAnswered())
+        ? new Reach(signatures.size(), first.missed(), first.replicas())
         : post(
             Request.post(SignatureList.WHOLE, Extension.of(manifest, signatures).encode()),
             signatures.size());
@@ -56,23 +57,25 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
   private Reach post(Request request, int signers) throws IOException {
     Map<Integer, CompletableFuture<Response>> counters = toCounters(request);
     AddressBook book = Directory.books(network, manifest.definition()).get();
-    List<CompletableFuture<Response>> workers =
+    List<List<CompletableFuture<Response>>> replicas =
         IntStream.rangeClosed(1, manifest.definition().replicas().size())
-            .boxed()
-            .flatMap(replica -> book.publicPorts(replica).stream())
-            .map(worker -> network.send(worker, request, patience))
+            .mapToObj(book::publicPorts)
+            .map(own -> own.stream().map(to -> network.send(to, request, patience)).toList())
             .toList();
     Futures.awaitAll(
-        Stream.concat(counters.values().stream(), workers.stream()).toList(), patience);
+        Stream.concat(counters.values().stream(), replicas.stream().flatMap(List::stream)).toList(),
+        patience);
     List<Integer> missed =
         counters.entrySet().stream()
             .filter(each -> !status(each.getValue()).equals(Optional.of(200)))
             .map(Map.Entry::getKey)
             .toList();
-    return new Reach(
-        signers,
-        missed,
-        workers.stream().anyMatch(reply -> status(reply).filter(code -> code != 503).isPresent()));
+    return new Reach(signers, missed, replicas.stream().filter(ExtensionPost::anyIsReady).count());
+  }
+
+  private static boolean anyIsReady(List<CompletableFuture<Response>> workers) {
+    return workers.stream()
+        .anyMatch(reply -> status(reply).filter(code -> code != 503).isPresent());
   }
 
   private static Optional<Integer> status(CompletableFuture<Response> reply) {

@@ -9,6 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.Endpoints;
@@ -37,7 +38,7 @@ public final class LaterClose {
   /** How long to wait for nodes that may well be down. */
   public static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  /** How long to wait for a board that has taken an extension to log it. */
+  /** How long to wait for a quorum that has taken an extension to log it. */
   private static final Duration LOGGING = Duration.ofSeconds(10);
 
   /** How long its own counter, once it has answered, gets to store a word. */
@@ -92,8 +93,9 @@ public final class LaterClose {
       throw new IllegalStateException(
           "this election was defined by release 0.2.0, whose deadline cannot be moved.");
     }
-    Optional<Instant> proven = board.provenDeadline(PATIENCE);
-    requireOpen(askOwnCounter(Request.get(SignatureList.PATH), replyTime));
+    var own = toOwnCounter(Request.get(SignatureList.PATH), replyTime);
+    Optional<Instant> proven = provenDeadline();
+    requireOpen(answer(own, replyTime).filter(reply -> reply.status() == 410).isEmpty());
     if (proven.equals(Optional.of(deadline))) {
       return false;
     }
@@ -115,9 +117,15 @@ public final class LaterClose {
     return true;
   }
 
-  private void requireOpen(Optional<Response> own) throws IOException {
-    if (own.filter(reply -> reply.status() == 410).isPresent()
-        || board.closed(PATIENCE).isPresent()) {
+  /** That of the latest extension which a replica proves. Throws if one proves the close. */
+  private Optional<Instant> provenDeadline() throws IOException {
+    BoardQuery.Standing log = board.standing(PATIENCE);
+    requireOpen(!log.closed());
+    return log.deadline();
+  }
+
+  private static void requireOpen(boolean open) {
+    if (!open) {
       throw new IllegalStateException("the election has closed, and cannot be reopened.");
     }
   }
@@ -134,11 +142,12 @@ public final class LaterClose {
     files.write(signature);
     Optional<String> holdNote = replaceHold(deadline);
     ExtensionPost.Reach reach = new ExtensionPost(manifest, network, replyTime).spread(signature);
-    boolean agreed = reach.signers() >= definition.threshold();
+    boolean loggable =
+        reach.signers() >= definition.threshold() && reach.replicas() >= definition.quorum();
 
     List<String> lines = new ArrayList<>();
     lines.add("Authority %d has signed the deadline %s.".formatted(self, text(deadline)));
-    if (reach.boardAnswered() && awaitLogged(deadline, agreed ? LOGGING : Duration.ZERO)) {
+    if (reach.replicas() > 0 && awaitLogged(deadline, loggable ? LOGGING : Duration.ZERO)) {
       lines.add(
           current.equals(deadline)
               ? "The board has logged the extension. It is in effect."
@@ -254,8 +263,7 @@ public final class LaterClose {
   private boolean awaitLogged(Instant deadline, Duration limit)
       throws IOException, InterruptedException {
     for (long end = System.nanoTime() + limit.toNanos(); ; Thread.sleep(POLL)) {
-      requireOpen(Optional.empty());
-      current = board.provenDeadline(PATIENCE).filter(current::isBefore).orElse(current);
+      current = provenDeadline().filter(current::isBefore).orElse(current);
       if (!current.isBefore(deadline) || System.nanoTime() - end >= 0) {
         return !current.isBefore(deadline);
       }
@@ -263,7 +271,15 @@ public final class LaterClose {
   }
 
   private Optional<Response> askOwnCounter(Request request, Duration limit) throws IOException {
-    var reply = network.send(Endpoints.counter(definition, self), request, limit);
+    return answer(toOwnCounter(request, limit), limit);
+  }
+
+  private CompletableFuture<Response> toOwnCounter(Request request, Duration limit) {
+    return network.send(Endpoints.counter(definition, self), request, limit);
+  }
+
+  private static Optional<Response> answer(CompletableFuture<Response> reply, Duration limit)
+      throws IOException {
     Futures.awaitAll(List.of(reply), limit);
     return Futures.answer(reply);
   }

@@ -1,0 +1,93 @@
+package org.quorate.organiser.operators;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.health.ClosingState;
+import org.quorate.client.orders.SignatureList;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Definition;
+
+/** One replica of four is up, so each wait for a quorum's answers runs out. */
+class LaterCloseTest {
+  private final LocalElection election;
+  private final Instant later;
+  private final ScriptedNetwork nodes = new ScriptedNetwork();
+
+  /** A wait begins with a question to the board, and ends when the command cancels its timer. */
+  private final AtomicBoolean waiting = new AtomicBoolean();
+
+  private final AtomicInteger waits = new AtomicInteger();
+  private final LaterClose command;
+
+  LaterCloseTest(@TempDir Path dir) throws IOException {
+    election = LocalElection.offline(2, 4).members(2).create(dir);
+    Definition definition = election.folder().manifest().definition();
+    later = definition.closes().plus(Duration.ofHours(1));
+    for (int j = 1; j <= 2; j++) {
+      nodes.replies.put(
+          definition.authority(j).counter(),
+          SignatureList.encode(List.of(election.extension(2, later))));
+    }
+    String up = definition.replica(4).workers().getFirst().address();
+    var network =
+        new ForwardingNetwork(nodes) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+            if (!to.address().equals(up)) {
+              return request.path().equals(ClosingState.HOLD)
+                  ? Response.text(404, "").now()
+                  : super.send(to, request, limit);
+            }
+            if (request.method().equals("POST")) {
+              return Response.text(202, "held").now();
+            }
+            if (!waiting.getAndSet(true)) {
+              waits.incrementAndGet();
+            }
+            return Response.text(404, "none").now();
+          }
+
+          @Override
+          public Cancel after(Duration delay, Runnable task) {
+            Cancel timer = super.after(delay, task);
+            return () -> {
+              waiting.set(false);
+              timer.cancel();
+            };
+          }
+        };
+    command =
+        new LaterClose(
+            election.electionDir(),
+            election.authorityKeys(1),
+            network,
+            InstantSource.system(),
+            Duration.ofSeconds(60));
+  }
+
+  @Test
+  void withNoQuorumItWaitsForTheBoardOnceBeforeItSignsAndOnceAfter() throws Exception {
+    assertTrue(command.check(later));
+    int before = waits.getAndSet(0);
+    String said = String.join(" ", command.sign(later));
+    assertTrue(said.contains("as soon as the board is running"), said);
+    assertEquals(List.of(1, 1), List.of(before, waits.get()), "the waits before and after");
+  }
+}
