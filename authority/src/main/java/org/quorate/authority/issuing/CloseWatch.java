@@ -1,6 +1,7 @@
 package org.quorate.authority.issuing;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quorate.authority.identity.Authority;
@@ -8,6 +9,7 @@ import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.Proven;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -40,19 +42,18 @@ public final class CloseWatch {
   }
 
   /**
-   * Asks the next f + 1 replicas, of which one is honest, without waiting. Call it from one timer.
+   * Asks the next f + 1 replicas, of which one is honest, without waiting. It asks all their
+   * workers, since any may be gone. Call it from one timer.
    */
   public void poll() {
     for (int i = 0; i <= self.definition().faults() && hours.closed() == null; i++) {
-      askNext();
+      turn = 1 + turn % self.definition().replicas().size();
+      books.get().publicPorts(turn).forEach(this::ask);
     }
   }
 
-  private void askNext() {
-    int replicas = self.definition().replicas().size();
-    var worker = books.get().publicPort(1 + turn % replicas, turn / replicas);
-    turn++;
-    ask(worker, "/extension", reply -> hours.extendTo(board.readExtension(reply), reply.body()));
+  private void ask(Endpoint worker) {
+    ask(worker, "/extension", this::takeExtension);
     ask(
         worker,
         "/close",
@@ -60,6 +61,15 @@ public final class CloseWatch {
           board.readClose(reply);
           hours.boardClosed(reply.body());
         });
+  }
+
+  /** Every worker repeats the latest one, which is verified only once. */
+  private void takeExtension(Response reply) {
+    byte[] known = hours.extension();
+    if (known.length == 0
+        || !Arrays.equals(Proven.decode(known).entry(), Proven.decode(reply.body()).entry())) {
+      hours.extendTo(board.readExtension(reply), reply.body());
+    }
   }
 
   private void ask(Endpoint worker, String path, Consumer<Response> take) {
