@@ -36,7 +36,7 @@ import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
 
 /** A board that holds every replica's keys, and certifies whatever a test appends. */
-final class MockBoard implements Handler {
+public final class MockBoard implements Handler {
   final List<byte[]> postedOpenings = new CopyOnWriteArrayList<>();
   final AtomicInteger headsServed = new AtomicInteger();
   final AtomicLong lowestEntryServed = new AtomicLong(Long.MAX_VALUE);
@@ -58,20 +58,20 @@ final class MockBoard implements Handler {
   private final List<byte[]> entries = new ArrayList<>();
   private final MerkleTree tree = MerkleTree.inMemory();
 
-  MockBoard(LocalElection election) {
+  public MockBoard(LocalElection election) {
     this.election = election;
     this.policy = election.folder().manifest().policy();
     this.signers = policy.quorum();
     append(election.folder().manifestBytes());
   }
 
-  synchronized MockBoard append(byte[] entry) {
+  public synchronized MockBoard append(byte[] entry) {
     entries.add(entry);
     tree.append(Merkle.leaf(entry));
     return this;
   }
 
-  synchronized MockBoard append(List<byte[]> more) {
+  public synchronized MockBoard append(List<byte[]> more) {
     more.forEach(this::append);
     return this;
   }
