@@ -3,7 +3,7 @@
 State: fixed
 
 - **Found by:** a model, by reading `CloseWatch`
-- **How it showed:** With ten replicas that each had eight added workers that were gone, a server's polls reached no worker from the fourth on. By the
+- **How it showed:** With ten replicas that each had eight added workers that were gone, a server's polls soon went to those alone. By the
   code that lasts 2.5 s for each such worker, and then the turn comes round. So nothing was hidden for good, but a server could refuse members for 20 s after an extension was logged.
 - **Cause:** A server asked one worker of each replica in turn, and took the same number in every replica. A notice cannot remove a worker.
 - **Fix:** Each second it asks every worker of the next f + 1 replicas. It does not verify again an extension that it knows.
