@@ -58,6 +58,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final String consensusPath;
   private final StartPermit permit;
   private final Witnesses witnesses = new Witnesses();
+  private final StretchesUnderWay stretchesUnderWay = new StretchesUnderWay();
   private final Sequencer sequencer;
   private final SharedCall<Long> sizePoll;
 
@@ -103,7 +104,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   private void sendStretches(int to, byte[] message, long restoredRound) {
     Request request = Request.post(paths.of(STRETCHES + restoredRound), message);
-    Futures.then(peers.send(others.get(to - 1), request, STRETCH_TIMEOUT), (_, _) -> {});
+    stretchesUnderWay.sendUnlessRepeated(
+        to, message, () -> peers.send(others.get(to - 1), request, STRETCH_TIMEOUT));
   }
 
   private CompletableFuture<Long> pollSizes(int quorum) {
@@ -143,7 +145,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             1,
             (request, restored) -> {
               // Replicas that missed a restore say nothing of the restored board's history.
-              if (!StretchMessage.offersDigests(request.body())
+              if (!StretchMessage.isOf(StretchMessage.Kind.DIGESTS, request.body())
                   || restored[0] >= sequencer.restoredRound()) {
                 sequencer.receiveStretches(peers.sender(request), request.body());
               }

@@ -43,8 +43,14 @@ final class StretchExchange {
   /** A seal may be from before a restore, so the peers first get this long to agree. */
   private static final long SEAL_AFTER_MS = 500;
 
+  /** A question or its answer may be lost, and the time-out may have grown long. */
+  private static final long REPEAT_MS = 500;
+
   private static final long LEAST_TIMEOUT_MS = 1500;
   private static final long MOST_TIMEOUT_MS = 30_000;
+
+  /** What the source was asked and when, and which peers could answer it. */
+  private record Question(StretchMessage message, long askedAt, IntPredicate holders) {}
 
   private final int[] others;
   private final int faults;
@@ -66,8 +72,8 @@ final class StretchExchange {
   private int next;
   private int source;
   private int count = 2;
-  private boolean awaiting;
-  private long askedAt;
+  private @Nullable Question awaited;
+  private long repeatAt;
   private long timeout = LEAST_TIMEOUT_MS;
   private long lookAt = Timing.NEVER;
   private long repairAt = -Timing.NEVER;
@@ -138,21 +144,32 @@ final class StretchExchange {
       stuckSince = stuck ? Math.min(stuckSince, now) : Timing.NEVER;
       sealer.step(next, now - stuckSince >= SEAL_AFTER_MS, outbox);
     }
-    if (awaiting && now >= askedAt + timeout) {
-      timeout = Math.min(2 * timeout, MOST_TIMEOUT_MS);
-      moveOn();
+    if (awaited != null) {
+      followUp(awaited, now, outbox);
     }
-    if (!awaiting) {
+    if (awaited == null) {
       ask(now, outbox);
     }
     lookAt = behind ? Math.min(lookAt, now + LOOK_MS) : Timing.NEVER;
-    if (!awaiting && now >= lookAt) {
+    if (awaited == null && now >= lookAt) {
       lookAt = now + LOOK_MS;
       byte[] question =
           new StretchMessage(Kind.ASK_DIGESTS, next, StretchMessage.MAX_COUNT, List.of()).encode();
       Arrays.stream(others).forEach(peer -> outbox.send(peer, question));
     }
     return Math.min(answerAt, now + LOOK_MS);
+  }
+
+  private void followUp(Question question, long now, Outbox outbox) {
+    if (now >= question.askedAt() + timeout) {
+      timeout = Math.min(2 * timeout, MOST_TIMEOUT_MS);
+      moveOn();
+    } else if (!heard.test(others[source])
+        && Arrays.stream(others).anyMatch(heard.and(question.holders()))) {
+      moveOn();
+    } else if (now >= repeatAt) {
+      send(question, now, outbox);
+    }
   }
 
   private void mendBlocks(Outbox outbox) {
@@ -227,9 +244,9 @@ final class StretchExchange {
     }
     if (!lost.isEmpty() && now >= repairAt && others.length > 0) {
       repairAt = now + LOOK_MS;
-      request(lost.get((int) (now / LOOK_MS % lost.size())), 1, now, outbox);
-    } else if (agreed > 0 && (turnTo(heard.and(this::hasNext)) || turnTo(this::hasNext))) {
-      request(next, agreed, now, outbox);
+      request(lost.get((int) (now / LOOK_MS % lost.size())), 1, _ -> true, now, outbox);
+    } else if (agreed > 0) {
+      request(next, agreed, this::hasNext, now, outbox);
     }
   }
 
@@ -248,20 +265,30 @@ final class StretchExchange {
     return false;
   }
 
-  private void request(int first, int wanted, long now, Outbox outbox) {
-    awaiting = true;
-    askedAt = now;
-    outbox.send(
-        others[source], new StretchMessage(Kind.ASK_STRETCHES, first, wanted, List.of()).encode());
+  private void request(int first, int wanted, IntPredicate holders, long now, Outbox outbox) {
+    if (turnTo(heard.and(holders)) || turnTo(holders)) {
+      var message = new StretchMessage(Kind.ASK_STRETCHES, first, wanted, List.of());
+      awaited = new Question(message, now, holders);
+      send(awaited, now, outbox);
+    }
+  }
+
+  private void send(Question question, long now, Outbox outbox) {
+    repeatAt = now + REPEAT_MS;
+    outbox.send(others[source], question.message().encode());
   }
 
   /** A late answer, from a source that was given up, is as good as any. */
   private void take(int from, StretchMessage answer, long now) {
+    Question question =
+        awaited != null && from == others[source] && answer.first() == awaited.message().first()
+            ? awaited
+            : null;
     int taken = 0;
     for (byte[] part : answer.parts()) {
       int number = answer.first() + taken;
       Digest known = file.digest(number);
-      byte[] remains = awaiting && from == others[source] ? file.remains(number) : null;
+      byte[] remains = question != null ? file.remains(number) : null;
       byte[] stretch =
           remains == null || known == null ? part : merge(number, remains, from, part, known);
       if (!Objects.equals(StretchFile.digestOf(stretch), known != null ? known : agreed(number))) {
@@ -274,14 +301,15 @@ final class StretchExchange {
     if (taken > 0) {
       file.sync();
     }
-    if (awaiting && from == others[source]) {
-      awaiting = false;
-      timeout = Math.clamp(3 * (now - askedAt), LEAST_TIMEOUT_MS, MOST_TIMEOUT_MS);
+    if (question != null) {
+      awaited = null;
+      long waited = now - question.askedAt();
+      timeout = Math.clamp(3 * waited, LEAST_TIMEOUT_MS, MOST_TIMEOUT_MS);
       boolean full =
           taken >= count
               || agreed(answer.first() + taken) == null
               || answer.parts().stream().mapToLong(part -> part.length).sum() >= MAX_ANSWER_BYTES;
-      if (taken == 0 || taken < answer.parts().size() || !full || now - askedAt > PROMPT_MS) {
+      if (taken == 0 || taken < answer.parts().size() || !full || waited > PROMPT_MS) {
         moveOn();
       } else if (taken >= count) {
         count = Math.min(2 * count, StretchMessage.MAX_COUNT);
@@ -298,7 +326,7 @@ final class StretchExchange {
   }
 
   private void moveOn() {
-    awaiting = false;
+    awaited = null;
     count = Math.ceilDiv(count, 2);
     source = (source + 1) % others.length;
   }

@@ -52,9 +52,9 @@ public record StretchMessage(Kind kind, int first, int count, List<byte[]> parts
     Require.that(kind != Kind.SEAL || parts.size() == 2, "a seal comes with its digests");
   }
 
-  /** Tells, without decoding them, whether these bytes offer digests. */
-  public static boolean offersDigests(byte[] message) {
-    return message.length > 1 && message[1] == BY_CODE.indexOf(Kind.DIGESTS);
+  /** Tells, without decoding them, whether these bytes are a message of that kind. */
+  public static boolean isOf(Kind kind, byte[] message) {
+    return message.length > 1 && message[1] == BY_CODE.indexOf(kind);
   }
 
   public byte[] encode() {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quick fixed set of seeds, and the proof that the simulator can fail. */
 class SimulatorTest {
@@ -37,6 +38,13 @@ class SimulatorTest {
   @Test
   void aLongTimeoutIsNotWaitedOutForADeadLeader() {
     assertTrue(Chaos.run(20_948).healedMs() < 3000);
+  }
+
+  /** In these runs a replica that a quorum needs has asked a dead peer, or lost its question. */
+  @ParameterizedTest
+  @ValueSource(longs = {4_012_803, 4_017_589, 4_022_761, 4_024_134})
+  void aLongTimeoutIsNotWaitedOutForStretches(long seed) {
+    assertTrue(Chaos.runWithShortStretches(seed).healedMs() < 3000);
   }
 
   @Test
