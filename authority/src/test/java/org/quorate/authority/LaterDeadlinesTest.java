@@ -90,7 +90,7 @@ class LaterDeadlinesTest extends OneAuthority {
     connect(0);
     // Once it has signed a time, it keeps the liar's part even before the others have come.
     List<Integer> before = itHasSigned ? List.of(1, 5) : List.of(2, 3, 4, 5);
-    assertEquals(200, post(hold(0, LATER)));
+    assertEquals(200, post(hold(0, itHasSigned ? LATER : CloseHold.NONE)));
     before.forEach(j -> assertEquals(200, post(j, LATER)));
     for (int i = 1; i <= 20; i++) {
       assertEquals(200, post(5, LATER.plusSeconds(i)));
@@ -279,6 +279,36 @@ class LaterDeadlinesTest extends OneAuthority {
     Files.move(folder.resolve("data"), folder.resolve("lost"));
     start();
     assertEquals(withdraws ? null : LATER, holdsUntil());
+  }
+
+  /** As after an upgrade, or a time in which it could not write there. */
+  @Test
+  void aWordFromBeforeItWroteBesideItsKeysOutlastsTheDataFolderToo() throws IOException {
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(hold(1, LATER));
+    assertEquals(200, post(hold(2, CloseHold.NONE)));
+    writesBesideKeys = true;
+    restart();
+    node.close();
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+    start();
+    assertEquals(null, holdsUntil());
+  }
+
+  /** Both came from another copy of the election folder, and no other node has them. */
+  @Test
+  void afterALostDataFolderItStillHasItsSignatureOnTheTimeThatItHoldsFor() throws IOException {
+    writesBesideKeys = true;
+    connect(0);
+    restart();
+    assertEquals(200, post(hold(1, LATER)));
+    assertEquals(200, post(1, LATER));
+    node.close();
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+    start();
+    IntStream.rangeClosed(2, 4).forEach(j -> assertEquals(200, post(j, LATER)));
+    passTheDeadline();
+    assertHoldsTheClose();
+    assertTrue(board.wholeExtensions.contains(LATER), "the board gets the whole extension");
   }
 
   private Instant holdsUntil() {

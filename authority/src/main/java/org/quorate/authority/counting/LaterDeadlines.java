@@ -142,6 +142,16 @@ final class LaterDeadlines {
     if (!closed) {
       store.load();
       hold.load();
+      hold.latest().map(CloseHold::until).filter(logsDeadline::isBefore).ifPresent(this::sign);
+    }
+  }
+
+  /** A hold is its operator's word for that time, and may have outlasted the signature. */
+  private void sign(Instant deadline) {
+    if (held().on(deadline).stream().noneMatch(one -> one.authority() == self.number())) {
+      store.keep(
+          List.of(
+              ExtensionSignature.sign(self.manifest(), self.number(), self.secrets(), deadline)));
     }
   }
 

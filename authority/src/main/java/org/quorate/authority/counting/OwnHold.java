@@ -54,6 +54,7 @@ final class OwnHold {
     }
     if (storedDamage == null) {
       files.loadLastingHold().ifPresent(this::takeFromElsewhere);
+      latest().ifPresent(files::saveLastingHold);
     }
   }
 
