@@ -254,10 +254,15 @@ public final class AuthorityNode implements AutoCloseable {
         Group.backend());
   }
 
-  /** Null if the keys came from no file, as through a pipe. */
-  private @Nullable Path besideKeys() throws IOException {
+  /** Null unless the keys are in a file that can be found by name, as a pipe cannot. */
+  private @Nullable Path besideKeys() {
     Path keyFile = config.keyFile();
-    return keyFile != null && Files.isRegularFile(keyFile) ? SigningRecord.folder(keyFile) : null;
+    try {
+      return keyFile != null && Files.isRegularFile(keyFile) ? SigningRecord.folder(keyFile) : null;
+    } catch (IOException e) {
+      LOG.warn("it keeps nothing beside its key file, which it cannot find: {}", e.toString());
+      return null;
+    }
   }
 
   /** With those that notices have added, each of which runs on its own. */

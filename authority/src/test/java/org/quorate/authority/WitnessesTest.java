@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.KnownBug;
@@ -160,6 +162,32 @@ class WitnessesTest extends OneAuthority {
     node = AuthorityNode.start(config.withKeyFile(folder.resolve("pipe:[1]")), network, fatal::add);
     board.append(fixture.ballots(0, 2)).append(fixture.officersClose());
     eventually("the opening", () -> status().opened());
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void itOpensThoughItsKeysAreInAFileThatHasLostItsName() throws IOException {
+    node.close();
+    Path name = Files.createFile(folder.resolve("unlinked.key")).toRealPath();
+    try (var _ = Files.newInputStream(name)) {
+      Path descriptor = descriptorOf(name);
+      Files.delete(name);
+      var config = fixture.config(1, folder.resolve("data"), clock);
+      node = AuthorityNode.start(config.withKeyFile(descriptor), network, fatal::add);
+    }
+    board.append(fixture.ballots(0, 2)).append(fixture.officersClose());
+    eventually("the opening", () -> status().opened());
+  }
+
+  private static Path descriptorOf(Path file) throws IOException {
+    try (var all = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path one : all) {
+        if (one.toFile().getCanonicalFile().toPath().equals(file)) {
+          return one;
+        }
+      }
+    }
+    throw new AssertionError(file + " is not open");
   }
 
   private void loseIfThere(Path lost) throws IOException {
