@@ -102,6 +102,28 @@ class GoneBackTest extends CounterHarness {
     assertEquals(1301, evidence.larger().size());
   }
 
+  /** Each has counted one log. No replica serves either, as after a restart of a forked board. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void countersProveAForkWithNoBoard(int ballotsOfTheSecond) throws IOException {
+    useBoard(boardWith(9));
+    start(1);
+    eventually("it has counted", () -> status(1).size() == 10 && status(1).ready());
+    stop(1);
+    useBoard(boardWith(ballotsOfTheSecond).append(fixture.ballots(9, 10)));
+    start(2);
+    eventually("it has counted", () -> status(2).size() > 1 && status(2).ready());
+    for (int replica = 1; replica <= 4; replica++) {
+      network.handlers.put(workerAddress(replica), _ -> Response.text(503, "joining").now());
+    }
+    start(1);
+    for (int j : List.of(1, 2)) {
+      eventually("evidence", () -> get(j, "/evidence").status() == 200);
+      assertTrue(
+          ForkEvidence.verify(get(j, "/evidence").body(), fixture.manifest.policy()).isFork());
+    }
+  }
+
   @Test
   void aReplicaThatRemembersMoreHoldsTheOpeningBack() throws IOException {
     useBoard(boardWith(5).append(fixture.officersClose()));

@@ -87,6 +87,7 @@ public final class Counter implements AutoCloseable {
 
   private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
   private final Interval comparisons = new Interval(COMPARE_EVERY);
+  private final Interval comparisonsWithNoBoard = new Interval(COMPARE_EVERY);
   private final Interval complaints = new Interval(COMPLAIN_EVERY);
 
   /** The heads that earlier runs saved, until the board's log is proven to extend them. */
@@ -139,6 +140,7 @@ public final class Counter implements AutoCloseable {
             new BoardQuery(self.manifest(), network),
             memory,
             this::highestHead,
+            headComparer::unsettled,
             witnesses::noteGap);
     evidence = counterFiles.loadEvidence().orElse(null);
     haltedBy = evidence == null ? null : FORKED;
@@ -273,6 +275,9 @@ public final class Counter implements AutoCloseable {
           follow();
         } catch (IOException e) {
           publishStatus();
+          if (comparisonsWithNoBoard.isDue()) {
+            witnesses.askAll();
+          }
           if (complaints.isDue() && stopping.getCount() > 0) {
             LOG.warn("cannot follow the board just now, and will keep trying: {}", e.getMessage());
           }

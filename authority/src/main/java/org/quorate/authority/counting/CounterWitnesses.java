@@ -98,6 +98,11 @@ final class CounterWitnesses {
         .forEach(node -> askUnlessAsked(node, () -> {}));
   }
 
+  /** Asks every counter and worker, for when the board cannot be read. It does not wait. */
+  void askAll() {
+    all().forEach(node -> Futures.then(ask(node, TIMEOUT), (_, _) -> {}));
+  }
+
   /** Asks everyone afresh. The future ends within {@link #LAST_CALL}, and never fails. */
   CompletableFuture<Void> askOnceMore() {
     return Futures.gather(all().stream().map(node -> ask(node, LAST_CALL)).toList(), LAST_CALL);

@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices a board whose log is shorter than the counter's highest head. A quorum signed that head,
  * so within the fault bounds no quorum of ready replicas stays below it. It also notices a board
- * with no ready quorum, whose last replicas still serve their head. It asks only while that head
+ * with no ready quorum, whose last replicas still serve their head. Neither board can prove a fork,
+ * so it then compares others' heads with the counter's own leaves. It asks only while that head
  * stands still, so it costs nothing under load. Thread-safe.
  */
 final class GoneBackWatch implements AutoCloseable {
@@ -44,6 +46,7 @@ final class GoneBackWatch implements AutoCloseable {
   private final Definition definition;
   private final LogMemory memory;
   private final Supplier<Optional<SignedHead>> highest;
+  private final Supplier<List<SignedHead>> witnessed;
   private final Runnable onNoQuorum;
   private @Nullable RepeatedTask task;
   private volatile @Nullable String shortfall;
@@ -51,17 +54,21 @@ final class GoneBackWatch implements AutoCloseable {
 
   // The watch's thread alone uses these.
   private long sizeAtLastLook;
-  private @Nullable TreeHead compared;
+  private final Set<TreeHead> compared = new HashSet<>();
+  private long comparedAtSize;
 
+  /** {@code witnessed} gives other nodes' heads that the board has not explained. */
   GoneBackWatch(
       BoardQuery board,
       LogMemory memory,
       Supplier<Optional<SignedHead>> highest,
+      Supplier<List<SignedHead>> witnessed,
       Runnable onNoQuorum) {
     this.board = board;
     this.definition = board.manifest().definition();
     this.memory = memory;
     this.highest = highest;
+    this.witnessed = witnessed;
     this.onNoQuorum = onNoQuorum;
   }
 
@@ -82,7 +89,7 @@ final class GoneBackWatch implements AutoCloseable {
     return Optional.ofNullable(shortfall);
   }
 
-  /** Evidence that the shorter log has gone another way. Once present, it stays. */
+  /** Evidence that a log has gone another way than the saved one. Once present, it stays. */
   Optional<ForkEvidence> fork() {
     return Optional.ofNullable(fork);
   }
@@ -97,8 +104,11 @@ final class GoneBackWatch implements AutoCloseable {
     sizeAtLastLook = own;
     boolean asks = still && own > 0;
     List<Long> ready = asks ? askAll("/status", GoneBackWatch::servedSize) : List.of();
-    if (asks && ready.size() < definition.quorum() && !hasQuorumForTheClose()) {
-      onNoQuorum.run();
+    if (asks && ready.size() < definition.quorum()) {
+      if (!hasQuorumForTheClose()) {
+        onNoQuorum.run();
+      }
+      lookForFork(witnessed.get());
     }
     List<Long> fewer = ready.stream().filter(size -> own > 1 && size < own).toList();
     if (fewer.size() < definition.quorum()) {
@@ -112,9 +122,7 @@ final class GoneBackWatch implements AutoCloseable {
       LOG.error("{}. This counter waits until the board has that log again.", found);
     }
     shortfall = found;
-    if (fork == null) {
-      lookForFork(own);
-    }
+    lookForFork(askAll("/checkpoint", reply -> board.manifest().policy().verify(reply.body())));
   }
 
   /** By the test that the close must pass, which a replica that lacks old ballots passes too. */
@@ -131,19 +139,20 @@ final class GoneBackWatch implements AutoCloseable {
     return clocks.hasPassed(Instant.EPOCH);
   }
 
-  private void lookForFork(long own) throws IOException {
-    SignedHead theirs =
-        askAll("/checkpoint", reply -> board.manifest().policy().verify(reply.body())).stream()
-            .filter(head -> head.size() < own)
-            .max(Comparator.comparingLong(SignedHead::size))
-            .orElse(null);
-    if (theirs != null && !theirs.head().equals(compared)) {
-      compared = theirs.head();
-      try {
-        fork = memory.conflictWith(theirs).orElse(null);
-      } catch (IOException e) {
-        LOG.warn("cannot tell whether the board's shorter log is a fork: {}", e.getMessage());
+  /** It reads all the leaves, so it takes each head once for each head that is saved. */
+  private void lookForFork(List<SignedHead> heads) {
+    long saved = memory.head().map(SignedHead::size).orElse(0L);
+    if (saved != comparedAtSize) {
+      comparedAtSize = saved;
+      compared.clear();
+    }
+    List<SignedHead> fresh = heads.stream().filter(one -> compared.add(one.head())).toList();
+    try {
+      if (fork == null) {
+        fork = memory.conflictWith(fresh).orElse(null);
       }
+    } catch (IOException e) {
+      LOG.warn("cannot tell whether a shorter log is a fork: {}", e.getMessage());
     }
   }
 

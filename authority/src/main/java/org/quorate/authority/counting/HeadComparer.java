@@ -35,10 +35,15 @@ final class HeadComparer {
     heads.compareAll();
   }
 
+  /** The heads that the board has not explained yet. */
+  List<SignedHead> unsettled() {
+    return List.copyOf(unsettled.values());
+  }
+
   /** Offers the tracker every head heard so far; throws if one cannot be compared yet. */
   void settle() throws IOException {
     IOException failure = null;
-    for (SignedHead head : List.copyOf(unsettled.values())) {
+    for (SignedHead head : unsettled()) {
       try {
         heads.offer(head);
         unsettled.remove(head.head());

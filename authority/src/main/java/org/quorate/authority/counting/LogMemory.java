@@ -12,6 +12,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.tlog.ForkEvidence;
@@ -78,13 +79,20 @@ final class LogMemory {
   }
 
   /**
-   * Evidence, if this head is shorter than the saved one and is not a prefix of it.
+   * Evidence, if one of these heads is no longer than the saved one and is not a prefix of it.
    *
    * @throws IOException also if the leaves are damaged
    */
-  Optional<ForkEvidence> conflictWith(SignedHead shorter) throws IOException {
+  Optional<ForkEvidence> conflictWith(List<SignedHead> others) throws IOException {
     SignedHead saved = head().orElse(null);
-    if (saved == null || saved.size() <= shorter.size()) {
+    if (saved == null) {
+      return Optional.empty();
+    }
+    List<SignedHead> within =
+        others.stream()
+            .filter(other -> other.size() <= saved.size() && !other.head().equals(saved.head()))
+            .toList();
+    if (within.isEmpty()) {
       return Optional.empty();
     }
     try (MerkleTree tree = MerkleTree.onScratchFile(folder);
@@ -97,9 +105,10 @@ final class LogMemory {
       if (tree.size() < saved.size() || !tree.root(saved.size()).equals(saved.root())) {
         throw new IOException(leaves + " does not hold the leaves of the saved head");
       }
-      return tree.root(shorter.size()).equals(shorter.root())
-          ? Optional.empty()
-          : Optional.of(ForkEvidence.between(shorter, saved, tree));
+      return within.stream()
+          .filter(other -> !tree.root(other.size()).equals(other.root()))
+          .findFirst()
+          .map(other -> ForkEvidence.between(other, saved, tree));
     }
   }
 
