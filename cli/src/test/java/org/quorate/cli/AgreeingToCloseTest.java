@@ -11,8 +11,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.reading.BoardQuery;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseSignature;
@@ -66,6 +68,16 @@ class AgreeingToCloseTest extends AroundADeadline {
     letThemSign(4);
     assertHolds("in effect", extend(5, times.get(1)));
     assertEquals(times.get(1), finish());
+  }
+
+  /** Authority j cannot call replica j, so no worker hears from all four. */
+  @Test
+  @Timeout(120)
+  void itClosesIfEachAuthorityReachesAQuorum() throws Exception {
+    List<Endpoint> workers = workers();
+    isCut = (j, to) -> to.equals(workers.get(j - 1));
+    passTheGrace();
+    assertEquals(times.getFirst(), finalDeadline());
   }
 
   /** The board's clocks are fast throughout. */

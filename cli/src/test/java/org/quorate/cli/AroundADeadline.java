@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,7 @@ import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 import org.quorate.organiser.operators.LaterClose;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Close;
@@ -72,6 +74,9 @@ abstract class AroundADeadline {
 
   /** Told of each request of an honest authority. */
   volatile BiConsumer<Integer, Request> sending = (_, _) -> {};
+
+  /** Whether an honest authority cannot call a node. */
+  volatile BiPredicate<Integer, Endpoint> isCut = (_, _) -> false;
 
   LocalElection election;
   Manifest manifest;
@@ -134,6 +139,9 @@ abstract class AroundADeadline {
           new ForwardingNetwork(HttpNetwork.node(election.authorityKeys(j).tls(), 1)) {
             @Override
             public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+              if (isCut.test(j, to)) {
+                return CompletableFuture.failedFuture(new Unreachable("the link is cut", false));
+              }
               sending.accept(j, request);
               return super.send(to, request, limit);
             }

@@ -6,15 +6,19 @@ import org.quorate.base.Json;
 import org.quorate.base.Require;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.ExtensionSignature;
 
-/** The signatures on later deadlines that a counter passes on, as it serves them. */
+/** Authorities' signatures on later deadlines or on the close, as nodes serve them. */
 public final class SignatureList {
   /** A GET gives a counter's list. Counters and workers take a POST of one signature. */
   public static final String PATH = "/extension/signatures";
 
   /** Counters and workers take a POST of a whole extension. */
   public static final String WHOLE = "/extension";
+
+  /** Workers take a POST of one signature on the close, and answer with all that they hold. */
+  public static final String CLOSES = "/close/signatures";
 
   /** Eight deadlines that 32 authorities have signed. */
   private static final int MAX_SIGNATURES = 256;
@@ -32,9 +36,25 @@ public final class SignatureList {
 
   /** Throws IllegalArgumentException unless each is an authority's signature for this election. */
   public static List<ExtensionSignature> decode(Manifest manifest, byte[] body) {
+    return read(body, MAX_SIGNATURES).map(one -> ExtensionSignature.decode(manifest, one)).toList();
+  }
+
+  public static Response encodeCloses(List<CloseSignature> all) {
+    return Response.bytes(
+        202, Json.MAPPER.writeValueAsBytes(all.stream().map(CloseSignature::encode).toList()));
+  }
+
+  /** As {@link #decode}, for a list that has one for each authority at most. */
+  public static List<CloseSignature> decodeCloses(Manifest manifest, byte[] body) {
+    return read(body, manifest.parameters().authorities())
+        .map(one -> CloseSignature.decode(manifest, one))
+        .toList();
+  }
+
+  private static Stream<byte[]> read(byte[] body, int most) {
     byte[][] all = Json.read(body, byte[][].class);
-    Require.that(all.length <= MAX_SIGNATURES, "the list of signatures is too long");
+    Require.that(all.length <= most, "the list of signatures is too long");
     Require.that(Stream.of(all).allMatch(one -> one != null), "the list of signatures has a gap");
-    return Stream.of(all).map(one -> ExtensionSignature.decode(manifest, one)).toList();
+    return Stream.of(all);
   }
 }

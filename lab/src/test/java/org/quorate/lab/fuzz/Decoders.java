@@ -106,6 +106,10 @@ final class Decoders extends Samples {
         Stream.of(1, 3)
             .map(j -> CloseSignature.sign(manifest, j, election.secrets(j), time, first))
             .toList();
+    add(
+        "close-signature-list",
+        SignatureList.encodeCloses(due).body(),
+        input -> SignatureList.decodeCloses(manifest, input));
     canonical(
         "extension",
         Extension.of(manifest, later),

@@ -1,0 +1,68 @@
+package org.quorate.authority;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.quorate.client.orders.SignatureList;
+import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.entries.CloseSignature;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.TreeHead;
+
+/** No worker holds four signatures on the close, and replica 1 shows ones that would spoil it. */
+class CloseAssemblyTest extends OneAuthority {
+  private final List<byte[]> closes = new CopyOnWriteArrayList<>();
+
+  private CloseSignature by(int authority, Instant deadline, TreeHead head) {
+    var secrets = fixture.authority(authority).secrets();
+    return CloseSignature.sign(fixture.manifest, authority, secrets, deadline, head);
+  }
+
+  private CloseSignature by(int authority) {
+    return by(authority, Fixture.CLOSES, board.head().head());
+  }
+
+  private void shows(int replica, CloseSignature... held) {
+    network.handlers.put(
+        fixture.definition.replica(replica).workers().getFirst().address(),
+        request -> {
+          if (request.method().equals("POST") && request.path().equals("/close")) {
+            closes.add(request.body());
+          }
+          return request.path().equals(SignatureList.CLOSES)
+              ? SignatureList.encodeCloses(List.of(held)).now()
+              : board.handle(request);
+        });
+  }
+
+  @Test
+  void itPostsTheCloseOnceWorkersHoldEnoughForItsLogAtOneTime() {
+    Hash other = Hash.of(new byte[32]);
+    shows(
+        1,
+        by(2, LATER, board.head().head()),
+        by(3, Fixture.CLOSES, new TreeHead(1, other)),
+        by(4, Fixture.CLOSES, new TreeHead(1000, other)));
+    shows(2, by(1), by(5));
+    shows(3, by(1), by(6));
+    clock.now = OVER;
+    board.now = OVER;
+    signedDeadline();
+    awaitMoreRounds();
+    shows(3, by(1));
+    awaitMoreRounds();
+    shows(2, by(1), by(5), by(7));
+    awaitMoreRounds();
+    assertEquals(0, closes.size(), "closes made with a signature that its worker had dropped");
+
+    shows(3, by(6));
+    eventually("the close", () -> !closes.isEmpty());
+    var close = (Close.Scheduled) Close.decode(fixture.manifest, closes.getFirst());
+    assertEquals(
+        List.of(1, 5, 6, 7), close.signatures().stream().map(CloseSignature::authority).toList());
+  }
+}
