@@ -2,6 +2,7 @@ package org.quorate.replica.acks;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -102,6 +103,9 @@ public final class BatchCertifier<B> {
     /** Those that are unanswered, or failed less than a retry ago. */
     final List<Ask<B>> asks = new ArrayList<>();
 
+    /** Workers that were late with this batch, and have not signed since. None is waited for. */
+    final Set<WorkerRecord> wereLate = new HashSet<>();
+
     final @Nullable Ack[] acks;
     @Nullable Certificate certificate;
     long wakeAt;
@@ -192,6 +196,7 @@ public final class BatchCertifier<B> {
     }
     if (signature != null && signed) {
       flight.asks.remove(ask);
+      flight.wereLate.remove(record(ask.replica, ask.worker));
       if (ask.verify || flight.acks[ask.replica] == null) {
         flight.acks[ask.replica] = new Ack(ask.replica, ask.verify, signature);
       }
@@ -248,6 +253,7 @@ public final class BatchCertifier<B> {
     for (Ask<B> ask : flight.asks) {
       if (isAwaited(ask) && now - ask.sentAt > patience()) {
         ask.late = true;
+        flight.wereLate.add(record(ask.replica, ask.worker));
         blame(ask, now);
       }
     }
@@ -332,6 +338,7 @@ public final class BatchCertifier<B> {
 
   private void send(Flight<B> flight, int replica, int worker, boolean verify, long now) {
     Ask<B> ask = new Ask<>(flight, replica, worker, verify, now);
+    ask.late = flight.wereLate.contains(record(replica, worker));
     flight.asks.add(ask);
     asks.add(ask);
     if (verify && replica != self) {

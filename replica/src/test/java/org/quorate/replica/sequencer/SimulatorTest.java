@@ -47,6 +47,12 @@ class SimulatorTest {
     assertTrue(Chaos.runWithShortStretches(seed).healedMs() < 3000);
   }
 
+  /** In this run a needed replica has a worker that hangs, and its other one has missed a batch. */
+  @Test
+  void aHungWorkerIsNotWaitedForTwice() {
+    assertTrue(Chaos.run(5_095_796).healedMs() < 3000);
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRun() {
     for (long seed = 0; seed < 10; seed++) {
