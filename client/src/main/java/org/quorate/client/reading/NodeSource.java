@@ -5,6 +5,9 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
@@ -41,6 +44,7 @@ public final class NodeSource implements RecordSource {
   private final Network network;
   private final LongPredicate stores;
   private final Duration longest;
+  private final Duration turn;
   private final AtomicLong received = new AtomicLong();
 
   public NodeSource(String name, Endpoint endpoint, Network network) {
@@ -48,11 +52,17 @@ public final class NodeSource implements RecordSource {
   }
 
   NodeSource(String name, Endpoint endpoint, Network network, LongPredicate stores) {
-    this(name, endpoint, network, stores, LONGEST);
+    this(name, endpoint, network, stores, LONGEST, ChronoUnit.FOREVER.getDuration());
   }
 
   private NodeSource(
-      String name, Endpoint endpoint, Network network, LongPredicate stores, Duration longest) {
+      String name,
+      Endpoint endpoint,
+      Network network,
+      LongPredicate stores,
+      Duration longest,
+      Duration turn) {
+    this.turn = turn;
     this.longest = longest;
     this.name = name;
     this.endpoint = endpoint;
@@ -62,7 +72,12 @@ public final class NodeSource implements RecordSource {
 
   @Override
   public RecordSource within(Duration time) {
-    return new NodeSource(name, endpoint, network, stores, time);
+    return new NodeSource(name, endpoint, network, stores, time, turn);
+  }
+
+  @Override
+  public RecordSource forTurn(Duration time) {
+    return new NodeSource(name, endpoint, network, stores, longest, time);
   }
 
   @Override
@@ -181,6 +196,8 @@ public final class NodeSource implements RecordSource {
     /** Of the time for this MiB. */
     private Duration left = longest;
 
+    private Duration leftOfTurn = turn;
+
     private byte[] range = {};
     private int used;
     private boolean last;
@@ -208,7 +225,8 @@ public final class NodeSource implements RecordSource {
 
     private boolean fill() throws IOException {
       if (used == range.length && !last) {
-        if (!left.isPositive()) {
+        Duration limit = Collections.min(List.of(left, leftOfTurn));
+        if (!limit.isPositive()) {
           throw new IOException(path + " comes too slowly from " + NodeSource.this);
         }
         int length = portion.size();
@@ -217,13 +235,14 @@ public final class NodeSource implements RecordSource {
         Response reply =
             send(
                 range(path, offset, length).allowingAnswerOf(EntryBundle.MAX_BYTES),
-                left.compareTo(SILENCE) > 0 ? left : SILENCE);
+                limit.compareTo(SILENCE) > 0 ? limit : SILENCE);
         long took = System.nanoTime() - began;
         last = reply.status() == 416 || (reply.status() == 200 && offset == 0);
         range = reply.status() == 416 ? new byte[0] : body(path, reply, last ? 200 : 206);
         last |= range.length < length;
         portion.came(range.length, took);
         left = (fetched + range.length) / MIB > fetched / MIB ? longest : left.minusNanos(took);
+        leftOfTurn = leftOfTurn.minusNanos(took);
         fetched += range.length;
         offset += range.length;
         used = 0;

@@ -56,8 +56,11 @@ public final class PublicRecord implements AutoCloseable {
   /** The same on the slowest links, where an answer may queue behind one that was given up. */
   private static final Duration MOST_SILENCE = Duration.ofSeconds(5);
 
-  /** For each MiB of a long download, until every source has had its turn. */
+  /** For each MiB of a long download. A source that takes longer is slow. */
   private static final Duration HURRIED = Duration.ofSeconds(10);
+
+  /** How long a slow source is first used before the others are tried again. */
+  private static final Duration FIRST_TURN = Duration.ofSeconds(20);
 
   /** So few entries come as quickly as a head does. */
   private static final int FEW_ENTRIES = 16;
@@ -310,22 +313,39 @@ public final class PublicRecord implements AutoCloseable {
     throw allFailed(Objects.requireNonNull(failure));
   }
 
-  /** As {@link #ask}, but one source at a time on this thread: for long downloads. */
+  /**
+   * As {@link #ask}, but one source at a time on this thread: for long downloads that go on where
+   * they stopped. In each round every source may show that it is quick, and then each slow one has
+   * a turn. Turns double, so a liar's wrong bytes cannot make an honest source start over for ever.
+   */
   public <T> T askInTurn(Question<T> question) throws IOException {
-    List<SourceHealth> untried = inTurn();
-    boolean hasRivals = untried.size() > 1;
-    List<SourceHealth> again = new ArrayList<>();
+    List<SourceHealth> usable = inTurn();
+    if (usable.size() == 1) {
+      return judged(usable.getFirst(), question);
+    }
     IOException failure = null;
-    while (!untried.isEmpty() || !again.isEmpty()) {
-      boolean hurried = hasRivals && !untried.isEmpty();
-      SourceHealth next = takeBest(untried.isEmpty() ? again : untried);
-      long began = System.nanoTime();
-      try {
-        return judged(next, source -> question.ask(hurried ? source.within(HURRIED) : source));
-      } catch (IOException e) {
-        failure = worse(failure, e);
-        if (hurried && System.nanoTime() - began >= HURRIED.toNanos()) {
-          again.add(next);
+    boolean cutShort = true;
+    for (Duration time = FIRST_TURN; cutShort; time = time.multipliedBy(2)) {
+      cutShort = false;
+      List<SourceHealth> untried = new ArrayList<>(usable);
+      List<SourceHealth> slow = new ArrayList<>();
+      while (!untried.isEmpty() || !slow.isEmpty()) {
+        boolean hurried = !untried.isEmpty();
+        SourceHealth next = takeBest(hurried ? untried : slow);
+        RecordSource limited = hurried ? next.source.within(HURRIED) : next.source.forTurn(time);
+        long began = System.nanoTime();
+        try {
+          return judged(next, _ -> question.ask(limited));
+        } catch (IOException e) {
+          failure = worse(failure, e);
+          long took = System.nanoTime() - began;
+          if (e instanceof BadRecordException) {
+            usable.remove(next);
+          } else if (hurried && took >= HURRIED.toNanos()) {
+            slow.add(next);
+          } else {
+            cutShort |= !hurried && took >= time.toNanos();
+          }
         }
       }
     }

@@ -55,6 +55,11 @@ public interface RecordSource {
     return this;
   }
 
+  /** The same source, which gives up a long file once it has spent so long on it. */
+  default RecordSource forTurn(Duration time) {
+    return this;
+  }
+
   /** A count that grows while any answer from this source is arriving, if the source can tell. */
   default long bytesReceived() {
     return 0;

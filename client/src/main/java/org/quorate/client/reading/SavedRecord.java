@@ -49,6 +49,11 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
   }
 
   @Override
+  public RecordSource forTurn(Duration time) {
+    return new SavedRecord(replica.forTurn(time));
+  }
+
+  @Override
   public boolean servesEntries() {
     return replica.servesEntries();
   }

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -219,6 +221,27 @@ class SourcesTest {
       try (PublicRecord record = PublicRecord.of(nodes)) {
         assertArrayEquals(roll, record.askInTurn(source -> source.open("roll", 0).readAllBytes()));
       }
+    }
+  }
+
+  /** The slow node needs over four minutes for the file, and is never too slow to be used. */
+  @Test
+  @Timeout(150)
+  void aLongDownloadLeavesASlowNodeOnceOneThatWasDownIsBack() throws IOException {
+    AtomicBoolean back = new AtomicBoolean();
+    try (Network quick =
+            answering(ask -> back.getAndSet(true) ? serve(ask) : Response.text(502, "down"));
+        Network slow =
+            new ForwardingNetwork(HttpNetwork.client(1)) {
+              @Override
+              public CompletableFuture<Response> send(Endpoint to, Request ask, Duration timeout) {
+                Response reply = serve(ask);
+                return new CompletableFuture<Response>()
+                    .completeOnTimeout(reply, reply.body().length / 8, TimeUnit.MILLISECONDS);
+              }
+            };
+        PublicRecord record = PublicRecord.of(List.of(nodeOn(quick), nodeOn(slow)))) {
+      assertArrayEquals(roll, record.askInTurn(source -> source.open("roll", 0).readAllBytes()));
     }
   }
 
