@@ -48,7 +48,7 @@ test("a real receipt survives wrapping at any width", () => {
     readFileSync(`${ROOT}testdata/vectors/version-2/vectors.json`, "utf8"),
   );
   const proof = Buffer.from(formats.receipt, "hex").toString();
-  for (let width = 44; width < 200; width++) {
+  for (let width = 22; width < 200; width++) {
     const text = proof.replace(new RegExp(`.{${width}}(?=.)`, "g"), "$&\n");
     assert.deepEqual(findReceipt(text), { proof }, text);
   }

@@ -17,9 +17,10 @@ const manifest = {
   replicas: ["r1", "r2", "r3", "r4"].map(node),
 } as unknown as Manifest;
 
-test("replicas that serve while they await the others' ballots are a quorum", async () => {
+test("replicas that serve while they await or check ballots are a quorum", async () => {
   const java = `${ROOT}client/src/main/java/org/quorate/client/health/ReplicaStatus.java`;
-  const cause = /AWAITS_UNORDERED =[^"]+"(.*)"/.exec(readFileSync(java, "utf8"))?.[1];
+  const causeOf = (name: string) =>
+    new RegExp(`${name} =[^"]+"(.*)"`).exec(readFileSync(java, "utf8"))?.[1];
   const canCast = async (said: object) => {
     const network: Network = async ({ address }) => {
       const status = { election: "id", state: "ready", ...(address > "r2" && said) };
@@ -27,7 +28,9 @@ test("replicas that serve while they await the others' ballots are a quorum", as
     };
     return (await fetchNodes(manifest, network)).canCast;
   };
-  assert.equal(await canCast({ state: "starting", cause }), true);
+  for (const name of ["AWAITS_UNORDERED", "CHECKS_BALLOTS"]) {
+    assert.equal(await canCast({ state: "starting", cause: causeOf(name) }), true, name);
+  }
   assert.equal(await canCast({ state: "starting", cause: "it is catching up" }), false);
 });
 

@@ -168,6 +168,18 @@ test("a code is found in a link or a mail, however it was pasted", () => {
   assert.equal(possibleCodes(`${link.slice(0, -1)}.`)[0], code.slice(0, -1));
 });
 
+test("an older copy agrees with a later path only if they share a history", async () => {
+  const logOf = (entries: number[]) => {
+    const leaves = entries.map((entry) => leafHash(u16(entry)));
+    return new TiledLog({ size: leaves.length, root: root(leaves) }, async () => concat(...leaves));
+  };
+  const path = await logOf([0, 1, 2, 3, 4, 5, 6]).path(1);
+  assert.equal(await logOf([0, 1]).agreesWith(1, path, 7), true);
+  assert.equal(await logOf([0, 1, 2, 3, 4]).agreesWith(1, path, 7), true);
+  assert.equal(await logOf([9, 1]).agreesWith(1, path, 7), false);
+  assert.equal(await logOf([0, 1, 2, 9, 4]).agreesWith(1, path, 7), false);
+});
+
 test("tiles prove each entry and earlier root, and one changed bit in any is noticed", async () => {
   for (const size of [1, 2, 255, 256, 257, 700]) {
     const entries = times(size, u16);

@@ -64,8 +64,9 @@ async function compare(log: TiledLog, receipt: Receipt, { count }: Ending) {
   try {
     checkLeaf(receipt, leafHash(entry));
     check(entry[1] === Tag.ballot, "not a ballot");
-    return "held";
   } catch {
     return isShort ? "missing" : "changed";
   }
+  const { position, path, head } = receipt;
+  return !isShort || (await log.agreesWith(position, path, head.size)) ? "held" : "conflict";
 }

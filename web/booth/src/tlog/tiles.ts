@@ -55,6 +55,21 @@ export class TiledLog {
       : [...(await this.path(position, middle, end)), await this.hash(start, middle, [])];
   }
 
+  /**
+   * Whether a checked path under a later head, of `end` entries, agrees with this log in every hash
+   * whose entries are all here.
+   */
+  async agreesWith(position: number, path: Bytes[], end: number, start = 0): Promise<boolean> {
+    const sibling = path.at(-1);
+    if (sibling === undefined) return true;
+    const middle = start + leftSize(end - start);
+    const [from, to] = position < middle ? [middle, end] : [start, middle];
+    if (to <= this.head.size && !equal(await this.provenHash(from, to), sibling)) return false;
+    return position < middle
+      ? this.agreesWith(position, path.slice(0, -1), middle, start)
+      : this.agreesWith(position, path.slice(0, -1), end, middle);
+  }
+
   /** The head's root is made of the same stored hashes as the range's, which proves them. */
   private async provenHash(start: number, end: number): Promise<Bytes> {
     check(0 <= start && start < end && end <= this.head.size, "the range is past the head");

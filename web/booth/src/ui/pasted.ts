@@ -38,7 +38,9 @@ export function possibleCodes(pasted: string): [string, ...string[]] {
 export const MAX_PASTED_RECEIPT = 256 * 1024;
 
 const RECEIPT_HEADER = "c2sp.org/tlog-proof@v1";
-const HASH = " ([A-Za-z0-9+/]{43}=)";
+
+/** With a line break anywhere. */
+const HASH = " ((?:[A-Za-z0-9+/] ?){43}=)";
 const INDEX = "(?: extra [^ ]+)? index (\\d+)";
 const HEAD = ` ([^ ]+) (\\d+)${HASH}`;
 
@@ -93,6 +95,7 @@ export function findReceipt(
     ([name, encoded = ""]) => `\u2014 ${name} ${encoded.replaceAll(" ", "")}`,
   );
   if (signatures.length === 0 || rest.startsWith(" \u2014 quorate")) return { lacks: "signatures" };
-  const lines = [RECEIPT_HEADER, `index ${index}`, ...path, "", ...head, "", ...signatures, ""];
+  const joined = [...path, "", ...head].map((line) => line.replaceAll(" ", ""));
+  const lines = [RECEIPT_HEADER, `index ${index}`, ...joined, "", ...signatures, ""];
   return { proof: lines.join("\n") };
 }

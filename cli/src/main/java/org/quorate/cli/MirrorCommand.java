@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,10 @@ final class MirrorCommand implements Callable<Integer> {
     if (!saved && !without.isEmpty()) {
       throw new IllegalArgumentException("--without needs --saved");
     }
+    if (saved && follow) {
+      throw new IllegalArgumentException(
+          "--saved copies once. Stop the mirror that follows, and run this without --follow");
+    }
     return follow ? Mirror.throughOutages(this::run, System.err::println) : run();
   }
 
@@ -83,19 +88,31 @@ final class MirrorCommand implements Callable<Integer> {
       }
       SignedHead head = mirror.update();
       System.out.println(out + " holds " + head.size() + " entries, root " + head.root());
-      if (saved) {
-        TreeHead whole =
-            new TailCopy(ElectionFolder.readManifest(out), without, System.err::println)
-                .update(record, out);
-        if (whole.size() > head.size()) {
-          System.out.printf(
-              "With the file `tail`, which only a restore reads: %d entries, root %s%n",
-              whole.size(), whole.root());
-        }
-      }
+      copyTail(record, head.size())
+          .filter(whole -> whole.size() > head.size())
+          .ifPresent(
+              whole ->
+                  System.out.printf(
+                      "With the file `tail`, which only a restore reads: %d entries, root %s%n",
+                      whole.size(), whole.root()));
       return 0;
     } catch (ForkException e) {
       throw new IllegalStateException(mirror.describe(e), e);
+    }
+  }
+
+  /** A copy's tail is no part of the record, so a wrong one does not fail the mirror. */
+  private Optional<TreeHead> copyTail(PublicRecord record, long size) throws IOException {
+    TailCopy tails = new TailCopy(ElectionFolder.readManifest(out), without, System.err::println);
+    if (source.readsReplicas()) {
+      return saved ? Optional.of(tails.update(record, out)) : Optional.empty();
+    }
+    try {
+      return tails.takeFrom(record, size, out);
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      System.err.println(
+          "note: no file `tail` was copied, which only a restore reads: " + e.getMessage());
+      return Optional.empty();
     }
   }
 }

@@ -92,6 +92,15 @@ class RestoreCommandTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void aMirrorThatWouldNeverWriteItsTailIsRefused() {
+    Object[] words = {
+      "mirror", small.election, "--replicas", "--saved", "--follow", "--out", dir.resolve("new")
+    };
+    assertHolds("Stop the mirror that follows", run(1, words));
+  }
+
   /** Replica 1 alone keeps its disk. It has committed the last ballot, and not saved that head. */
   @Test
   void theLastBallotBeforeAPowerCutIsKept() throws Exception {
@@ -108,7 +117,9 @@ class RestoreCommandTest {
     while (!mirror("old", "--saved").contains("3 entries")) {
       Thread.sleep(100);
     }
-    for (String replica : REPLICAS) {
+    run(0, "mirror", dir.resolve("old"), small.id(), "--out", dir.resolve("fetched"));
+    assertHolds("Restored 3 entries", restore(0, "r1", "fetched"));
+    for (String replica : REPLICAS.subList(1, 4)) {
       assertHolds("Restored 3 entries", restore(0, replica, "old"));
     }
     assertHolds("Move it aside", restore(1, "r1", "old"));

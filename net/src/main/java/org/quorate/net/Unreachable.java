@@ -37,6 +37,11 @@ public final class Unreachable extends IOException {
     this.refused = refused;
   }
 
+  /** For a network that has no sockets. */
+  public static Unreachable refusal(String message) {
+    return new Unreachable(message, false, true);
+  }
+
   static Unreachable of(Endpoint to, @Nullable Throwable failure) {
     Throwable root = failure == null ? new IOException("the request was not sent") : failure;
     while (root.getCause() != null) {

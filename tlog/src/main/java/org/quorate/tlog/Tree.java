@@ -52,6 +52,27 @@ public interface Tree {
     return path;
   }
 
+  /**
+   * Whether a path from leaf {@code index} of a tree with {@code size} leaves, which may be more
+   * than this one's, agrees with this tree in every hash whose leaves are all here. The caller has
+   * checked the path against its own root.
+   */
+  default boolean agreesWith(long index, long size, List<Hash> path) {
+    long from = 0;
+    long to = size;
+    for (Hash sibling : path.reversed()) {
+      long middle = split(from, to);
+      long start = index < middle ? middle : from;
+      long end = index < middle ? to : middle;
+      if (end <= size() && !span(start, end).equals(sibling)) {
+        return false;
+      }
+      from = index < middle ? from : middle;
+      to = index < middle ? middle : to;
+    }
+    return true;
+  }
+
   /** The proof that the tree at {@code newer} leaves extends the tree at {@code older}. */
   default List<Hash> consistency(long older, long newer) {
     requireOrder(0, newer, size());

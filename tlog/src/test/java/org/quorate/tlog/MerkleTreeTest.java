@@ -3,6 +3,7 @@ package org.quorate.tlog;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,23 @@ class MerkleTreeTest {
       assertEquals(tree.head(size), frontier.head());
       frontier = Frontier.decode(frontier.encode());
       frontier.append(tree.leaf(size));
+    }
+  }
+
+  @Test
+  void anOlderTreeNoticesEachWrongHashOfALaterPathThatItHolds() {
+    for (int older = 1; older <= SIZE; older++) {
+      MerkleTree copy = TestLog.tree(older);
+      for (int index = 0; index < older; index++) {
+        List<Hash> path = tree.inclusion(index, SIZE);
+        assertTrue(copy.agreesWith(index, SIZE, path));
+        for (int i = 0; i < path.size(); i++) {
+          List<Hash> wrong = new ArrayList<>(path);
+          wrong.set(i, STRANGER);
+          boolean held = copy.inclusion(index, older).contains(path.get(i));
+          assertEquals(!held, copy.agreesWith(index, SIZE, wrong));
+        }
+      }
     }
   }
 

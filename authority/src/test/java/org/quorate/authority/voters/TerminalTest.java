@@ -358,6 +358,29 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void anOlderCopyOfAnotherHistoryDoesNotVouchForHerReceipt() throws Exception {
+    FakeBoard copy = new FakeBoard(parties);
+    byte[] hers = cast(7).ballot();
+    cast(8);
+    byte[] another = cast(9).ballot();
+    cast(6);
+    for (byte[] ballot : List.of(hers, another)) {
+      var _ = copy.handle(Request.post("/ballots", ballot));
+    }
+    byte[] receipt = cluster.board.proven(1, 5).proof();
+    cluster.conduct = (call, _) -> copy.handle(call.request()).now();
+    try (PublicRecord record =
+        PublicRecord.replicas(parties.manifest.definition(), cluster.from(0))) {
+      copy.close();
+      var refused =
+          assertThrows(
+              IllegalStateException.class,
+              () -> ReceiptCheck.ofCopy(receipt, parties.manifest, record));
+      assertTrue(refused.getMessage().contains("two histories"), refused.getMessage());
+    }
+  }
+
+  @Test
   void aBoardThatHasMovedIsNotCalledSilentToOneWhoHoldsAReceipt() throws Exception {
     var _ = session(client, "").run(code, Parties.answers(), folder);
     moveTheBoard(Cluster::silent);

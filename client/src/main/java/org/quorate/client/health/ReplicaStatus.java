@@ -39,6 +39,15 @@ public record ReplicaStatus(
       Health.starting(
           "it serves, and awaits the unordered ballots of a quorum, from all their workers");
 
+  /** The same for one that has yet to find its disk whole. */
+  public static final Health CHECKS_BALLOTS =
+      Health.starting("it serves, and is checking its ballots and fetching those that it lacks");
+
+  /** Whether a worker that gives this cause takes and serves ballots all the same. */
+  public static boolean servesDespite(String cause) {
+    return cause.startsWith("it serves, ");
+  }
+
   public ReplicaStatus {
     openings = List.copyOf(openings);
     Objects.requireNonNull(state);

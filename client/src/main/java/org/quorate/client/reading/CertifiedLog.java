@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quorate.base.Futures;
 import org.quorate.tlog.Hash;
+import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
@@ -50,6 +51,15 @@ public final class CertifiedLog {
   public Hash root(long size) throws IOException {
     try {
       return tree.root(size);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Whether a verified receipt, whose head may be later, fits this log as far as that shows. */
+  public boolean agreesWith(Receipt receipt) throws IOException {
+    try {
+      return tree.agreesWith(receipt.index(), receipt.head().size(), receipt.path());
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -23,7 +23,10 @@ public final class Pasted {
           "(?<![\\p{Alnum}])\\p{Alnum}{5}(?:\\p{Pd}\\s*+\\p{Alnum}{5}(?!\\p{Alnum})){7,31}");
 
   private static final String HEADER = "c2sp.org/tlog-proof@v1";
-  private static final String HASH = " ([A-Za-z0-9+/]{43}=)";
+
+  /** With a line break anywhere. */
+  private static final String HASH = " ((?:[A-Za-z0-9+/] ?){43}=)";
+
   private static final Pattern INDEX = Pattern.compile("\\G(?: extra \\S++)? index (\\d++)");
   private static final Pattern PATH_HASH = Pattern.compile("\\G" + HASH);
   private static final Pattern HEAD = Pattern.compile("\\G (\\S++) (\\d++)" + HASH);
@@ -108,12 +111,13 @@ public final class Pasted {
     StringBuilder receipt = new StringBuilder(HEADER + "\nindex " + part.group(1) + "\n");
     int hashes = 0;
     for (at = part.end(); part.usePattern(PATH_HASH).find(at); at = part.end(), hashes++) {
-      receipt.append(part.group(1)).append('\n');
+      receipt.append(part.group(1).replace(" ", "")).append('\n');
     }
     if (!part.usePattern(HEAD).find(at)) {
       throw damaged("the lines after its line %d are cut or changed".formatted(2 + hashes));
     }
-    receipt.append("\n%s\n%s\n%s\n\n".formatted(part.group(1), part.group(2), part.group(3)));
+    receipt.append(
+        "\n%s\n%s\n%s\n\n".formatted(part.group(1), part.group(2), part.group(3).replace(" ", "")));
     int signatures = 0;
     for (at = part.end(); part.usePattern(SIGNATURE).find(at); at = part.end(), signatures++) {
       receipt.append("— %s %s\n".formatted(part.group(1), part.group(2).replace(" ", "")));

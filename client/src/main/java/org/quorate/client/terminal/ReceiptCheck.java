@@ -89,7 +89,11 @@ public record ReceiptCheck(long position, int member, long boardSize, boolean in
               : "this copy of the record is older than the receipt's ballot. Check against a later one");
     }
     byte[] entry = log.entry(position);
-    Receipt.verify(receipt, entry, manifest.policy());
+    if (!log.agreesWith(Receipt.verify(receipt, entry, manifest.policy()))) {
+      // Evidence of the usual kind would need the tiles of the receipt's log.
+      throw new IllegalStateException(
+          "the receipt and this copy of the record show two histories. Give the organiser both");
+    }
     if (Entry.kind(entry) != Entry.Kind.BALLOT) {
       throw new IllegalArgumentException("the receipt is for an entry that is not a ballot");
     }

@@ -74,7 +74,7 @@ class PastedTest {
   void aReceiptIsFoundAtWhateverWidthItsLinesWereWrapped() {
     for (String replica : List.of("/1 5", "/10 5", "/10 s")) {
       String receipt = RECEIPT.replace("/1 s", replica);
-      for (int width = 44; width < 200; width++) {
+      for (int width = 22; width < 200; width++) {
         String wrapped = receipt.replaceAll(".{%d}(?=.)".formatted(width), "$0\r\n");
         String quoted = wrapped.replaceAll("(?m)^", "> ");
         assertEquals(receipt, new String(Pasted.receipt(quoted), UTF_8), quoted);

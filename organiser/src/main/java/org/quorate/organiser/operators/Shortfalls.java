@@ -153,7 +153,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private static boolean takesBallots(Node replica) {
     return anyUp(replica, "worker")
         || replica.parts().stream()
-            .anyMatch(part -> ReplicaStatus.AWAITS_UNORDERED.cause().equals(part.cause()));
+            .anyMatch(part -> part.cause() != null && ReplicaStatus.servesDespite(part.cause()));
   }
 
   /** A counter that is behind keeps no server in its process from members, and has time yet. */

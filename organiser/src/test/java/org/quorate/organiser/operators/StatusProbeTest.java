@@ -110,6 +110,14 @@ class StatusProbeTest {
   }
 
   @Test
+  void replicasThatServeWhileTheyCheckTheirBallotsAreAQuorum() {
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 11));
+    health = ReplicaStatus.CHECKS_BALLOTS;
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    assertEquals(List.of(), ask().problems());
+  }
+
+  @Test
   void itSaysWhatTheElectionLacks() {
     replica(1, 10, false);
     replica(2, Response.text(200, "{not json"));

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +36,10 @@ public final class TailCopy {
 
   private record Run(String source, ExtendedLog log) {}
 
+  private interface Runs {
+    List<Run> under(TailRules rules) throws IOException;
+  }
+
   private final Manifest manifest;
   private final Set<String> without;
   private final Consumer<String> warn;
@@ -58,12 +63,33 @@ public final class TailCopy {
    * @throws IllegalStateException if two valid tails conflict
    */
   public TreeHead update(PublicRecord replicas, Path folder) throws IOException {
+    return update(folder, rules -> fetchAll(replicas, rules));
+  }
+
+  /** The same from another copy, whose tail follows the folder's log. Empty if it has none. */
+  public Optional<TreeHead> takeFrom(PublicRecord source, long size, Path folder)
+      throws IOException {
+    List<byte[]> entries = Tail.in(source, size);
+    if (entries.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        update(
+            folder,
+            rules -> {
+              ExtendedLog log = new ExtendedLog(rules);
+              log.append(entries);
+              return List.of(new Run("the source", log));
+            }));
+  }
+
+  private TreeHead update(Path folder, Runs offered) throws IOException {
     try (PublicRecord copy = PublicRecord.folder(folder)) {
       CertifiedLog log = new HeadTracker(copy, manifest, _ -> {}).refresh();
       TailRules rules = new TailRules(manifest, folder, log);
       Run longest = new Run(folder.resolve(Tail.FILE).toString(), new ExtendedLog(rules));
       longest.log().append(Tail.in(copy, log.size()));
-      for (Run run : fetchAll(replicas, rules)) {
+      for (Run run : offered.under(rules)) {
         Run shorter = run.log().size() > longest.log().size() ? longest : run;
         longest = run.log().size() > longest.log().size() ? run : longest;
         if (!longest.log().holds(shorter.log().head())) {

@@ -164,7 +164,7 @@ public final class HeadSurvey {
   public static boolean wasRefused(CompletableFuture<Response> reply) {
     return reply.state() == Future.State.FAILED
         && Futures.cause(reply.exceptionNow()) instanceof Unreachable why
-        && !(why.ignored() || why.dropped() || why.local());
+        && why.refused();
   }
 
   /** Whether the reply is a certified head, or says that the process has saved none. */

@@ -241,7 +241,7 @@ final class WorkerStore implements Closeable {
     }
     return open.wholeFrom().stream().anyMatch(bundler::hasCaughtUp)
         ? Health.READY
-        : Health.starting("it is checking its ballots, and fetching those that it lacks");
+        : ReplicaStatus.CHECKS_BALLOTS;
   }
 
   DiskWatch disk() {

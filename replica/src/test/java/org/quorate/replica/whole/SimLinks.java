@@ -121,7 +121,11 @@ final class SimLinks {
       Cancel timer =
           threads.after(
               port == null ? 1_000_000 : limit.toNanos(),
-              () -> answer.completeExceptionally(new Unreachable("no answer", port != null)));
+              () ->
+                  answer.completeExceptionally(
+                      port == null
+                          ? Unreachable.refusal("no answer")
+                          : new Unreachable("no answer", true)));
       Futures.then(answer, (_, _) -> timer.cancel());
       if (port != null) {
         Request received =

@@ -19,6 +19,8 @@ import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Tile;
 
 /** Every sequencer loses its disk, and the workers keep theirs. */
@@ -57,6 +59,27 @@ class SavedLogTest {
         assertArrayEquals(ballots.get(i), entries.get(positions.get(i).intValue()));
       }
       assertEquals(503, board.send(1, 1, Request.get("/members/0")).join().status());
+    }
+  }
+
+  /** The head's root covers only the leaf hashes, and each entry is held against its own. */
+  @Test
+  void anOrderThatNamesWrongBatchesNeverServesAWrongEntry() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      List<byte[]> ballots = board.ballots(0, 3);
+      for (byte[] ballot : ballots) {
+        board.cast(List.of(ballot), 1, 1);
+      }
+      loseSequencers(board);
+      Path order = board.data(1, 1).resolve("worker-1/order");
+      byte[] bytes = Files.readAllBytes(order);
+      // The last position gets the batch of the one before: the 38 bytes after each leaf hash.
+      System.arraycopy(bytes, bytes.length - 70 - 38, bytes, bytes.length - 38, 38);
+      Files.write(order, bytes);
+      board.start(1, 1, Clock.systemUTC());
+      Response before = board.ask(1, 1, Request.get("/tile/entries/000.p/3"));
+      assertArrayEquals(ballots.get(1), EntryBundle.decode(before.body(), 3).getLast());
+      assertEquals(503, board.send(1, 1, Request.get("/tile/entries/000.p/4")).join().status());
     }
   }
 
