@@ -12,10 +12,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -166,6 +168,22 @@ class GoneBackBoardTest {
             .withCounters(List.of(serving(Map.of("evidence", evidence()))));
     assertThrows(ForkException.class, () -> mirror.follow(said::add));
     assertTrue(Files.exists(dir.resolve("evidence")));
+  }
+
+  @Test
+  void aMirrorForARestoreWaitsForTheOneReplicaThatHasMore() throws Exception {
+    served = test.write(dir.resolve("behind"), log("a", 400));
+    RecordSource far =
+        (path, offset) -> {
+          if (path.equals("checkpoint")) {
+            LockSupport.parkNanos(Duration.ofMillis(2500).toNanos());
+          }
+          return RecordSource.folder(longer).open(path, offset);
+        };
+    try (PublicRecord board = PublicRecord.of(List.of(replica(), replica(), replica(), far))) {
+      Mirror mirror = Mirror.open(board, dir.resolve("copy"), Optional.empty(), Progress.NONE);
+      assertEquals(900, mirror.withEverySource().update().size());
+    }
   }
 
   @Test

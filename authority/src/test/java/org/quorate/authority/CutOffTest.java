@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
 import org.quorate.net.Handler;
@@ -75,6 +76,17 @@ class CutOffTest extends CounterHarness {
 
     useBoard(board);
     eventually("health", () -> status(1).ready() && get(1, "/health").status() == 200);
+  }
+
+  @Test
+  void itIsNotReadyWhileTheReplicasAnswerAndHaveNoQuorum() throws IOException {
+    startFour();
+    for (Health said : List.of(Health.cutOff("no quorum"), Health.joining("no log"))) {
+      eventually("health", () -> get(1, "/health").status() == 200);
+      board.health = said;
+      eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
+      board.health = Health.READY;
+    }
   }
 
   @Test

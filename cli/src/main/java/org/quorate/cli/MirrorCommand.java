@@ -86,7 +86,7 @@ final class MirrorCommand implements Callable<Integer> {
       if (follow) {
         mirror.withCounters(source.counters()).follow(System.err::println);
       }
-      SignedHead head = mirror.update();
+      SignedHead head = (saved ? mirror.withEverySource() : mirror).update();
       System.out.println(out + " holds " + head.size() + " entries, root " + head.root());
       copyTail(record, head.size())
           .filter(whole -> whole.size() > head.size())

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BadRecordException;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.terminal.Pasted;
 import org.quorate.client.terminal.ReceiptCheck;
@@ -40,6 +42,10 @@ final class ReceiptCommand {
         "  quorate receipt check my.tlog-proof --election mirror --id 3f9a... --record"
       })
   static final class Check implements Callable<Integer> {
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
+    private static final String COUNTED =
+        "yes, it comes before the close. `quorate audit` checks the totals.";
+
     @Spec CommandSpec spec;
     @Mixin PinnedElection election;
 
@@ -92,31 +98,68 @@ final class ReceiptCommand {
       }
     }
 
+    /** A head with no close under it may be an old one, so only current answers say "not yet". */
     private void checkReplicas(byte[] receipt, Manifest manifest, Network network)
         throws IOException, ReceiptCheck.Forked {
+      ReceiptCheck check;
       try (PublicRecord record = PublicRecord.replicas(manifest.definition(), network)) {
-        print(ReceiptCheck.of(receipt, manifest, record), false);
+        check = ReceiptCheck.of(receipt, manifest, record);
+      }
+      if (check.inCount()) {
+        print(check, COUNTED);
+        return;
+      }
+      var closes = new BoardQuery(manifest, network).closeOrNone(PATIENCE);
+      if (closes.stream()
+          .flatMap(Optional::stream)
+          .anyMatch(c -> c.position() > check.position())) {
+        print(check, COUNTED);
+      } else if (closes.stream().filter(Optional::isEmpty).count()
+          > manifest.definition().faults()) {
+        print(check, "not yet, since voting has not closed. Check again afterwards.");
+      } else if (isCountedInTheSitesCopy(receipt, manifest)) {
+        print(check, COUNTED);
+      } else {
+        print(
+            check,
+            "not known, since too few replicas say whether voting has closed. Check again later.");
+      }
+    }
+
+    private boolean isCountedInTheSitesCopy(byte[] receipt, Manifest manifest)
+        throws ReceiptCheck.Forked {
+      try {
+        Optional<String> copy = VotingSite.recordAt(election.source);
+        return copy.isPresent() && inCopy(receipt, manifest, copy.get()).inCount();
+      } catch (IOException | IllegalArgumentException e) {
+        System.err.println("note: the site's copy does not help: " + e.getMessage());
+        return false;
       }
     }
 
     private void checkCopy(byte[] receipt, Manifest manifest, String place)
         throws IOException, ReceiptCheck.Forked {
+      ReceiptCheck check = inCopy(receipt, manifest, place);
+      print(
+          check,
+          check.inCount()
+              ? COUNTED
+              : "not known, since this copy ends before the close. Check against a later one.");
+    }
+
+    private static ReceiptCheck inCopy(byte[] receipt, Manifest manifest, String place)
+        throws IOException, ReceiptCheck.Forked {
       try (PublicRecord record = PublicRecord.at(place)) {
-        print(ReceiptCheck.ofCopy(receipt, manifest, record), true);
+        return ReceiptCheck.ofCopy(receipt, manifest, record);
       }
     }
 
-    private void print(ReceiptCheck check, boolean ofCopy) {
+    private void print(ReceiptCheck check, String inCount) {
       PrintWriter out = spec.commandLine().getOut();
       out.printf(
           "On the board: yes, at position %d of %d, for roll index %d.%n",
           check.position(), check.boardSize(), check.member());
-      out.println(
-          check.inCount()
-              ? "In the count: yes, it comes before the close. `quorate audit` checks the totals."
-              : ofCopy
-                  ? "In the count: not known, since this copy ends before the close. Check against a later one."
-                  : "In the count: not yet, since voting has not closed. Check again afterwards.");
+      out.println("In the count: " + inCount);
       out.flush();
     }
   }

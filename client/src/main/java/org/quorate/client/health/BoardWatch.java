@@ -3,9 +3,11 @@ package org.quorate.client.health;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
@@ -14,6 +16,7 @@ import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -30,6 +33,10 @@ public final class BoardWatch implements AutoCloseable {
   /** A replica counts as reached for this long after an answer, and after this watch's start. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
 
+  /** What a replica says when the board orders nothing through it. */
+  private static final Set<Health.State> OUT =
+      Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.HALTED);
+
   private record Answer(long at, String election) {}
 
   private final Network network;
@@ -37,6 +44,10 @@ public final class BoardWatch implements AutoCloseable {
   private final Definition definition;
   private final int self;
   private final Place place;
+
+  /** Sequencers count one that is out, or those that were cut off would wait for each other. */
+  private final Set<Health.State> uncounted;
+
   private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
   private Health.State logged = Health.State.READY;
   private volatile boolean closed;
@@ -46,12 +57,14 @@ public final class BoardWatch implements AutoCloseable {
     Endpoint of(int replica, long turn);
   }
 
-  private BoardWatch(Manifest manifest, Network network, int self, Place place) {
+  private BoardWatch(
+      Manifest manifest, Network network, int self, Set<Health.State> uncounted, Place place) {
     this.network = network;
     this.election = manifest.idHex();
     this.definition = manifest.definition();
     this.self = self;
     this.place = place;
+    this.uncounted = uncounted;
     List<Integer> asked =
         IntStream.rangeClosed(1, definition.replicas().size())
             .filter(r -> r != self)
@@ -71,13 +84,13 @@ public final class BoardWatch implements AutoCloseable {
         manifest.definition().replicas().stream()
             .map(replica -> new Endpoint(replica.sequencer(), Pin.of(replica.pin())))
             .toList();
-    return new BoardWatch(manifest, network, self, (r, _) -> sequencers.get(r - 1));
+    return new BoardWatch(manifest, network, self, Set.of(), (r, _) -> sequencers.get(r - 1));
   }
 
   /** For an authority, which can neither post a ballot nor sign the close without a quorum. */
   public static BoardWatch ofElection(Manifest manifest, Network network) {
     Supplier<AddressBook> books = Directory.books(network, manifest.definition());
-    return new BoardWatch(manifest, network, 0, (r, turn) -> books.get().publicPort(r, turn));
+    return new BoardWatch(manifest, network, 0, OUT, (r, turn) -> books.get().publicPort(r, turn));
   }
 
   private void ask(int replica, long turn) {
@@ -87,7 +100,7 @@ public final class BoardWatch implements AutoCloseable {
     Futures.then(
         network.send(place.of(replica, turn), Request.get("/health"), TIMEOUT),
         (response, _) -> {
-          String named = response == null ? null : response.headers().get(Routes.ELECTION_HEADER);
+          String named = response == null ? null : electionServed(response);
           if (named != null) {
             answers.put(replica, new Answer(System.nanoTime(), named));
           }
@@ -96,6 +109,12 @@ public final class BoardWatch implements AutoCloseable {
               named == null ? WHILE_MISSING : EVERY,
               () -> ask(replica, named == null ? turn + 1 : turn));
         });
+  }
+
+  /** Null if the answer counts for nothing. Another election's always counts against it. */
+  private @Nullable String electionServed(Response health) {
+    String named = health.headers().get(Routes.ELECTION_HEADER);
+    return election.equals(named) && uncounted.contains(Health.of(health).state()) ? null : named;
   }
 
   private synchronized void logChange() {
@@ -124,8 +143,12 @@ public final class BoardWatch implements AutoCloseable {
     }
     return reached < definition.quorum()
         ? Health.cutOff(
-            "it reaches %d replicas%s, and a quorum is %d"
-                .formatted(reached, self == 0 ? "" : ", its own included", definition.quorum()))
+            "it reaches %d replicas%s%s, and a quorum is %d"
+                .formatted(
+                    reached,
+                    uncounted.isEmpty() ? "" : " that can serve",
+                    self == 0 ? "" : ", its own included",
+                    definition.quorum()))
         : Health.READY;
   }
 

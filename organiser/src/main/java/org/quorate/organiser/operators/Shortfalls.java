@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
@@ -31,7 +32,9 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private static final Set<State> UNREADY =
       Set.of(State.STARTING, State.JOINING, State.CUT_OFF, State.BAD_CERTIFICATE, State.DAMAGED);
 
-  List<String> in(Phase phase, List<Integer> opened, Set<Integer> excluded) {
+  /** {@code recordIsServed} is asked only of a finished count whose board has no quorum. */
+  List<String> in(
+      Phase phase, List<Integer> opened, Set<Integer> excluded, BooleanSupplier recordIsServed) {
     List<String> problems = new ArrayList<>();
     List<Node> nodes = Stream.concat(authorities.stream(), replicas.stream()).toList();
     for (var grave : GRAVE) {
@@ -45,7 +48,10 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
       }
     }
     long replicasUp = replicas.stream().filter(Shortfalls::takesBallots).count();
-    if (replicasUp < definition.quorum()) {
+    boolean finished =
+        phase == Phase.CLOSED
+            && opened.stream().filter(j -> !excluded.contains(j)).count() >= definition.threshold();
+    if (replicasUp < definition.quorum() && !(finished && recordIsServed.getAsBoolean())) {
       problems.add(
           tooFew(
               replicas,

@@ -113,7 +113,8 @@ public final class StatusProbe {
             .boxed()
             .toList();
     Shortfalls shortfalls = new Shortfalls(definition, authorities, replicas);
-    List<String> problems = shortfalls.in(phase, opened, closing.excluded());
+    List<String> problems =
+        shortfalls.in(phase, opened, closing.excluded(), this::anyWorkerServesItsHead);
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened));
     List<String> claims = shortfalls.claims();
@@ -136,6 +137,18 @@ public final class StatusProbe {
         replicas,
         problems,
         claims);
+  }
+
+  /** One that has lost its quorum still does. One that has started without a quorum does not. */
+  private boolean anyWorkerServesItsHead() {
+    List<CompletableFuture<Boolean>> answers =
+        numbers(definition.replicas())
+            .boxed()
+            .flatMap(replica -> network.book().publicPorts(replica).stream())
+            .map(worker -> knocking.get(worker, "/checkpoint"))
+            .map(head -> head.handle((reply, _) -> reply != null && reply.status() == 200))
+            .toList();
+    return answers.stream().anyMatch(served -> Futures.join(served, LONGEST));
   }
 
   private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {

@@ -161,7 +161,7 @@ class StatusProbeTest {
     assertEquals(
         List.of("The count needs 2 authorities and has 1."),
         new Shortfalls(manifest.definition(), authorities, replicas)
-            .in(ClusterStatus.Phase.OPEN, List.of(), Set.of()));
+            .in(ClusterStatus.Phase.OPEN, List.of(), Set.of(), () -> true));
   }
 
   @Test
@@ -331,6 +331,20 @@ class StatusProbeTest {
     assertEquals(List.of("The count needs 2 authorities and has 1."), ask().problems());
     authority(2, 14);
     assertEquals(List.of(), ask().problems());
+  }
+
+  @Test
+  void aFinishedCountNeedsNoQuorumWhileItsRecordIsServed() {
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 14));
+    health = Health.cutOff("it hears no quorum");
+    List.of(1, 2).forEach(r -> replica(r, 10, true, 1));
+    assertEquals(1, ask().problems().size());
+    List.of(1, 2).forEach(r -> replica(r, 10, true, 1, 2));
+    assertEquals(List.of(), ask().problems());
+    network.script =
+        request ->
+            Optional.of(Response.text(503, "")).filter(_ -> request.path().equals("/checkpoint"));
+    assertEquals(1, ask().problems().size());
   }
 
   @Test

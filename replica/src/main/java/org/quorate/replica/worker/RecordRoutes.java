@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.SavedRecord;
@@ -73,15 +74,18 @@ final class RecordRoutes {
   /** For restoring a board, since another replica may have given receipts for these. */
   CompletableFuture<Response> savedEntries(Request request) {
     long[] range = WorkerStore.rangeInBundle("/" + SavedRecord.ENTRIES, request);
-    long to = Math.min(range[1], log.tree().size());
+    SignedHead saved = store.savedHead();
+    long indexed = log.tree().size();
+    long to = Math.min(range[1], Math.max(indexed, saved == null ? 0 : saved.size()));
+    if (to <= range[0]) {
+      return Response.ok(new byte[0]).now();
+    }
+    // A short answer says that its log ends there, so it gives none while it cannot show them all.
     return store
-        .savedEntries(range[0], range[1])
-        .orElseGet(
-            () ->
-                to <= range[0]
-                    ? CompletableFuture.completedFuture(new byte[0])
-                    : store.bundle(range[0], to))
-        .thenApply(Response::ok);
+        .savedEntries(range[0], to)
+        .or(() -> to <= indexed ? Optional.of(store.bundle(range[0], to)) : Optional.empty())
+        .map(entries -> entries.thenApply(Response::ok))
+        .orElseGet(() -> Response.text(503, "this worker cannot show its saved log yet").now());
   }
 
   private static CompletableFuture<Response> note(SignedHead head) {

@@ -62,6 +62,19 @@ class SavedLogTest {
     }
   }
 
+  @Test
+  void aCopyOfAnOlderHeadGetsTheRestAsItsTail() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      RestoreSteps steps = new RestoreSteps(board, 1, folder);
+      Path mirror = steps.mirror("mirror", 1);
+      board.cast(board.ballots(0, 3), 1, 1);
+      loseSequencers(board);
+      board.start(1, 1, Clock.systemUTC());
+      assertEquals(4, savedEntries(board, 4).size());
+      assertEquals(4, steps.addTail(mirror).size());
+    }
+  }
+
   /** The head's root covers only the leaf hashes, and each entry is held against its own. */
   @Test
   void anOrderThatNamesWrongBatchesNeverServesAWrongEntry() throws IOException {
