@@ -83,7 +83,9 @@ public final class InProcessElection {
       for (NodeSpec spec : specs) {
         String data = work.resolve(spec.name()).toString();
         Conduct honest =
-            asSent(new Conduct(work.resolve("set-up").toString(), data, false, 0, List.of(), 0));
+            asSent(
+                new Conduct(
+                    work.resolve("set-up").toString(), data, false, 0, List.of(), 0, false));
         nodes.add(new RunningNode(asSent(spec), honest, () -> honest));
       }
       awaitReady(manifest, missing);

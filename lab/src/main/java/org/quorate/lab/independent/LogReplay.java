@@ -49,10 +49,14 @@ final class LogReplay {
         .allMatch(slot -> ballot[FIRST_SLOT + slot * FRESH_SLOT_BYTES] == 0);
   }
 
+  static boolean isOpening(byte[] entry) {
+    return entry[1] == 3;
+  }
+
   /** Takes the next entry after the manifest. It throws if the rule does not allow it. */
   void add(int position, byte[] entry) {
     ByteBuffer in = ByteBuffer.wrap(entry).position(2);
-    require((entry[1] == 3) == (close >= 0), "it is on the wrong side of the close");
+    require(isOpening(entry) == (close >= 0), "it is on the wrong side of the close");
     switch (entry[1]) {
       case 1 -> {
         int index = in.getInt();

@@ -134,7 +134,8 @@ public final class NodeProcess {
             inForce.stream().anyMatch(fault -> fault.kind() == Kind.ISOLATE),
             inForce.stream().map(Fault::delayMs).filter(Objects::nonNull).reduce(0, Integer::sum),
             inForce.stream().map(Fault::how).filter(Objects::nonNull).toList(),
-            clockAheadMs);
+            clockAheadMs,
+            false);
     try {
       input.write((Json.MAPPER.writeValueAsString(conduct) + "\n").getBytes(UTF_8));
       input.flush();

@@ -1,6 +1,7 @@
 package org.quorate.lab.drill.node;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.workload.Lie;
 
 /**
@@ -8,6 +9,7 @@ import org.quorate.lab.drill.workload.Lie;
  *
  * @param election the set-up folder of the election to serve
  * @param data its data folder for that election
+ * @param callsLost true if what it asks of others is lost, while it still answers them
  * @param clockAheadMs how far its clock is ahead of the machine's
  * @param delayMs how late all that it sends is
  */
@@ -17,4 +19,5 @@ public record Conduct(
     boolean isolated,
     int delayMs,
     List<Lie> lies,
-    long clockAheadMs) {}
+    long clockAheadMs,
+    @Nullable Boolean callsLost) {}

@@ -122,6 +122,9 @@ public final class RunningNode {
             network,
             new Delay(network, () -> Duration.ofMillis(conduct.get().delayMs())),
             () -> conduct.get().delayMs() > 0);
+    network =
+        new MeddledNetwork(
+            network, new LostCalls(), () -> Boolean.TRUE.equals(conduct.get().callsLost()));
     for (var lie : lies.entrySet()) {
       network = new MeddledNetwork(network, lie.getValue(), () -> tells(lie.getKey()));
     }
