@@ -72,6 +72,7 @@ final class SequencerCore implements AutoCloseable {
   private final Ledger ledger;
   private final StartPermit permit;
   private final Witnesses witnesses;
+  private final WitnessedHead witnessed;
   private final Joining joining;
   private final Retirement retirement;
   private final LongConsumer onRestore;
@@ -108,6 +109,7 @@ final class SequencerCore implements AutoCloseable {
     retirement = new Retirement(disk);
     onRestore = setup.onRestore();
     this.disk = disk;
+    witnessed = new WitnessedHead(disk, owner, witnesses);
     mark = new HighWaterMark(disk, owner);
     chain = new ChainStore(disk, owner, setup.journalBytes(), setup.stretches(), ledger);
     List<Message> journalled = new ArrayList<>();
@@ -193,7 +195,7 @@ final class SequencerCore implements AutoCloseable {
     updateJoining();
     if (simplex.isReady() && (lacking != null || !isUnderWay())) {
       // A witness may come up after the board. Once that has forked, it must serve the proof.
-      lacking = witnesses.beyond(chain::holds);
+      lookAtWitnesses();
     }
 
     EnvelopeBuilder mail = new EnvelopeBuilder();
@@ -217,6 +219,14 @@ final class SequencerCore implements AutoCloseable {
         .filter(send -> send.message() instanceof Block)
         .forEach(send -> proposals.add(send.to(), send.message()));
     proposals.sendAll(outbox);
+  }
+
+  private void lookAtWitnesses() {
+    Witnesses.Saved beyond = witnesses.beyond(chain::holds);
+    if (beyond != null) {
+      witnessed.keep(beyond);
+    }
+    lacking = beyond;
   }
 
   private void noteRestore() {
@@ -383,7 +393,7 @@ final class SequencerCore implements AutoCloseable {
     public boolean mayGoOn() {
       // Read first, since a witness is shown before the wait for it ends.
       boolean awaited = witnesses.areAwaited();
-      lacking = witnesses.beyond(chain::holds);
+      lookAtWitnesses();
       return !awaited && lacking == null;
     }
 

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
@@ -32,13 +33,11 @@ public final class Witnesses {
     return awaited;
   }
 
-  /** A head that the log does not hold, if there is one. One thread asks. */
+  /** The largest head that the log does not hold, if there is one. One thread asks. */
   @Nullable Saved beyond(Predicate<TreeHead> log) {
-    for (Saved next; (next = unmatched.peek()) != null; unmatched.remove()) {
-      if (!log.test(next.head())) {
-        return next;
-      }
-    }
-    return null;
+    unmatched.removeIf(saved -> log.test(saved.head()));
+    return unmatched.stream()
+        .max(Comparator.comparingLong(saved -> saved.head().size()))
+        .orElse(null);
   }
 }

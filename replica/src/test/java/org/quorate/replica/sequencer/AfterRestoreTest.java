@@ -92,6 +92,8 @@ class AfterRestoreTest {
             core.turn(0, (_, _) -> {});
             assertEquals(root.equals(tree.root()), core.view().ready(), "at size " + size);
           }
+          // The cases share the folder, which would hold the next one to this false head.
+          Files.delete(board.data(1).resolve("witnessed"));
         }
       }
     }

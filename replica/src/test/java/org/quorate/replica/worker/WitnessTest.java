@@ -104,6 +104,20 @@ class WitnessTest {
   }
 
   @Test
+  void aRestartDoesNotMakeItForgetAWitnessThatHasGoneDown() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      try (Network _ = counter(board, head(board))) {
+        goBackToSnapshots(board);
+        assertAllWaitToBeRestored(board, "authority-1");
+      }
+      stopAll(board);
+      startAll(board, Clock.systemUTC());
+      assertAllWaitToBeRestored(board, "authority-1");
+    }
+  }
+
+  @Test
   void aWitnessThatComesUpAfterTheBoardIsHeardWhileNothingNewIsLogged() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       castPastSnapshots(board);
