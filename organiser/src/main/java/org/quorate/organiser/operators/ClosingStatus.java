@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,11 @@ import org.quorate.protocol.definition.Definition;
 
 /** The part of the status that tells who has signed which deadline, and whom the end waits for. */
 public final class ClosingStatus {
-  /** What counters may take, after the grace period, to agree on the close and have it logged. */
-  private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(15);
-
-  /** The same while one is silent, for which the others wait 30 s. */
-  private static final Duration TIME_TO_CLOSE_WITHOUT_ONE = TIME_TO_CLOSE.plusSeconds(30);
+  /**
+   * What counters may take, after the grace period, to agree on the close and have it logged. For
+   * 30 s of it they may wait for one that is silent to them, which nobody else can tell.
+   */
+  private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(45);
 
   /** A time after the log's deadline, and the authorities that hold the close back for it. */
   public record LaterDeadline(Instant deadline, List<Integer> authorities) {
@@ -50,24 +49,16 @@ public final class ClosingStatus {
 
   private final Definition definition;
   private final Map<Integer, CompletableFuture<@Nullable ClosingState>> replies = new TreeMap<>();
-  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private final List<CompletableFuture<Optional<Outcome>>> outcomes = new ArrayList<>();
 
   /** Asks every counter, and does not wait. */
   ClosingStatus(Definition definition, Network network, Duration timeout) {
     this.definition = definition;
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      int authority = j;
       replies.put(
           j,
           network
               .send(Endpoints.counter(definition, j), Request.get(ClosingState.PATH), timeout)
-              .whenComplete(
-                  (reply, _) -> {
-                    if (reply == null) {
-                      silent.add(authority);
-                    }
-                  })
               .thenApply(reply -> Json.read(reply.body(), ClosingState.class))
               .handle((state, _) -> state));
       outcomes.add(
@@ -106,10 +97,6 @@ public final class ClosingStatus {
     return said;
   }
 
-  private Duration timeToClose() {
-    return silent.isEmpty() ? TIME_TO_CLOSE : TIME_TO_CLOSE_WITHOUT_ONE;
-  }
-
   List<LaterDeadline> laterDeadlines(Instant deadline) {
     SortedMap<Instant, List<Integer>> signers = new TreeMap<>();
     said(ClosingState::holdsUntil)
@@ -141,7 +128,7 @@ public final class ClosingStatus {
                     + " authorities sign that time, or its signers run `quorate election extend"
                     + " --withdraw`.")
                 .formatted(named(holding), definition.threshold()));
-      } else if (graceBegan.isAfter(deadline.plus(timeToClose()))) {
+      } else if (graceBegan.isAfter(deadline.plus(TIME_TO_CLOSE))) {
         problems.add(
             "The close is overdue by %d s on this machine's clock. Check the nodes' clocks, and the counters' logs."
                 .formatted(Duration.between(deadline, graceBegan).toSeconds()));

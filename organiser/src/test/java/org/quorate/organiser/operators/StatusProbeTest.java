@@ -135,12 +135,13 @@ class StatusProbeTest {
     IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
     IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 11));
     Instant due = manifest.definition().closes().plus(manifest.definition().grace());
-    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(2)).problems());
-    List<String> problems = new StatusProbe(manifest, network).ask(due.plusSeconds(20)).problems();
+    // A counter that answers here may be silent to the others, which then wait for it.
+    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(40)).problems());
+    List<String> problems = new StatusProbe(manifest, network).ask(due.plusSeconds(50)).problems();
     assertTrue(problems.toString().contains("The close is overdue"), problems::toString);
 
     IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, true));
-    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(20)).problems());
+    assertEquals(List.of(), new StatusProbe(manifest, network).ask(due.plusSeconds(50)).problems());
   }
 
   @Test
