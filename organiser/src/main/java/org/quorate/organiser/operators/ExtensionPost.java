@@ -32,9 +32,10 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
    *
    * @param signers how many authorities' signatures on its deadline were seen
    * @param missed the authorities whose counters did not store the last thing sent
-   * @param replicas how many replicas had a worker that was ready for it
+   * @param quorum whether a quorum of replicas had a worker that was ready for it
+   * @param refused whether a worker said that its log is closed, or has as late a deadline
    */
-  record Reach(int signers, List<Integer> missed, long replicas) {}
+  record Reach(int signers, List<Integer> missed, boolean quorum, boolean refused) {}
 
   Reach spread(ExtensionSignature own) throws IOException {
     Reach first = post(Request.post(SignatureList.PATH, own.encode()), 1);
@@ -48,7 +49,7 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
     lists.forEach(list -> Futures.answer(list).ifPresent(seen::addAll));
     List<ExtensionSignature> signatures = seen.on(own.deadline());
     return signatures.size() < manifest.definition().threshold()
-        ? new Reach(signatures.size(), first.missed(), first.replicas())
+        ? new Reach(signatures.size(), first.missed(), first.quorum(), first.refused())
         : post(
             Request.post(SignatureList.WHOLE, Extension.of(manifest, signatures).encode()),
             signatures.size());
@@ -70,7 +71,14 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
             .filter(each -> !status(each.getValue()).equals(Optional.of(200)))
             .map(Map.Entry::getKey)
             .toList();
-    return new Reach(signers, missed, replicas.stream().filter(ExtensionPost::anyIsReady).count());
+    return new Reach(
+        signers,
+        missed,
+        replicas.stream().filter(ExtensionPost::anyIsReady).count()
+            >= manifest.definition().quorum(),
+        replicas.stream()
+            .flatMap(List::stream)
+            .anyMatch(reply -> status(reply).equals(Optional.of(409))));
   }
 
   private static boolean anyIsReady(List<CompletableFuture<Response>> workers) {

@@ -142,12 +142,12 @@ public final class LaterClose {
     files.write(signature);
     Optional<String> holdNote = replaceHold(deadline);
     ExtensionPost.Reach reach = new ExtensionPost(manifest, network, replyTime).spread(signature);
-    boolean loggable =
-        reach.signers() >= definition.threshold() && reach.replicas() >= definition.quorum();
+    boolean loggable = reach.quorum() && reach.signers() >= definition.threshold();
 
     List<String> lines = new ArrayList<>();
     lines.add("Authority %d has signed the deadline %s.".formatted(self, text(deadline)));
-    if (reach.replicas() > 0 && awaitLogged(deadline, loggable ? LOGGING : Duration.ZERO)) {
+    if ((reach.quorum() || reach.refused())
+        && awaitLogged(deadline, loggable ? LOGGING : Duration.ZERO)) {
       lines.add(
           current.equals(deadline)
               ? "The board has logged the extension. It is in effect."

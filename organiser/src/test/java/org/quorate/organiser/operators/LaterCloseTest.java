@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.orders.SignatureList;
 import org.quorate.lab.fixture.LocalElection;
@@ -35,6 +36,7 @@ class LaterCloseTest {
 
   private final AtomicInteger waits = new AtomicInteger();
   private final LaterClose command;
+  private int answerToPosts;
 
   LaterCloseTest(@TempDir Path dir) throws IOException {
     election = LocalElection.offline(2, 4).members(2).create(dir);
@@ -56,7 +58,7 @@ class LaterCloseTest {
                   : super.send(to, request, limit);
             }
             if (request.method().equals("POST")) {
-              return Response.text(202, "held").now();
+              return Response.text(answerToPosts, "").now();
             }
             if (!waiting.getAndSet(true)) {
               waits.incrementAndGet();
@@ -82,12 +84,16 @@ class LaterCloseTest {
             Duration.ofSeconds(60));
   }
 
-  @Test
-  void withNoQuorumItWaitsForTheBoardOnceBeforeItSignsAndOnceAfter() throws Exception {
+  /** A replica that takes the signature has said that its log is open, and lacks that time. */
+  @ParameterizedTest
+  @CsvSource({"202, 0", "409, 1"})
+  void withNoQuorumItWaitsForTheBoardOnceAndAgainOnlyIfItWasRefused(int status, int again)
+      throws Exception {
+    answerToPosts = status;
     assertTrue(command.check(later));
     int before = waits.getAndSet(0);
     String said = String.join(" ", command.sign(later));
     assertTrue(said.contains("as soon as the board is running"), said);
-    assertEquals(List.of(1, 1), List.of(before, waits.get()), "the waits before and after");
+    assertEquals(List.of(1, again), List.of(before, waits.get()), "the waits before and after");
   }
 }
