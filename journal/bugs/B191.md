@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** Three replicas on older snapshots caught up with a fourth on a later one. The counters then came up, were never asked, and five positions were given again.
 - **Cause:** The second fix of B7 stopped asking witnesses once the log had grown, and catching up counted as that.
 - **Fix:** It stops only once the log has grown after this run has itself voted for entries.
-- **Test:** `WitnessTest.catchingUpWithALaterSnapshotDoesNotEndTheAsking` failed with "it never came to be that it names the witness".
+- **Test:** `WitnessTest.catchingUpWithALaterSnapshotDoesNotEndTheAsking` failed with "it never came to be that it names the witness". The first reproduction passes: all replicas wait to be restored, and give no receipt.
 - **Cost:** None.
