@@ -58,6 +58,6 @@ public record ReplicaStatus(
 
   /** Whether it takes and serves ballots, which it does a little before it is ready. */
   public boolean serves() {
-    return ready || AWAITS_UNORDERED.cause().equals(cause);
+    return ready || servesDespite(cause);
   }
 }
